@@ -1,0 +1,29 @@
+package io.schemafence.protocol.id;
+
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.HexFormat;
+import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
+
+/** Generates and validates textual IDs. They are safe as path segments and in object keys. */
+final class IdText {
+    static final RandomGenerator RANDOM = new SecureRandom();
+    static final String TIMESTAMPED_PATTERN = "[0-9]{8}T[0-9]{6}Z-[0-9a-f]{6}";
+    private static final DateTimeFormatter TIMESTAMP =
+            DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'").withZone(ZoneOffset.UTC);
+
+    private IdText() {}
+
+    static String generateTimestamped(Instant time, RandomGenerator random) {
+        return TIMESTAMP.format(time) + "-" + HexFormat.of().toHexDigits(random.nextLong(), 6);
+    }
+
+    static void requireMatch(Pattern pattern, String value, String expectedForm) {
+        if (!pattern.matcher(value).matches()) {
+            throw new IllegalArgumentException("'" + value + "' is not " + expectedForm);
+        }
+    }
+}
