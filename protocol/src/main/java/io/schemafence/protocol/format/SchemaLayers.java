@@ -1,0 +1,62 @@
+package io.schemafence.protocol.format;
+
+import com.google.protobuf.ByteString;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** Computes and applies the difference between two schemas, by keyspace and by table. */
+public final class SchemaLayers {
+    private static final Comparator<TableDefinition> TABLE_ORDER =
+            Comparator.comparing(TableDefinition::getKeyspace).thenComparing(TableDefinition::getName);
+
+    private SchemaLayers() {}
+
+    /** Returns the layer for which {@code applyDelta(base, layer)} equals {@code target}. */
+    public static SchemaLayer computeDelta(ClusterSchema base, ClusterSchema target) {
+        Map<String, KeyspaceDefinition> keyspaces = indexBy(base.getKeyspacesList(), KeyspaceDefinition::getName);
+        Map<ByteString, TableDefinition> tables = indexBy(base.getTablesList(), TableDefinition::getId);
+        ClusterSchema.Builder changed = target.toBuilder().clearKeyspaces().clearTables();
+        for (KeyspaceDefinition keyspace : target.getKeyspacesList()) {
+            if (!keyspace.equals(keyspaces.remove(keyspace.getName()))) {
+                changed.addKeyspaces(keyspace);
+            }
+        }
+        for (TableDefinition table : target.getTablesList()) {
+            if (!table.equals(tables.remove(table.getId()))) {
+                changed.addTables(table);
+            }
+        }
+        return SchemaLayer.newBuilder()
+                .setSchema(changed)
+                .addAllRemovedKeyspaces(keyspaces.keySet())
+                .addAllRemovedTableIds(tables.keySet())
+                .build();
+    }
+
+    /** The result shares its unchanged definitions with {@code base}, so comparing the two is fast. */
+    public static ClusterSchema applyDelta(ClusterSchema base, SchemaLayer delta) {
+        Map<String, KeyspaceDefinition> keyspaces = indexBy(base.getKeyspacesList(), KeyspaceDefinition::getName);
+        delta.getRemovedKeyspacesList().forEach(keyspaces::remove);
+        keyspaces.putAll(indexBy(delta.getSchema().getKeyspacesList(), KeyspaceDefinition::getName));
+        Map<ByteString, TableDefinition> tables = indexBy(base.getTablesList(), TableDefinition::getId);
+        delta.getRemovedTableIdsList().forEach(tables::remove);
+        tables.putAll(indexBy(delta.getSchema().getTablesList(), TableDefinition::getId));
+        return delta.getSchema().toBuilder()
+                .clearKeyspaces()
+                .addAllKeyspaces(keyspaces.values().stream()
+                        .sorted(Comparator.comparing(KeyspaceDefinition::getName))
+                        .toList())
+                .clearTables()
+                .addAllTables(tables.values().stream().sorted(TABLE_ORDER).toList())
+                .build();
+    }
+
+    private static <K, V> Map<K, V> indexBy(List<V> values, Function<V, K> getKey) {
+        Map<K, V> index = new LinkedHashMap<>(values.size() * 2);
+        values.forEach(value -> index.put(getKey.apply(value), value));
+        return index;
+    }
+}

@@ -1,0 +1,89 @@
+package io.schemafence.protocol.selection;
+
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * The tables that an operation applies to. A glob is matched, case-sensitively, against {@code keyspace.table}:
+ * {@code *} matches any characters and {@code ?} matches one. Globs are kept sorted and distinct, so selections that
+ * differ only in order are equal.
+ *
+ * @param includes a table must match one of these; empty selects every table
+ * @param excludes a table must match none of these
+ */
+public record TableSelection(List<String> includes, List<String> excludes) {
+    public static final TableSelection ALL = new TableSelection(List.of(), List.of());
+
+    private static final int MAX_GLOB_COUNT = 1_000;
+    private static final int MAX_GLOB_LENGTH = 512;
+
+    public TableSelection {
+        includes = normalizeGlobs("include", includes);
+        excludes = normalizeGlobs("exclude", excludes);
+    }
+
+    public boolean isWholeCluster() {
+        return includes.isEmpty() && excludes.isEmpty();
+    }
+
+    public boolean matches(String keyspace, String table) {
+        if (isWholeCluster()) {
+            return true;
+        }
+        String name = keyspace + "." + table;
+        return (includes.isEmpty() || matchesAnyGlob(includes, name)) && !matchesAnyGlob(excludes, name);
+    }
+
+    /** Returns the include globs that match none of {@code qualifiedNames}, each a {@code keyspace.table}. */
+    public List<String> findUnmatchedIncludes(Collection<String> qualifiedNames) {
+        return includes.stream()
+                .filter(glob -> qualifiedNames.stream().noneMatch(name -> matchesGlob(glob, name)))
+                .toList();
+    }
+
+    private static List<String> normalizeGlobs(String field, List<String> globs) {
+        if (globs.size() > MAX_GLOB_COUNT) {
+            throw new IllegalArgumentException(
+                    field + " has " + globs.size() + " globs; the limit is " + MAX_GLOB_COUNT);
+        }
+        for (String glob : globs) {
+            if (glob.length() > MAX_GLOB_LENGTH) {
+                throw new IllegalArgumentException(
+                        field + " glob has " + glob.length() + " characters; the limit is " + MAX_GLOB_LENGTH);
+            }
+            if (glob.chars().noneMatch(character -> ".*?".indexOf(character) >= 0)) {
+                throw new IllegalArgumentException(field + " glob '" + glob
+                        + "' cannot match any keyspace.table name; a whole keyspace is written KEYSPACE.*");
+            }
+        }
+        return globs.stream().distinct().sorted().toList();
+    }
+
+    private static boolean matchesAnyGlob(List<String> globs, String name) {
+        return globs.stream().anyMatch(glob -> matchesGlob(glob, name));
+    }
+
+    /** Backtracks only to the last star, so no glob takes exponential time as it can in a regular expression. */
+    private static boolean matchesGlob(String glob, String name) {
+        int globIndex = 0;
+        int nameIndex = 0;
+        int starIndex = -1;
+        int starMatchEnd = 0;
+        while (nameIndex < name.length()) {
+            boolean inGlob = globIndex < glob.length();
+            if (inGlob && glob.charAt(globIndex) == '*') {
+                starIndex = globIndex++;
+                starMatchEnd = nameIndex;
+            } else if (inGlob && (glob.charAt(globIndex) == '?' || glob.charAt(globIndex) == name.charAt(nameIndex))) {
+                globIndex++;
+                nameIndex++;
+            } else if (starIndex >= 0) {
+                globIndex = starIndex + 1;
+                nameIndex = ++starMatchEnd;
+            } else {
+                return false;
+            }
+        }
+        return glob.chars().skip(globIndex).allMatch(character -> character == '*');
+    }
+}

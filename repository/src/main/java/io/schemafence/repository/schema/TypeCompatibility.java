@@ -1,0 +1,76 @@
+package io.schemafence.repository.schema;
+
+import io.schemafence.protocol.format.DataType;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+
+/** The ways in which Cassandra lets a column's defined type differ from the type with which a file was written. */
+final class TypeCompatibility {
+    /** By native type, the other native types whose dropped columns Cassandra lets it replace. */
+    private static final Map<String, Set<String>> REPLACEABLE_TYPES = Map.of(
+            "text", Set.of("ascii"),
+            "uuid", Set.of("timeuuid"),
+            "bigint", Set.of("timestamp"),
+            "timestamp", Set.of("bigint"),
+            "time", Set.of("bigint", "timestamp"),
+            "date", Set.of("int"),
+            "varint", Set.of("int", "bigint", "timestamp"));
+
+    private TypeCompatibility() {}
+
+    static boolean describesKey(DataType defined, DataType written) {
+        return defined.getReversed() == written.getReversed() && isSameOrExtended(defined, written);
+    }
+
+    static boolean describesLiveCells(DataType defined, DataType written) {
+        return defined.getMultiCell() == written.getMultiCell() && isSameOrExtended(defined, written);
+    }
+
+    /**
+     * A drop record keeps only the last type of a name that was added and dropped several times, and keeps a user type,
+     * frozen or not, as a tuple.
+     */
+    static boolean describesDroppedCells(DataType recorded, DataType written) {
+        return (recorded.getMultiCell() == written.getMultiCell() || written.getKind() == DataType.Kind.USER)
+                && canReplace(recorded, written);
+    }
+
+    /** A live column's type changes only when a user type in it gains a field or has one renamed. */
+    private static boolean isSameOrExtended(DataType defined, DataType written) {
+        boolean userType = defined.getKind() == DataType.Kind.USER;
+        return defined.getKind() == written.getKind()
+                && (userType
+                        || (defined.getName().equals(written.getName())
+                                && defined.getParametersCount() == written.getParametersCount()))
+                && matchesParameters(defined, written, TypeCompatibility::isSameOrExtended);
+    }
+
+    private static boolean canReplace(DataType later, DataType earlier) {
+        return switch (later.getKind()) {
+            case NATIVE, CUSTOM ->
+                later.getName().equals("blob")
+                        || (earlier.getKind() == later.getKind()
+                                && (later.getName().equals(earlier.getName())
+                                        || REPLACEABLE_TYPES
+                                                .getOrDefault(later.getName(), Set.of())
+                                                .contains(earlier.getName())));
+            case TUPLE, USER ->
+                (earlier.getKind() == DataType.Kind.TUPLE || earlier.getKind() == DataType.Kind.USER)
+                        && matchesParameters(later, earlier, TypeCompatibility::canReplace);
+            case LIST, SET, MAP, VECTOR ->
+                earlier.getKind() == later.getKind()
+                        && matchesParameters(later, earlier, TypeCompatibility::canReplace);
+            case KIND_UNSPECIFIED, UNRECOGNIZED -> false;
+        };
+    }
+
+    private static boolean matchesParameters(
+            DataType later, DataType earlier, BiPredicate<DataType, DataType> relation) {
+        return later.getDimension() == earlier.getDimension()
+                && later.getParametersCount() >= earlier.getParametersCount()
+                && IntStream.range(0, earlier.getParametersCount())
+                        .allMatch(index -> relation.test(later.getParameters(index), earlier.getParameters(index)));
+    }
+}
