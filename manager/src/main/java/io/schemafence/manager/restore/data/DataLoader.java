@@ -1,0 +1,144 @@
+package io.schemafence.manager.restore.data;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import io.schemafence.protocol.agent.AwaitRestoreRequest.Milestone;
+import io.schemafence.protocol.agent.ImportTablesRequest;
+import io.schemafence.protocol.agent.KeyspaceStagingPlan;
+import io.schemafence.protocol.agent.RestoreEstimate;
+import io.schemafence.protocol.agent.StagingPlan;
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.id.Epoch;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.protocol.id.TableId;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * Loads the data of one restore on all target nodes.
+ *
+ * <p>Every method is idempotent, so a manager that takes over repeats them in the same order. Restarts of agents and
+ * nodes are waited for. Any other failure throws {@link DataLoadException}. Only {@link #getProgress} may be called
+ * concurrently with another method.
+ */
+public final class DataLoader {
+    private final RestoreId restoreId;
+    private final List<TableLoad> tables;
+    private final List<NodeLoader> nodes;
+
+    public DataLoader(
+            RestoreId restoreId, BlobReference rootManifest, List<TableLoad> tables, List<TargetNode> targetNodes) {
+        this.restoreId = restoreId;
+        this.tables = List.copyOf(tables);
+        StagingPlan plan = StagingPlan.newBuilder()
+                .setRestoreId(restoreId.value())
+                .setRootManifest(rootManifest)
+                .addAllKeyspaces(groupTables(tables))
+                .build();
+        this.nodes =
+                targetNodes.stream().map(node -> new NodeLoader(node, plan)).toList();
+    }
+
+    /** Returns each node's expected bytes and free space. Changes nothing, and fails at once if a node is down. */
+    public Map<HostId, RestoreEstimate> estimateSizes() throws InterruptedException {
+        Map<HostId, RestoreEstimate> estimates = new ConcurrentHashMap<>();
+        runOnAllNodes(node -> estimates.put(node.getHostId(), node.estimateSize()));
+        return estimates;
+    }
+
+    /** Starts the download. The target keyspaces and tables need not exist. */
+    public void startStaging() throws InterruptedException {
+        runOnAllNodes(NodeLoader::startStaging);
+    }
+
+    /** Returns when every table is downloaded, verified and on the disk of every node. */
+    public void awaitStaged() throws InterruptedException {
+        runOnAllNodes(node -> node.awaitMilestone(Milestone.STAGED));
+    }
+
+    /** Lets the nodes import the tables, which exist at {@code epoch}. Does not wait for the import. */
+    public void releaseTables(Collection<TableId> targetIds, Epoch epoch) throws InterruptedException {
+        Set<TableId> released = Set.copyOf(targetIds);
+        ImportTablesRequest.Builder builder =
+                ImportTablesRequest.newBuilder().setRestoreId(restoreId.value()).setEpoch(epoch.value());
+        for (TableLoad table : tables) {
+            if (released.contains(table.targetId())) {
+                builder.addTablesBuilder()
+                        .setSourceTableId(table.source().getId())
+                        .setTargetTableId(table.targetId().toBytes());
+            }
+        }
+        ImportTablesRequest request = builder.build();
+        runOnAllNodes(node -> node.releaseTables(request));
+    }
+
+    /** Returns when every released table is durable and readable on every node. */
+    public void awaitImported() throws InterruptedException {
+        runOnAllNodes(node -> node.awaitMilestone(Milestone.IMPORTED));
+    }
+
+    /** Stops the nodes' work and deletes their staging directories. An unreachable node is logged and skipped. */
+    public void endRestore() throws InterruptedException {
+        runOnAllNodes(NodeLoader::endRestore);
+    }
+
+    /** Returns what the nodes reported last, during one of the methods that wait. */
+    public LoadProgress getProgress() {
+        return LoadProgress.combineNodes(
+                nodes.stream().map(NodeLoader::getProgress).toList());
+    }
+
+    private static List<KeyspaceStagingPlan> groupTables(List<TableLoad> tables) {
+        Map<KeyspaceStagingPlan, KeyspaceStagingPlan.Builder> groups = new LinkedHashMap<>();
+        for (TableLoad table : tables) {
+            KeyspaceStagingPlan key = KeyspaceStagingPlan.newBuilder()
+                    .setSourceKeyspace(table.source().getKeyspace())
+                    .putAllTargetReplication(table.targetReplication())
+                    .build();
+            TableDefinition renamed = table.source().toBuilder()
+                    .setKeyspace(table.targetKeyspace())
+                    .setName(table.targetName())
+                    .build();
+            groups.computeIfAbsent(key, KeyspaceStagingPlan::toBuilder).addTableDefinitions(renamed.toByteString());
+        }
+        return groups.values().stream().map(KeyspaceStagingPlan.Builder::build).toList();
+    }
+
+    /** Runs the action on all nodes at once. The first failure interrupts the others. */
+    private void runOnAllNodes(NodeAction action) throws InterruptedException {
+        ExecutorService executor = Executors.newCachedThreadPool();
+        try {
+            CompletionService<NodeLoader> completions = new ExecutorCompletionService<>(executor);
+            for (NodeLoader node : nodes) {
+                var unused = completions.submit(() -> {
+                    action.run(node);
+                    return node;
+                });
+            }
+            for (int index = 0; index < nodes.size(); index++) {
+                completions.take().get();
+            }
+        } catch (ExecutionException e) {
+            Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
+            throw new IllegalStateException(e);
+        } finally {
+            executor.shutdownNow();
+        }
+    }
+
+    private interface NodeAction {
+        void run(NodeLoader node) throws InterruptedException;
+    }
+}

@@ -1,0 +1,152 @@
+package io.schemafence.manager.restore.data;
+
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.schemafence.protocol.agent.AwaitRestoreRequest;
+import io.schemafence.protocol.agent.AwaitRestoreRequest.Milestone;
+import io.schemafence.protocol.agent.EndRestoreRequest;
+import io.schemafence.protocol.agent.ImportTablesRequest;
+import io.schemafence.protocol.agent.NodeRestoreGrpc;
+import io.schemafence.protocol.agent.NodeRestoreGrpc.NodeRestoreBlockingStub;
+import io.schemafence.protocol.agent.NodeRestoreProgress;
+import io.schemafence.protocol.agent.RestoreEstimate;
+import io.schemafence.protocol.agent.StagingPlan;
+import io.schemafence.protocol.id.HostId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Calls one agent, and repeats the earlier calls when that agent or its node has restarted. */
+final class NodeLoader {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeLoader.class);
+    private static final Duration CALL_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+    /** Long enough for the restart of a node with thousands of tables. */
+    private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(15);
+
+    private static final Set<Status.Code> TRANSIENT_CODES = Set.of(
+            Status.Code.UNAVAILABLE,
+            Status.Code.DEADLINE_EXCEEDED,
+            Status.Code.NOT_FOUND,
+            Status.Code.CANCELLED,
+            Status.Code.UNKNOWN);
+
+    private final TargetNode node;
+    private final StagingPlan plan;
+    private final List<ImportTablesRequest> releases = new ArrayList<>();
+    private boolean planSent;
+    private int sentReleaseCount;
+    private volatile NodeRestoreProgress progress = NodeRestoreProgress.getDefaultInstance();
+
+    NodeLoader(TargetNode node, StagingPlan clusterPlan) {
+        this.node = node;
+        this.plan = node.onlySource()
+                .map(source -> clusterPlan.toBuilder()
+                        .setOnlySourceHostId(source.toBytes())
+                        .build())
+                .orElse(clusterPlan);
+    }
+
+    HostId getHostId() {
+        return node.hostId();
+    }
+
+    NodeRestoreProgress getProgress() {
+        return progress;
+    }
+
+    RestoreEstimate estimateSize() {
+        try {
+            return createStub().estimateRestore(plan);
+        } catch (StatusRuntimeException e) {
+            throw new DataLoadException(node, String.valueOf(e.getMessage()));
+        }
+    }
+
+    void startStaging() throws InterruptedException {
+        callWithRetries(() -> true);
+    }
+
+    void releaseTables(ImportTablesRequest release) throws InterruptedException {
+        releases.add(release);
+        startStaging();
+    }
+
+    void awaitMilestone(Milestone milestone) throws InterruptedException {
+        AwaitRestoreRequest request = AwaitRestoreRequest.newBuilder()
+                .setRestoreId(plan.getRestoreId())
+                .setMilestone(milestone)
+                .setTimeoutMillis(POLL_TIMEOUT.toMillis())
+                .build();
+        boolean reached = false;
+        while (!reached) {
+            reached = callWithRetries(() -> pollMilestone(request));
+        }
+    }
+
+    void endRestore() {
+        try {
+            createStub()
+                    .endRestore(EndRestoreRequest.newBuilder()
+                            .setRestoreId(plan.getRestoreId())
+                            .build());
+        } catch (StatusRuntimeException e) {
+            LOG.warn(
+                    "Node {} has not deleted the staging directory of {}: {}",
+                    node.address(),
+                    plan.getRestoreId(),
+                    e.getMessage());
+        }
+    }
+
+    private boolean pollMilestone(AwaitRestoreRequest request) {
+        NodeRestoreProgress reply = createStub().awaitRestore(request);
+        progress = reply;
+        if (reply.getRetryable()) {
+            throw Status.UNAVAILABLE.withDescription(reply.getFailure()).asRuntimeException();
+        }
+        if (!reply.getFailure().isEmpty()) {
+            throw new DataLoadException(node, reply.getFailure());
+        }
+        return reply.getMilestoneReached();
+    }
+
+    private boolean callWithRetries(BooleanSupplier call) throws InterruptedException {
+        long deadline = System.nanoTime() + OUTAGE_TIMEOUT.toNanos();
+        while (true) {
+            try {
+                sendPendingRequests();
+                return call.getAsBoolean();
+            } catch (StatusRuntimeException e) {
+                if (!TRANSIENT_CODES.contains(e.getStatus().getCode()) || System.nanoTime() - deadline > 0) {
+                    throw new DataLoadException(node, String.valueOf(e.getMessage()));
+                }
+                if (planSent) {
+                    LOG.warn("Resuming {} on node {} after: {}", plan.getRestoreId(), node.address(), e.getMessage());
+                }
+                planSent = false;
+                sentReleaseCount = 0;
+                Thread.sleep(RETRY_DELAY.toMillis());
+            }
+        }
+    }
+
+    private void sendPendingRequests() {
+        if (!planSent) {
+            createStub().stageTables(plan);
+            planSent = true;
+        }
+        for (; sentReleaseCount < releases.size(); sentReleaseCount++) {
+            createStub().importTables(releases.get(sentReleaseCount));
+        }
+    }
+
+    private NodeRestoreBlockingStub createStub() {
+        return NodeRestoreGrpc.newBlockingStub(node.channel()).withDeadlineAfter(CALL_TIMEOUT);
+    }
+}
