@@ -1,0 +1,134 @@
+package io.schemafence.plugin.schema;
+
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import com.google.common.collect.MapMaker;
+import com.google.common.collect.Streams;
+import com.google.protobuf.ByteString;
+import io.schemafence.protocol.format.ClusterSchema;
+import io.schemafence.protocol.format.DroppedColumnDefinition;
+import io.schemafence.protocol.format.IndexDefinition;
+import io.schemafence.protocol.format.KeyspaceDefinition;
+import io.schemafence.protocol.format.StandaloneTable;
+import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.format.TableOptions;
+import io.schemafence.protocol.format.ViewDefinition;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.schema.FillMark;
+import io.schemafence.protocol.schema.TableDependencies;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.apache.cassandra.schema.IndexMetadata;
+import org.apache.cassandra.schema.KeyspaceMetadata;
+import org.apache.cassandra.schema.TableMetadata;
+import org.apache.cassandra.schema.ViewMetadata;
+import org.apache.cassandra.tcm.ClusterMetadata;
+
+/**
+ * Converts Cassandra's schema to the stored form. Cassandra's metadata objects are immutable and shared between epochs,
+ * so results are cached by object identity and a conversion costs only what changed. Thread-safe.
+ */
+public final class SchemaConverter {
+    private final Map<TableMetadata, TableDefinition> tables =
+            new MapMaker().weakKeys().makeMap();
+    private final Map<KeyspaceMetadata, ConvertedKeyspace> keyspaces =
+            new MapMaker().weakKeys().makeMap();
+    private final Interner<TableOptions> options = Interners.newWeakInterner();
+
+    private record ConvertedKeyspace(KeyspaceDefinition definition, List<TableDefinition> tables) {}
+
+    public ClusterSchema convertSchema(ClusterMetadata metadata) {
+        return convertSchema(metadata, keyspace -> true);
+    }
+
+    ClusterSchema convertSchema(ClusterMetadata metadata, Predicate<String> keyspaceFilter) {
+        ClusterSchema.Builder schema = ClusterSchema.newBuilder()
+                .setEpoch(metadata.epoch.getEpoch())
+                .setPartitioner(metadata.partitioner.getClass().getName());
+        metadata.schema.getKeyspaces().stream()
+                .filter(keyspace -> keyspaceFilter.test(keyspace.name))
+                .sorted(Comparator.comparing(keyspace -> keyspace.name))
+                .map(keyspace -> keyspaces.computeIfAbsent(keyspace, this::convertKeyspace))
+                .forEach(keyspace -> schema.addKeyspaces(keyspace.definition()).addAllTables(keyspace.tables()));
+        return schema.build();
+    }
+
+    /** Converts a table. A view's {@code view} field stays unset, because only its keyspace holds that. */
+    public TableDefinition convertTable(TableMetadata table) {
+        return tables.computeIfAbsent(table, this::buildTable);
+    }
+
+    TableDefinition convertTable(KeyspaceMetadata keyspace, TableMetadata table) {
+        TableDefinition definition = convertTable(table);
+        return keyspace.views
+                .get(table.name)
+                .map(view -> definition.toBuilder().setView(convertView(view)).build())
+                .orElse(definition);
+    }
+
+    public StandaloneTable convertStandaloneTable(KeyspaceMetadata keyspace, TableMetadata table) {
+        TableDefinition definition = convertTable(keyspace, table);
+        return StandaloneTable.newBuilder()
+                .setKeyspace(
+                        TableDependencies.retainUsed(KeyspaceConverter.convertKeyspace(keyspace), List.of(definition)))
+                .setTable(definition)
+                .build();
+    }
+
+    static ByteString convertId(org.apache.cassandra.schema.TableId id) {
+        return new TableId(id.asUUID()).toBytes();
+    }
+
+    private ConvertedKeyspace convertKeyspace(KeyspaceMetadata keyspace) {
+        return new ConvertedKeyspace(
+                KeyspaceConverter.convertKeyspace(keyspace),
+                Streams.stream(keyspace.tablesAndViews())
+                        .sorted(Comparator.comparing(table -> table.name))
+                        .map(table -> convertTable(keyspace, table))
+                        .toList());
+    }
+
+    private TableDefinition buildTable(TableMetadata table) {
+        TableDefinition.Builder result = TableDefinition.newBuilder()
+                .setId(convertId(table.id))
+                .setKeyspace(table.keyspace)
+                .setName(table.name)
+                .setOptions(options.intern(OptionConverter.convertTableOptions(table)));
+        ColumnConverter.sortColumns(table.columns())
+                .forEach(column -> result.addColumns(ColumnConverter.convertColumn(column)));
+        table.droppedColumns.values().stream()
+                .map(ColumnConverter::convertDroppedColumn)
+                .sorted(Comparator.comparing(DroppedColumnDefinition::getName))
+                .forEach(result::addDroppedColumns);
+        table.indexes.stream()
+                .sorted(Comparator.comparing(index -> index.name))
+                .forEach(index -> result.addIndexes(convertIndex(index)));
+        Streams.stream(table.triggers)
+                .sorted(Comparator.comparing(trigger -> trigger.name))
+                .forEach(trigger -> result.putTriggers(trigger.name, trigger.classOption));
+        table.flags.stream().map(Enum::name).sorted().forEach(result::addFlags);
+        ColumnConverter.convertAnnotations(table.params.comment, table.params.securityLabel)
+                .ifPresent(result::setAnnotations);
+        return FillMark.decode(result.build());
+    }
+
+    private static IndexDefinition convertIndex(IndexMetadata index) {
+        return IndexDefinition.newBuilder()
+                .setName(index.name)
+                .setKind(index.kind.name())
+                .putAllOptions(new TreeMap<>(index.options))
+                .build();
+    }
+
+    private static ViewDefinition convertView(ViewMetadata view) {
+        return ViewDefinition.newBuilder()
+                .setBaseTableId(convertId(view.baseTableId))
+                .setBaseTableName(view.baseTableName)
+                .setIncludeAllColumns(view.includeAllColumns)
+                .setWhereClause(view.whereClause.toCQLString())
+                .build();
+    }
+}

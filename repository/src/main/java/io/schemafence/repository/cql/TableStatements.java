@@ -1,0 +1,145 @@
+package io.schemafence.repository.cql;
+
+import static io.schemafence.repository.cql.CqlText.qualifyName;
+import static io.schemafence.repository.cql.CqlText.quoteIdentifier;
+import static io.schemafence.repository.cql.CqlText.quoteText;
+
+import io.schemafence.protocol.format.ColumnDefinition;
+import io.schemafence.protocol.format.ColumnKind;
+import io.schemafence.protocol.format.DroppedColumnDefinition;
+import io.schemafence.protocol.format.TableDefinition;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Generates the statements that give a table or view its definition. A table can need several: it is created with its
+ * dropped columns, which are then dropped at their original timestamps. Constraints are added afterwards, because
+ * CREATE TABLE rejects some that ALTER TABLE accepts.
+ */
+public final class TableStatements {
+    private TableStatements() {}
+
+    /** Creates the table without indexes and triggers. It gets the definition's ID unless that is empty. */
+    public static List<String> renderCreation(TableDefinition table) {
+        if (table.hasView()) {
+            return List.of(CreateStatement.renderView(table));
+        }
+        TableDefinition initial = deriveInitialDefinition(table);
+        List<String> statements = new ArrayList<>(List.of(CreateStatement.renderTable(initial)));
+        statements.addAll(renderRemainingCreation(initial, table));
+        return statements;
+    }
+
+    /** Completes a creation that was interrupted after any of its statements, which left {@code current}. */
+    public static List<String> renderRemainingCreation(TableDefinition current, TableDefinition expected) {
+        String alter = "ALTER TABLE " + qualifyName(expected);
+        List<String> statements = new ArrayList<>();
+        Map<String, ColumnDefinition> liveColumns = new HashMap<>();
+        current.getColumnsList().forEach(column -> liveColumns.put(column.getName(), column));
+        Set<String> droppedNames = getDroppedNames(current);
+        for (DroppedColumnDefinition dropped : expected.getDroppedColumnsList()) {
+            if (!droppedNames.contains(dropped.getName())) {
+                liveColumns.remove(dropped.getName());
+                statements.add(alter + " DROP " + quoteIdentifier(dropped.getName()) + " USING TIMESTAMP "
+                        + dropped.getDroppedAtMicros());
+            }
+        }
+        for (int index = 0; index < expected.getColumnsCount(); index++) {
+            ColumnDefinition column = expected.getColumns(index);
+            ColumnDefinition existing = isKey(column) ? current.getColumns(index) : liveColumns.get(column.getName());
+            if (existing == null) {
+                statements.add(alter + " ADD " + CreateStatement.renderColumn(expected, column));
+                existing = ColumnDefinition.getDefaultInstance();
+            } else if (!existing.getName().equals(column.getName())) {
+                statements.add(alter + " RENAME " + quoteIdentifier(existing.getName()) + " TO "
+                        + quoteIdentifier(column.getName()));
+            }
+            statements.addAll(renderColumnDetails(expected, existing, column));
+        }
+        statements.addAll(CqlText.renderAnnotations(
+                "TABLE " + qualifyName(expected),
+                current.getAnnotations(),
+                expected.getAnnotations().toBuilder().clearComment().build()));
+        return statements;
+    }
+
+    /** Creates the indexes and triggers of {@code table}. */
+    public static List<String> renderIndexesAndTriggers(TableDefinition table) {
+        List<String> statements = new ArrayList<>();
+        table.getIndexesList().forEach(index -> statements.add(CreateStatement.renderIndex(table, index)));
+        new TreeMap<>(table.getTriggersMap())
+                .forEach((name, className) -> statements.add("CREATE TRIGGER " + quoteIdentifier(name) + " ON "
+                        + qualifyName(table) + " USING " + quoteText(className)));
+        return statements;
+    }
+
+    public static String renderCommentAndCompaction(TableDefinition table) {
+        return "ALTER TABLE " + qualifyName(table) + " WITH comment = "
+                + quoteText(table.getAnnotations().getComment()) + " AND compaction = "
+                + CqlText.renderMap(table.getOptions().getCompactionMap());
+    }
+
+    public static String renderDrop(TableDefinition table) {
+        return (table.hasView() ? "DROP MATERIALIZED VIEW " : "DROP TABLE ") + qualifyName(table);
+    }
+
+    private static List<String> renderColumnDetails(
+            TableDefinition table, ColumnDefinition current, ColumnDefinition expected) {
+        if (expected.getConstraintsCount() == 0 && !expected.hasAnnotations()) {
+            return List.of();
+        }
+        String name = quoteIdentifier(expected.getName());
+        List<String> statements = new ArrayList<>();
+        if (current.getConstraintsCount() == 0 && expected.getConstraintsCount() > 0) {
+            statements.add("ALTER TABLE " + qualifyName(table) + " ALTER " + name + " CHECK "
+                    + String.join(" AND ", expected.getConstraintsList()));
+        }
+        statements.addAll(CqlText.renderAnnotations(
+                "COLUMN " + qualifyName(table) + "." + name, current.getAnnotations(), expected.getAnnotations()));
+        return statements;
+    }
+
+    /** Returns the result of CREATE TABLE. A key column that has a dropped column's name gets a temporary one. */
+    private static TableDefinition deriveInitialDefinition(TableDefinition table) {
+        Set<String> droppedNames = getDroppedNames(table);
+        Set<String> usedNames = new HashSet<>(droppedNames);
+        table.getColumnsList().forEach(column -> usedNames.add(column.getName()));
+        TableDefinition.Builder initial = table.toBuilder().clearColumns().clearDroppedColumns();
+        initial.getAnnotationsBuilder().clearSecurityLabel();
+        for (ColumnDefinition column : table.getColumnsList()) {
+            ColumnDefinition.Builder plain =
+                    column.toBuilder().clearConstraints().clearAnnotations();
+            if (!droppedNames.contains(column.getName())) {
+                initial.addColumns(plain);
+            } else if (isKey(column)) {
+                while (!usedNames.add(plain.getName())) {
+                    plain.setName(plain.getName() + "_key");
+                }
+                initial.addColumns(plain);
+            }
+        }
+        for (DroppedColumnDefinition dropped : table.getDroppedColumnsList()) {
+            initial.addColumns(ColumnDefinition.newBuilder()
+                    .setName(dropped.getName())
+                    .setKind(dropped.getKind())
+                    .setType(dropped.getType()));
+        }
+        return initial.build();
+    }
+
+    private static Set<String> getDroppedNames(TableDefinition table) {
+        return Set.copyOf(table.getDroppedColumnsList().stream()
+                .map(DroppedColumnDefinition::getName)
+                .toList());
+    }
+
+    private static boolean isKey(ColumnDefinition column) {
+        return column.getKind() == ColumnKind.COLUMN_KIND_PARTITION_KEY
+                || column.getKind() == ColumnKind.COLUMN_KIND_CLUSTERING;
+    }
+}
