@@ -10,13 +10,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** Renders a schema as a script for people and for cqlsh. */
 public final class SchemaScript {
-    private static final Set<String> SYSTEM_KEYSPACES =
-            Set.of("system_auth", "system_cluster_metadata", "system_distributed", "system_traces");
-
     private SchemaScript() {}
 
     /** Omits system keyspaces, which every cluster has, and table IDs, which collide between clusters. */
@@ -26,7 +22,7 @@ public final class SchemaScript {
                 .collect(groupingBy(TableDefinition::getKeyspace));
         List<String> statements = new ArrayList<>();
         for (KeyspaceDefinition keyspace : schema.getKeyspacesList()) {
-            if (SYSTEM_KEYSPACES.contains(keyspace.getName())) {
+            if (SystemKeyspaces.contains(keyspace.getName())) {
                 continue;
             }
             statements.addAll(KeyspaceStatements.renderCreation(keyspace));
