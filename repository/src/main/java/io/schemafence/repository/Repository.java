@@ -1,0 +1,89 @@
+package io.schemafence.repository;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.schemafence.repository.catalog.Catalog;
+import io.schemafence.repository.s3.S3ObjectStore;
+import io.schemafence.repository.store.FileObjectStore;
+import io.schemafence.repository.store.HedgingObjectStore;
+import io.schemafence.repository.store.ObjectStore;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An open repository: its object store, with encryption applied, and its catalog. Thread-safe. */
+public final class Repository implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Repository.class);
+
+    private final ValidatingObjectStore store;
+    private final Catalog catalog;
+    private final ExecutorService checkpointExecutor = Executors.newSingleThreadExecutor(new ThreadFactoryBuilder()
+            .setDaemon(true)
+            .setNameFormat("catalog-checkpoint")
+            .build());
+
+    Repository(ObjectStore rawStore, RepositorySettings settings) {
+        store = new ValidatingObjectStore(rawStore, settings, true);
+        catalog = new Catalog(store, Clock.systemUTC(), checkpointExecutor);
+    }
+
+    /**
+     * Opens a repository for a command, and checks its format version and key. Nothing is written unless the caller
+     * writes. A repository that has not been created yet is empty.
+     */
+    public static Repository openForReading(RepositorySettings settings) {
+        Repository repository = openForWriting(settings);
+        try {
+            if (!repository.store.checkDescriptor()) {
+                LOGGER.warn("Nothing has been written to repository {} yet", settings.uri());
+            }
+            return repository;
+        } catch (RuntimeException e) {
+            repository.close();
+            throw e;
+        }
+    }
+
+    /** Opens a repository for a manager, without a request. The first write calls {@link #checkWritable}. */
+    public static Repository openForWriting(RepositorySettings settings) {
+        return new Repository(openRawStore(settings), settings);
+    }
+
+    /** Opens only the store, for an agent, without a request. Writes fail until a manager has created the repository. */
+    public static ObjectStore openStore(RepositorySettings settings) {
+        return new ValidatingObjectStore(openRawStore(settings), settings, false);
+    }
+
+    /**
+     * Creates the repository if it does not exist. After one success, it sends no request.
+     *
+     * @throws StoreException if the store is read-only or lacks conditional writes, or the format or the key is wrong
+     */
+    public void checkWritable() {
+        store.checkWritable();
+    }
+
+    public ObjectStore getStore() {
+        return store;
+    }
+
+    public Catalog getCatalog() {
+        return catalog;
+    }
+
+    @Override
+    public void close() {
+        MoreExecutors.shutdownAndAwaitTermination(checkpointExecutor, Duration.ofSeconds(10));
+        store.close();
+    }
+
+    private static ObjectStore openRawStore(RepositorySettings settings) {
+        return settings.uri().getScheme().equals("file")
+                ? new FileObjectStore(Path.of(settings.uri()))
+                : new HedgingObjectStore(new S3ObjectStore(settings.uri(), settings.s3()));
+    }
+}

@@ -1,0 +1,33 @@
+package io.schemafence.repository;
+
+import io.schemafence.repository.store.S3Settings;
+import java.net.URI;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a repository is and how it is protected.
+ *
+ * @param uri {@code file:///path} or {@code s3://bucket/prefix}
+ * @param s3 ignored for a directory
+ * @param encryptionKeyFile a Tink keyset for client-side encryption, or null for an unencrypted repository
+ */
+public record RepositorySettings(
+        URI uri, S3Settings s3, @Nullable Path encryptionKeyFile) {
+    public RepositorySettings {
+        if (uri.getRawAuthority() != null && uri.getRawAuthority().contains("@")) {
+            throw new IllegalArgumentException("repository uri must not contain credentials");
+        }
+        boolean isDirectory = "file".equals(uri.getScheme()) && uri.getAuthority() == null && !uri.isOpaque();
+        boolean isBucket = "s3".equals(uri.getScheme()) && uri.getAuthority() != null && uri.getPort() < 0;
+        if (!(isDirectory || isBucket) || uri.getQuery() != null || uri.getFragment() != null) {
+            throw new IllegalArgumentException(
+                    "repository uri must be file:///path or s3://bucket/prefix, but is " + uri);
+        }
+    }
+
+    /** Returns the settings of an unencrypted repository in a directory. */
+    public static RepositorySettings forDirectory(Path directory) {
+        return new RepositorySettings(directory.toAbsolutePath().toUri(), S3Settings.DEFAULT, null);
+    }
+}

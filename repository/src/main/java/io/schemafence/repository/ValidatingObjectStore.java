@@ -1,0 +1,111 @@
+package io.schemafence.repository;
+
+import io.schemafence.repository.encryption.EncryptingObjectStore;
+import io.schemafence.repository.store.ForwardingObjectStore;
+import io.schemafence.repository.store.ObjectContent;
+import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.StoreException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.Optional;
+
+/**
+ * Checks the repository's descriptor before the first read, and that the repository exists before the first write.
+ * Checking on first use lets a service start during a store outage, and with read-only credentials.
+ */
+final class ValidatingObjectStore extends ForwardingObjectStore {
+    private static final String PROBE_KEY = ObjectKeys.CATALOG_PREFIX + "probe";
+
+    private final ObjectStore rawStore;
+    private final RepositorySettings settings;
+    private final boolean mayInitialize;
+    private volatile boolean descriptorChecked;
+    private volatile boolean writable;
+
+    ValidatingObjectStore(ObjectStore rawStore, RepositorySettings settings, boolean mayInitialize) {
+        super(
+                settings.encryptionKeyFile() == null
+                        ? rawStore
+                        : new EncryptingObjectStore(rawStore, settings.encryptionKeyFile()));
+        this.rawStore = rawStore;
+        this.settings = settings;
+        this.mayInitialize = mayInitialize;
+    }
+
+    /** Returns false if the repository has not been created. */
+    boolean checkDescriptor() {
+        if (!descriptorChecked) {
+            rawStore.find(RepositoryDescriptor.KEY).ifPresent(content -> {
+                RepositoryDescriptor.checkContent(content, settings);
+                descriptorChecked = true;
+            });
+        }
+        return descriptorChecked;
+    }
+
+    void checkWritable() {
+        if (writable) {
+            return;
+        }
+        if (mayInitialize) {
+            boolean exists = checkDescriptor();
+            checkConditionalWrites();
+            if (!exists) {
+                rawStore.createIfAbsent(RepositoryDescriptor.KEY, RepositoryDescriptor.createContent(settings));
+            }
+        }
+        if (!checkDescriptor()) {
+            throw new StoreException("There is no repository at " + settings.uri()
+                    + ". Agents and managers need the same repository, and a directory must be mounted on every host");
+        }
+        writable = true;
+    }
+
+    @Override
+    public void put(String key, ObjectContent content) {
+        if (content.getLength() > MAX_OBJECT_SIZE) {
+            throw new IllegalArgumentException(
+                    "Object " + key + " has " + content.getLength() + " bytes; the limit is " + MAX_OBJECT_SIZE);
+        }
+        checkWritable();
+        super.put(key, content);
+    }
+
+    @Override
+    public boolean createIfAbsent(String key, byte[] content) {
+        checkWritable();
+        return super.createIfAbsent(key, content);
+    }
+
+    @Override
+    public Optional<byte[]> find(String key) {
+        checkDescriptor();
+        return super.find(key);
+    }
+
+    @Override
+    public InputStream openRange(String key, long offset, long length) {
+        checkDescriptor();
+        return super.openRange(key, offset, length);
+    }
+
+    @Override
+    public byte[] readRange(String key, long offset, int length) {
+        checkDescriptor();
+        return getDelegate().readRange(key, offset, length);
+    }
+
+    private void checkConditionalWrites() {
+        boolean isCreated = createProbe();
+        if (isCreated && createProbe()) {
+            throw new StoreException(
+                    "The server of " + settings.uri() + " ignores If-None-Match, so two managers could overwrite"
+                            + " each other's catalog records. Use a server that supports conditional writes");
+        }
+    }
+
+    private boolean createProbe() {
+        return rawStore.createIfAbsent(PROBE_KEY, ObjectKeys.createToken().getBytes(StandardCharsets.UTF_8));
+    }
+}

@@ -1,0 +1,45 @@
+package io.schemafence.repository.catalog;
+
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.id.Epoch;
+import io.schemafence.protocol.id.HostId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The summary of a committed backup, which lets {@code list} work without reading a manifest.
+ *
+ * @param status restorable, incomplete or data-only
+ * @param schemaEpoch null exactly when the backup is data-only
+ */
+public record BackupResult(
+        BlobReference rootManifest,
+        BackupStatus status,
+        @Nullable Epoch schemaEpoch,
+        Coverage coverage,
+        List<MissingHost> missingNodes,
+        long totalBytes,
+        long uploadedBytes,
+        long repackedBytes) {
+    public BackupResult {
+        missingNodes = List.copyOf(missingNodes);
+        boolean isConsistent = switch (status) {
+            case RESTORABLE -> schemaEpoch != null && coverage != Coverage.INSUFFICIENT;
+            case INCOMPLETE -> schemaEpoch != null;
+            case DATA_ONLY -> schemaEpoch == null;
+            case RUNNING, FAILED, DAMAGED -> false;
+        };
+        if (!isConsistent) {
+            throw new IllegalArgumentException("A backup cannot be committed with status " + status + ", schemaEpoch "
+                    + schemaEpoch + " and coverage " + coverage);
+        }
+    }
+
+    /** A member of the cluster whose data the backup lacks. */
+    public record MissingHost(HostId hostId, String address) {}
+
+    /** Returns the host IDs of {@link #missingNodes}. */
+    public List<HostId> getMissingHostIds() {
+        return missingNodes.stream().map(MissingHost::hostId).toList();
+    }
+}

@@ -1,0 +1,57 @@
+package io.schemafence.repository.catalog;
+
+import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.StoredObject;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+
+/**
+ * Shows which lease holders are alive. Heartbeats are outside the log, whose records are permanent.
+ *
+ * <p>An observer considers a sender dead when its version has not changed for some time on the observer's own clock.
+ */
+public final class Heartbeats {
+    private static final String PREFIX = ObjectKeys.CATALOG_PREFIX + "heartbeats/";
+    private static final char VERSION_SEPARATOR = '.';
+
+    private final ObjectStore store;
+    private final Map<String, String> lastKeys = new ConcurrentHashMap<>();
+
+    public Heartbeats(ObjectStore store) {
+        this.store = store;
+    }
+
+    /** Changes the version of {@code sender}, which must be a valid key segment. */
+    public void sendHeartbeat(String sender) {
+        String key = PREFIX + sender + VERSION_SEPARATOR + ObjectKeys.createToken();
+        store.put(key, new byte[0]);
+        String previousKey = lastKeys.put(sender, key);
+        if (previousKey != null) {
+            store.delete(List.of(previousKey));
+        }
+    }
+
+    /** Returns an opaque version for each sender, with one request. */
+    public Map<String, String> readVersions() {
+        return store.list(PREFIX)
+                .map(StoredObject::key)
+                .collect(Collectors.toMap(Heartbeats::parseSender, key -> key, String::concat, TreeMap::new));
+    }
+
+    /** Deletes the heartbeats of a sender that has stopped or is considered dead. */
+    public void removeSender(String sender) {
+        lastKeys.remove(sender);
+        store.delete(store.list(PREFIX)
+                .map(StoredObject::key)
+                .filter(key -> parseSender(key).equals(sender))
+                .toList());
+    }
+
+    private static String parseSender(String key) {
+        return key.substring(PREFIX.length(), Math.max(PREFIX.length(), key.lastIndexOf(VERSION_SEPARATOR)));
+    }
+}

@@ -1,0 +1,94 @@
+package io.schemafence.repository.catalog;
+
+import io.schemafence.protocol.id.BackupId;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Records which backups may share objects.
+ *
+ * <p>A backup reuses only what it pinned, so the backups that reference one object are connected through pins, by
+ * backups that all reference it. If any protected backup references an object of an expired backup, then so does the
+ * first protected backup on such a path. Cleanup therefore reads only these nearest ones.
+ *
+ * @param groups hyperedges: every two members of a group are adjacent
+ */
+public record ReuseGraph(List<Group> groups) {
+    public ReuseGraph {
+        groups = List.copyOf(groups);
+    }
+
+    /**
+     * A committed backup with what it pinned, or the union of such groups around a removed backup.
+     *
+     * @param uploads partial uploads, by writer. They are separate vertices, because a protected writer does not
+     *     reference its own partial uploads and so must not end a search.
+     */
+    public record Group(List<BackupId> backups, List<BackupId> uploads) {
+        public Group {
+            backups = backups.stream().distinct().sorted().toList();
+            uploads = uploads.stream().distinct().sorted().toList();
+        }
+
+        private boolean containsVertex(BackupId id) {
+            return backups.contains(id) || uploads.contains(id);
+        }
+    }
+
+    /**
+     * Returns a subset of {@code protectedBackups}. If any protected backup references an object that one of
+     * {@code origins} wrote or references, then so does a member of the subset.
+     */
+    public Set<BackupId> findNearestProtected(Collection<BackupId> origins, Set<BackupId> protectedBackups) {
+        Set<BackupId> nearest = new TreeSet<>();
+        Set<BackupId> traversedBackups = new HashSet<>();
+        Set<BackupId> traversedUploads = new HashSet<>();
+        List<Group> unvisited = groups;
+        List<Group> reached = List.of(new Group(List.copyOf(origins), List.copyOf(origins)));
+        while (!reached.isEmpty()) {
+            for (Group group : reached) {
+                group.backups().forEach(id -> (protectedBackups.contains(id) ? nearest : traversedBackups).add(id));
+                traversedUploads.addAll(group.uploads());
+            }
+            Predicate<Group> isAdjacent = group -> group.backups().stream().anyMatch(traversedBackups::contains)
+                    || group.uploads().stream().anyMatch(traversedUploads::contains);
+            reached = unvisited.stream().filter(isAdjacent).toList();
+            unvisited = unvisited.stream().filter(isAdjacent.negate()).toList();
+        }
+        return nearest;
+    }
+
+    ReuseGraph addBackup(BackupId id, Pins pins) {
+        Group group = new Group(
+                Stream.concat(pins.backups().stream(), Stream.of(id)).toList(),
+                pins.partialUploads().stream().map(PartialUpload::backupId).toList());
+        return createGraph(groups.stream(), group);
+    }
+
+    /** Removes both vertices of a backup and keeps their neighbors connected. */
+    ReuseGraph removeBackup(BackupId id) {
+        Set<BackupId> backups = new HashSet<>();
+        Set<BackupId> uploads = new HashSet<>();
+        for (Group group : groups) {
+            if (group.containsVertex(id)) {
+                backups.addAll(group.backups());
+                uploads.addAll(group.uploads());
+            }
+        }
+        backups.remove(id);
+        uploads.remove(id);
+        return createGraph(
+                groups.stream().filter(group -> !group.containsVertex(id)),
+                new Group(List.copyOf(backups), List.copyOf(uploads)));
+    }
+
+    private static ReuseGraph createGraph(Stream<Group> existing, Group added) {
+        boolean hasEdge = added.backups().size() + added.uploads().size() > 1;
+        return new ReuseGraph((hasEdge ? Stream.concat(existing, Stream.of(added)) : existing).toList());
+    }
+}

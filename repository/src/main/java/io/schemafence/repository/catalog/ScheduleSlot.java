@@ -1,0 +1,6 @@
+package io.schemafence.repository.catalog;
+
+import java.time.Instant;
+
+/** One scheduled time of a named schedule. */
+public record ScheduleSlot(String scheduleName, Instant time) {}

@@ -1,0 +1,131 @@
+package io.schemafence.repository.encryption;
+
+import com.google.common.base.Suppliers;
+import io.schemafence.repository.store.ForwardingObjectStore;
+import io.schemafence.repository.store.ObjectContent;
+import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.StoredObject;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Encrypts and authenticates every object of another store. Offsets and sizes refer to the plaintext, and memory does
+ * not depend on an object's size. A changed key file takes effect within ten seconds.
+ */
+public final class EncryptingObjectStore extends ForwardingObjectStore {
+    private static final Duration KEY_RELOAD_INTERVAL = Duration.ofSeconds(10);
+
+    private final Supplier<SegmentCipher> currentCipher;
+
+    /**
+     * Reads the key file.
+     *
+     * @throws EncryptionKeyException if it is unreadable or invalid
+     */
+    public EncryptingObjectStore(ObjectStore delegate, Path keyFile) {
+        super(delegate);
+        currentCipher = Suppliers.memoizeWithExpiration(() -> new SegmentCipher(keyFile), KEY_RELOAD_INTERVAL);
+        Objects.requireNonNull(currentCipher.get());
+    }
+
+    /** Each attempt encrypts anew. That is safe, because the segments of any two attempts are interchangeable. */
+    @Override
+    public void put(String key, ObjectContent content) {
+        super.put(key, new ObjectContent() {
+            @Override
+            public long getLength() {
+                return SegmentCipher.getCiphertextLength(content.getLength());
+            }
+
+            @Override
+            public InputStream openStream() {
+                return encryptStream(key, content.openStream());
+            }
+        });
+    }
+
+    @Override
+    public boolean createIfAbsent(String key, byte[] content) {
+        return super.createIfAbsent(key, readAllBytes(encryptStream(key, new ByteArrayInputStream(content))));
+    }
+
+    @Override
+    public Optional<byte[]> find(String key) {
+        SegmentCipher cipher = currentCipher.get();
+        return super.find(key)
+                .map(ciphertext -> readAllBytes(new SegmentInputStream(
+                        new ByteArrayInputStream(ciphertext),
+                        SegmentCipher.CIPHERTEXT_SIZE,
+                        0,
+                        (index, segment) -> cipher.decryptSegment(key, index, segment))));
+    }
+
+    @Override
+    public InputStream openRange(String key, long offset, long length) {
+        if (length == 0) {
+            return InputStream.nullInputStream();
+        }
+        SegmentCipher cipher = currentCipher.get();
+        long endOffset = offset + Math.min(length, MAX_OBJECT_SIZE);
+        long firstIndex = offset / SegmentCipher.PLAINTEXT_SIZE;
+        long segmentCount = (endOffset - 1) / SegmentCipher.PLAINTEXT_SIZE + 1 - firstIndex;
+        InputStream ciphertext = super.openRange(
+                key, firstIndex * SegmentCipher.CIPHERTEXT_SIZE, segmentCount * SegmentCipher.CIPHERTEXT_SIZE);
+        return new SegmentInputStream(ciphertext, SegmentCipher.CIPHERTEXT_SIZE, firstIndex, (index, segment) -> {
+            long segmentOffset = index * SegmentCipher.PLAINTEXT_SIZE;
+            return segment.length == 0
+                    ? segment
+                    : sliceBytes(
+                            cipher.decryptSegment(key, index, segment),
+                            offset - segmentOffset,
+                            endOffset - segmentOffset);
+        });
+    }
+
+    @Override
+    public OptionalLong findSize(String key) {
+        return super.findSize(key).stream()
+                .map(SegmentCipher::getPlaintextLength)
+                .findAny();
+    }
+
+    @Override
+    public Stream<StoredObject> list(String prefix) {
+        return super.list(prefix)
+                .map(object -> new StoredObject(object.key(), SegmentCipher.getPlaintextLength(object.size())));
+    }
+
+    private InputStream encryptStream(String key, InputStream plaintext) {
+        SegmentCipher cipher = currentCipher.get();
+        return new SegmentInputStream(
+                plaintext,
+                SegmentCipher.PLAINTEXT_SIZE,
+                0,
+                (index, segment) -> cipher.encryptSegment(key, index, segment));
+    }
+
+    /** Returns the part of {@code bytes} that lies between two offsets, either of which may be out of bounds. */
+    private static byte[] sliceBytes(byte[] bytes, long start, long end) {
+        int to = (int) Math.min(end, bytes.length);
+        int from = (int) Math.min(Math.max(start, 0), to);
+        return to - from == bytes.length ? bytes : Arrays.copyOfRange(bytes, from, to);
+    }
+
+    private static byte[] readAllBytes(InputStream input) {
+        try (input) {
+            return input.readAllBytes();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

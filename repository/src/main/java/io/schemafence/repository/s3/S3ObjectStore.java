@@ -1,0 +1,253 @@
+package io.schemafence.repository.s3;
+
+import com.google.common.collect.Iterables;
+import dev.failsafe.function.CheckedSupplier;
+import io.schemafence.repository.store.ObjectContent;
+import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.repository.store.ObjectNotFoundException;
+import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.S3Settings;
+import io.schemafence.repository.store.StoreException;
+import io.schemafence.repository.store.StoredObject;
+import io.schemafence.repository.store.UnknownOutcomeException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Error;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** A store under a prefix of an S3 bucket. It never starts a multipart upload. */
+public final class S3ObjectStore implements ObjectStore {
+    private static final int MAX_KEYS_PER_DELETE = 1_000;
+    private static final Set<String> TRANSIENT_DELETE_ERRORS =
+            Set.of("InternalError", "SlowDown", "ServiceUnavailable");
+
+    private final S3Client client;
+    private final S3Settings settings;
+    private final String bucket;
+    private final String rootPrefix;
+
+    /** Creates a store for {@code s3://bucket/prefix} without sending a request. */
+    public S3ObjectStore(URI uri, S3Settings settings) {
+        this.client = S3Clients.createClient(settings);
+        this.settings = settings;
+        this.bucket = uri.getAuthority();
+        this.rootPrefix = (uri.getPath() + "/").replaceAll("/+", "/").substring(1);
+    }
+
+    @Override
+    public void put(String key, ObjectContent content) {
+        writeObject(
+                key,
+                PutRequests.createRequest(bucket, resolveKey(key), key, content, settings)
+                        .build(),
+                content);
+    }
+
+    @Override
+    public boolean createIfAbsent(String key, byte[] bytes) {
+        ObjectContent content = ObjectContent.of(bytes);
+        PutObjectRequest request = PutRequests.createRequest(bucket, resolveKey(key), key, content, settings)
+                .ifNoneMatch("*")
+                .build();
+        if (writeObject(key, request, content)) {
+            return true;
+        }
+        // A retry can get 412 because of its own first attempt.
+        try {
+            return Arrays.equals(get(key), bytes);
+        } catch (StoreException e) {
+            throw new UnknownOutcomeException(key, e);
+        }
+    }
+
+    @Override
+    public Optional<byte[]> find(String key) {
+        return execute("read", key, () -> {
+            try (InputStream input =
+                    client.getObject(request -> request.bucket(bucket).key(resolveKey(key)))) {
+                return Optional.of(input.readAllBytes());
+            } catch (NoSuchKeyException e) {
+                return Optional.empty();
+            }
+        });
+    }
+
+    @Override
+    public InputStream openRange(String key, long offset, long length) {
+        long lastOffset = offset + Math.min(length, MAX_OBJECT_SIZE * 2) - 1;
+        return new ResumingInputStream(readCount -> openResponse(key, offset + readCount, lastOffset));
+    }
+
+    @Override
+    public OptionalLong findSize(String key) {
+        return execute("read the size of", key, () -> {
+            try {
+                return OptionalLong.of(
+                        client.headObject(request -> request.bucket(bucket).key(resolveKey(key)))
+                                .contentLength());
+            } catch (NoSuchKeyException e) {
+                return OptionalLong.empty();
+            }
+        });
+    }
+
+    @Override
+    public Stream<StoredObject> list(String prefix) {
+        return listPages(prefix, null)
+                .flatMap(page -> page.contents().stream())
+                .map(object -> new StoredObject(object.key().substring(rootPrefix.length()), object.size()))
+                .filter(object -> ObjectKeys.isValidKey(object.key()));
+    }
+
+    @Override
+    public List<String> listDirectories(String prefix) {
+        return listPages(prefix, "/")
+                .flatMap(page -> page.commonPrefixes().stream())
+                .map(directory -> directory
+                        .prefix()
+                        .substring(rootPrefix.length() + prefix.length())
+                        .replace("/", ""))
+                .filter(ObjectKeys::isValidKey)
+                .distinct()
+                .toList();
+    }
+
+    @Override
+    public void delete(Collection<String> keys) {
+        for (List<String> batch : Iterables.partition(keys, MAX_KEYS_PER_DELETE)) {
+            Set<String> remainingKeys =
+                    batch.stream().map(this::resolveKey).collect(Collectors.toCollection(TreeSet::new));
+            execute("delete", batch.get(0), () -> deleteBatch(remainingKeys));
+        }
+    }
+
+    @Override
+    public void abortIncompleteUploads(String prefix) {
+        // Every object is one PUT, and the server discards an interrupted PUT.
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    /** Returns false if the request's precondition failed. */
+    private boolean writeObject(String key, PutObjectRequest request, ObjectContent content) {
+        RequestBody body =
+                RequestBody.fromContentProvider(content::openStream, content.getLength(), "application/octet-stream");
+        AtomicBoolean mayBeWritten = new AtomicBoolean();
+        return S3Retries.execute(
+                () -> {
+                    boolean wasUnknown = mayBeWritten.getAndSet(true);
+                    try {
+                        client.putObject(request, body);
+                        return true;
+                    } catch (S3Exception e) {
+                        if (e.statusCode() == 412) {
+                            return false;
+                        }
+                        mayBeWritten.set(wasUnknown || e.statusCode() >= 500);
+                        throw e;
+                    }
+                },
+                cause -> mayBeWritten.get()
+                        ? new UnknownOutcomeException(key, cause)
+                        : createException("write", key, cause));
+    }
+
+    private Optional<ResponseInputStream<GetObjectResponse>> openResponse(
+            String key, long firstOffset, long lastOffset) {
+        if (firstOffset > lastOffset) {
+            return Optional.empty();
+        }
+        return execute("read", key, () -> {
+            try {
+                return Optional.of(client.getObject(request ->
+                        request.bucket(bucket).key(resolveKey(key)).range("bytes=" + firstOffset + "-" + lastOffset)));
+            } catch (NoSuchKeyException e) {
+                throw new ObjectNotFoundException(key);
+            } catch (S3Exception e) {
+                if (e.statusCode() == 416) {
+                    return Optional.empty();
+                }
+                throw e;
+            }
+        });
+    }
+
+    private Stream<ListObjectsV2Response> listPages(String prefix, @Nullable String delimiter) {
+        return Stream.iterate(
+                        Optional.of(listPage(prefix, delimiter, null)),
+                        Optional::isPresent,
+                        previous -> previous.filter(ListObjectsV2Response::isTruncated)
+                                .map(page -> listPage(prefix, delimiter, page.nextContinuationToken())))
+                .map(Optional::orElseThrow);
+    }
+
+    private ListObjectsV2Response listPage(
+            String prefix, @Nullable String delimiter, @Nullable String continuationToken) {
+        return execute(
+                "list",
+                prefix,
+                () -> client.listObjectsV2(request -> request.bucket(bucket)
+                        .prefix(rootPrefix + ObjectKeys.checkPrefix(prefix))
+                        .delimiter(delimiter)
+                        .continuationToken(continuationToken)));
+    }
+
+    /** A response with status 200 reports errors per key. The keys that failed stay in {@code remainingKeys}. */
+    private boolean deleteBatch(Set<String> remainingKeys) throws IOException {
+        List<ObjectIdentifier> objects = remainingKeys.stream()
+                .map(key -> ObjectIdentifier.builder().key(key).build())
+                .toList();
+        List<S3Error> errors = client
+                .deleteObjects(request -> request.bucket(bucket)
+                        .delete(delete -> delete.objects(objects).quiet(true)))
+                .errors()
+                .stream()
+                .filter(error -> !"NoSuchKey".equals(error.code()))
+                .toList();
+        if (errors.isEmpty()) {
+            return true;
+        }
+        remainingKeys.retainAll(errors.stream().map(S3Error::key).collect(Collectors.toSet()));
+        String message = errors.size() + " of " + objects.size() + " deletions failed, the first with " + errors.get(0);
+        if (errors.stream().allMatch(error -> TRANSIENT_DELETE_ERRORS.contains(error.code()))) {
+            throw new IOException(message);
+        }
+        throw SdkException.builder().message(message).build();
+    }
+
+    private <T> T execute(String verb, String key, CheckedSupplier<T> request) {
+        return S3Retries.execute(request, cause -> createException(verb, key, cause));
+    }
+
+    private StoreException createException(String verb, String key, Throwable cause) {
+        return new StoreException("Cannot " + verb + " s3://" + bucket + "/" + rootPrefix + key, cause);
+    }
+
+    private String resolveKey(String key) {
+        return rootPrefix + ObjectKeys.checkKey(key);
+    }
+}

@@ -1,0 +1,101 @@
+package io.schemafence.repository.store;
+
+import com.google.common.base.Throwables;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Hedges one class of requests, after a multiple of the class's average latency. */
+final class RequestHedger {
+    private static final int LATENCY_MULTIPLE = 4;
+
+    private final ExecutorService executor;
+    private final long minDelayNanos;
+    private final Semaphore hedgePermits;
+    private final AtomicLong averageLatencyNanos;
+
+    /** {@code maxConcurrentHedges} bounds the load that is added to a store that is slow for every request. */
+    RequestHedger(ExecutorService executor, Duration minDelay, int maxConcurrentHedges) {
+        this.executor = executor;
+        this.minDelayNanos = minDelay.toNanos();
+        this.hedgePermits = new Semaphore(maxConcurrentHedges);
+        this.averageLatencyNanos = new AtomicLong(minDelayNanos);
+    }
+
+    <T> T executeRead(String key, Callable<T> request) {
+        try {
+            return execute(request);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new StoreException("Interrupted while reading " + key);
+        }
+    }
+
+    <T> T executeWrite(String key, Callable<T> request) {
+        try {
+            return execute(request);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new UnknownOutcomeException(key, new InterruptedException("the thread was interrupted"));
+        }
+    }
+
+    private <T> T execute(Callable<T> request) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        CompletionService<T> completions = new ExecutorCompletionService<>(executor);
+        List<Future<T>> attempts = new ArrayList<>(List.of(completions.submit(request)));
+        try {
+            Future<T> first;
+            while ((first = completions.poll(getDelayNanos(), TimeUnit.NANOSECONDS)) == null) {
+                // The average may have risen during the wait, in which case this request is no outlier.
+                if (attempts.size() == 1
+                        && System.nanoTime() - startNanos >= getDelayNanos()
+                        && hedgePermits.tryAcquire()) {
+                    attempts.add(completions.submit(request));
+                }
+            }
+            long latencyNanos = System.nanoTime() - startNanos;
+            averageLatencyNanos.updateAndGet(average -> average + (latencyNanos - average) / 8);
+            return attempts.size() == 1 ? getResult(first) : getEitherResult(first, completions);
+        } finally {
+            attempts.forEach(attempt -> attempt.cancel(true));
+            hedgePermits.release(attempts.size() - 1);
+        }
+    }
+
+    private long getDelayNanos() {
+        return Math.max(minDelayNanos, LATENCY_MULTIPLE * averageLatencyNanos.get());
+    }
+
+    private static <T> T getEitherResult(Future<T> first, CompletionService<T> completions)
+            throws InterruptedException {
+        try {
+            return getResult(first);
+        } catch (StoreException firstFailure) {
+            try {
+                return getResult(completions.take());
+            } catch (StoreException secondFailure) {
+                throw firstFailure instanceof UnknownOutcomeException ? firstFailure : secondFailure;
+            }
+        }
+    }
+
+    private static <T> T getResult(Future<T> attempt) throws InterruptedException {
+        try {
+            return attempt.get();
+        } catch (ExecutionException e) {
+            Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
+            throw new IllegalStateException(e);
+        }
+    }
+}
