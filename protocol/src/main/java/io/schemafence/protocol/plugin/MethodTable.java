@@ -1,0 +1,50 @@
+package io.schemafence.protocol.plugin;
+
+import com.google.protobuf.MessageLite;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+
+/** The handlers of a {@link PluginServer}. Thread-safe, so handlers can be added while the server runs. */
+public final class MethodTable {
+    private final Map<String, Handler<byte[], MessageLite>> handlers = new ConcurrentHashMap<>();
+    private volatile Function<String, PluginException> refusal = MethodTable::createUnimplementedError;
+
+    /**
+     * Answers one call. Calls run concurrently and are never interrupted. The client sees a {@link PluginException}'s
+     * code, {@code INVALID_ARGUMENT} for an {@link IllegalArgumentException}, and {@code INTERNAL} for anything else.
+     */
+    @FunctionalInterface
+    public interface Handler<Q, R> {
+        R handle(Q request) throws Exception;
+    }
+
+    /** Sets the handler of {@code method}, in place of any earlier one. */
+    public <Q extends MessageLite, R extends MessageLite> void register(
+            PluginMethod<Q, R> method, Handler<Q, R> handler) {
+        handlers.put(
+                method.name(), bytes -> handler.handle(method.requestParser().parseFrom(bytes)));
+    }
+
+    /** Sets the function from the name of a method without a handler to the error that its caller gets. */
+    public void setRefusal(Function<String, PluginException> refusal) {
+        this.refusal = refusal;
+    }
+
+    /** The default refusal. */
+    public static PluginException createUnimplementedError(String methodName) {
+        return new PluginException(
+                CallStatus.Code.UNIMPLEMENTED,
+                "The plugin has no method " + methodName + ": its version differs from the agent's");
+    }
+
+    MessageLite invoke(String methodName, byte[] request) throws Exception {
+        // Read first: the refusal can be replaced after the handlers that it stood in for are registered.
+        Function<String, PluginException> currentRefusal = refusal;
+        Handler<byte[], MessageLite> handler = handlers.get(methodName);
+        if (handler == null) {
+            throw currentRefusal.apply(methodName);
+        }
+        return handler.handle(request);
+    }
+}

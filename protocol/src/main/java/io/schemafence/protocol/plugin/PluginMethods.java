@@ -1,0 +1,64 @@
+package io.schemafence.protocol.plugin;
+
+import com.google.protobuf.Empty;
+
+/**
+ * The plugin's backup calls. All but {@link #GET_INFO} fail with {@code UNAVAILABLE} while the node starts, and with
+ * {@code FAILED_PRECONDITION} on an unsupported node. A call that names a snapshot renews its lease, and fails with
+ * {@code NOT_FOUND} if the snapshot has ended.
+ */
+public final class PluginMethods {
+    /** Bounds the memory that one {@link #DESCRIBE_ENTRIES} call takes in the node. */
+    public static final int MAXIMUM_DESCRIBED_ENTRIES = 2048;
+
+    public static final PluginMethod<Empty, PluginInfo> GET_INFO =
+            new PluginMethod<>("GetInfo", Empty.parser(), PluginInfo.parser());
+
+    public static final PluginMethod<NodeStateRequest, NodeState> GET_NODE_STATE =
+            new PluginMethod<>("GetNodeState", NodeStateRequest.parser(), NodeState.parser());
+
+    /**
+     * Pins every write that the node applied before the call. A repeated or concurrent call with the same attempt ID
+     * returns the first call's result until the snapshot ends. Any table's failure fails the call and pins nothing.
+     */
+    public static final PluginMethod<CreateSnapshotRequest, PinnedSnapshot> CREATE_SNAPSHOT =
+            new PluginMethod<>("CreateSnapshot", CreateSnapshotRequest.parser(), PinnedSnapshot.parser());
+
+    /** Fails with {@code NOT_FOUND} for a released entry. */
+    public static final PluginMethod<SnapshotEntriesRequest, PinnedEntries> DESCRIBE_ENTRIES =
+            new PluginMethod<>("DescribeEntries", SnapshotEntriesRequest.parser(), PinnedEntries.parser());
+
+    /** Allows the entries' files to be deleted. Idempotent. */
+    public static final PluginMethod<SnapshotEntriesRequest, Empty> RELEASE_ENTRIES =
+            new PluginMethod<>("ReleaseEntries", SnapshotEntriesRequest.parser(), Empty.parser());
+
+    public static final PluginMethod<SnapshotAttemptRequest, Empty> RENEW_SNAPSHOT =
+            new PluginMethod<>("RenewSnapshot", SnapshotAttemptRequest.parser(), Empty.parser());
+
+    /** Releases every entry, and cancels the snapshot if it is still being created. Succeeds for an unknown one. */
+    public static final PluginMethod<SnapshotAttemptRequest, Empty> END_SNAPSHOT =
+            new PluginMethod<>("EndSnapshot", SnapshotAttemptRequest.parser(), Empty.parser());
+
+    public static final PluginMethod<PinnedDefinitionsRequest, PinnedDefinitions> GET_DEFINITIONS =
+            new PluginMethod<>("GetDefinitions", PinnedDefinitionsRequest.parser(), PinnedDefinitions.parser());
+
+    /** Saves what a data-only backup keeps in place of a proven schema. Needs no CMS quorum. */
+    public static final PluginMethod<SnapshotAttemptRequest, RawSchema> DUMP_RAW_SCHEMA =
+            new PluginMethod<>("DumpRawSchema", SnapshotAttemptRequest.parser(), RawSchema.parser());
+
+    /**
+     * Tries the schema barrier once, which can take the node's range read timeout. Fails with {@code UNAVAILABLE}
+     * without a CMS quorum, and while the CMS is being reconfigured.
+     */
+    public static final PluginMethod<Empty, ReadBarrierResult> READ_BARRIER =
+            new PluginMethod<>("ReadBarrier", Empty.parser(), ReadBarrierResult.parser());
+
+    /** Fails with {@code DEADLINE_EXCEEDED} if the node does not reach the minimum epoch within the timeout. */
+    public static final PluginMethod<CaptureSchemaRequest, CaptureSchemaResponse> CAPTURE_SCHEMA =
+            new PluginMethod<>("CaptureSchema", CaptureSchemaRequest.parser(), CaptureSchemaResponse.parser());
+
+    public static final PluginMethod<Empty, ClientLatencySample> SAMPLE_CLIENT_LATENCY =
+            new PluginMethod<>("SampleClientLatency", Empty.parser(), ClientLatencySample.parser());
+
+    private PluginMethods() {}
+}
