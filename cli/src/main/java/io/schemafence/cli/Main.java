@@ -1,0 +1,44 @@
+package io.schemafence.cli;
+
+import io.schemafence.cli.command.ArgumentTypes;
+import io.schemafence.cli.command.FailureReporter;
+import io.schemafence.cli.command.RootCommand;
+import io.schemafence.cli.output.Output;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import picocli.CommandLine;
+
+/** Runs one command and exits with its {@link ExitCode}. */
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(executeCommand(
+                new PrintWriter(System.out, true, StandardCharsets.UTF_8),
+                new PrintWriter(System.err, true, StandardCharsets.UTF_8),
+                arguments));
+    }
+
+    /** Runs a command in this JVM and returns its exit code. */
+    public static int executeCommand(PrintWriter stdout, PrintWriter stderr, String... arguments) {
+        // A usage error can stop the parser before it reaches --json.
+        FailureReporter reporter = new FailureReporter(
+                new Output(stdout, stderr, List.of(arguments).contains("--json")));
+        return createCommandLine(Subcommands.selectNames(arguments))
+                .setOut(stdout)
+                .setErr(stderr)
+                .setParameterExceptionHandler(reporter)
+                .setExecutionExceptionHandler(reporter)
+                .execute(arguments);
+    }
+
+    static CommandLine createCommandLine(List<String> subcommandNames) {
+        CommandLine commandLine = new CommandLine(new RootCommand());
+        for (String name : subcommandNames) {
+            commandLine.addSubcommand(name, Subcommands.loadClass(name));
+        }
+        ArgumentTypes.registerConverters(commandLine);
+        return commandLine.setExpandAtFiles(false).setCaseInsensitiveEnumValuesAllowed(true);
+    }
+}

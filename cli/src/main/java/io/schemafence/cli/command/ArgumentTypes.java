@@ -1,0 +1,34 @@
+package io.schemafence.cli.command;
+
+import io.schemafence.cli.config.Quantities;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.OperationId;
+import java.time.Duration;
+import java.util.function.Function;
+import picocli.CommandLine;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
+
+/** Converts arguments to typed IDs and durations, so that a malformed one is a usage error. */
+public final class ArgumentTypes {
+    private ArgumentTypes() {}
+
+    /** Applies to the subcommands that {@code commandLine} already has. */
+    public static void registerConverters(CommandLine commandLine) {
+        commandLine.registerConverter(BackupId.class, createConverter(BackupId::parse));
+        commandLine.registerConverter(OperationId.class, createConverter(OperationId::parse));
+        commandLine.registerConverter(HostId.class, createConverter(HostId::parse));
+        commandLine.registerConverter(Duration.class, createConverter(Quantities::parseDuration));
+    }
+
+    private static <T> ITypeConverter<T> createConverter(Function<String, T> parser) {
+        return text -> {
+            try {
+                return parser.apply(text);
+            } catch (IllegalArgumentException e) {
+                throw new TypeConversionException(e.getMessage());
+            }
+        };
+    }
+}

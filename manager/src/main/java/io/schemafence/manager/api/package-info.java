@@ -1,0 +1,5 @@
+/** The manager's REST API. */
+@NullMarked
+package io.schemafence.manager.api;
+
+import org.jspecify.annotations.NullMarked;

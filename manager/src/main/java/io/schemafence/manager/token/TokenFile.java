@@ -1,0 +1,139 @@
+package io.schemafence.manager.token;
+
+import com.google.common.hash.Hashing;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * The tokens that a manager accepts: one line {@code NAME ROLE SHA256} for each. The file holds no secret. It is read
+ * for every request and replaced atomically, so a revocation applies to the next request.
+ */
+public final class TokenFile {
+    private static final int SECRET_BYTE_COUNT = 32;
+
+    private final Path file;
+
+    public TokenFile(Path file) {
+        this.file = file.toAbsolutePath();
+    }
+
+    /** Adds a token and returns its secret, which cannot be recovered later. */
+    public String createToken(String name, Role role) throws IOException {
+        TokenIdentity identity = new TokenIdentity(name, role);
+        byte[] randomBytes = new byte[SECRET_BYTE_COUNT];
+        new SecureRandom().nextBytes(randomBytes);
+        String secret = "sf_" + HexFormat.of().formatHex(randomBytes);
+        updateTokens(tokens -> {
+            if (tokens.stream().anyMatch(token -> token.identity().name().equals(name))) {
+                throw new IllegalArgumentException("Token " + name + " already exists in " + file);
+            }
+            tokens.add(new StoredToken(identity, hashSecret(secret)));
+        });
+        return secret;
+    }
+
+    /** Adds a token and writes its secret to {@code secretFile}, a new file that only its owner can read. */
+    public void createToken(String name, Role role, Path secretFile) throws IOException {
+        Files.createFile(
+                secretFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        try {
+            Files.writeString(secretFile, createToken(name, role) + "\n");
+        } catch (IOException | RuntimeException e) {
+            Files.delete(secretFile);
+            throw e;
+        }
+    }
+
+    public void revokeToken(String name) throws IOException {
+        updateTokens(tokens -> {
+            if (!tokens.removeIf(token -> token.identity().name().equals(name))) {
+                throw new IllegalArgumentException("Token " + name + " does not exist in " + file);
+            }
+        });
+    }
+
+    public List<TokenIdentity> listTokens() throws IOException {
+        return readTokens().stream().map(StoredToken::identity).toList();
+    }
+
+    /** Returns the holder of {@code secret}. Only hashes are compared, so the time taken reveals no secret. */
+    public Optional<TokenIdentity> findIdentity(String secret) throws IOException {
+        String sha256 = hashSecret(secret);
+        return readTokens().stream()
+                .filter(token -> token.sha256().equals(sha256))
+                .map(StoredToken::identity)
+                .findFirst();
+    }
+
+    private List<StoredToken> readTokens() throws IOException {
+        List<StoredToken> tokens = new ArrayList<>();
+        List<String> lines = Files.readAllLines(file);
+        for (int index = 0; index < lines.size(); index++) {
+            String line = lines.get(index).strip();
+            try {
+                if (!line.isEmpty() && !line.startsWith("#")) {
+                    tokens.add(StoredToken.parse(line));
+                }
+            } catch (IllegalArgumentException e) {
+                throw new IOException(file + ", line " + (index + 1) + ": " + e.getMessage(), e);
+            }
+        }
+        return tokens;
+    }
+
+    /** Holds a lock, so that a concurrent creation cannot undo a revocation, and keeps the file's owner and mode. */
+    private void updateTokens(Consumer<List<StoredToken>> update) throws IOException {
+        try (FileChannel lockFile =
+                        FileChannel.open(Path.of(file + ".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                FileLock ignored = lockFile.lock()) {
+            if (Files.notExists(file)) {
+                Files.createFile(
+                        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-r--r--")));
+            }
+            List<StoredToken> tokens = readTokens();
+            update.accept(tokens);
+            Path newFile = Files.copy(
+                    file,
+                    Path.of(file + ".new"),
+                    StandardCopyOption.COPY_ATTRIBUTES,
+                    StandardCopyOption.REPLACE_EXISTING);
+            Files.write(
+                    newFile,
+                    tokens.stream().map(StoredToken::toLine).toList(),
+                    StandardOpenOption.TRUNCATE_EXISTING,
+                    StandardOpenOption.SYNC);
+            Files.move(newFile, file, StandardCopyOption.ATOMIC_MOVE);
+        }
+    }
+
+    private static String hashSecret(String secret) {
+        return Hashing.sha256().hashString(secret, StandardCharsets.UTF_8).toString();
+    }
+
+    private record StoredToken(TokenIdentity identity, String sha256) {
+        static StoredToken parse(String line) {
+            String[] fields = line.split("\\s+");
+            if (fields.length != 3 || !fields[2].matches("[0-9a-f]{64}")) {
+                throw new IllegalArgumentException("expected NAME ROLE SHA256");
+            }
+            return new StoredToken(new TokenIdentity(fields[0], Role.parse(fields[1])), fields[2]);
+        }
+
+        String toLine() {
+            return identity.name() + " " + identity.role() + " " + sha256;
+        }
+    }
+}
