@@ -1,0 +1,80 @@
+package io.schemafence.repository.manifest;
+
+import com.google.common.base.Suppliers;
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.DataEntry;
+import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.protocol.format.SegmentReference;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.repository.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * Reads the entries of one node manifest. Memory does not depend on the number of files, and reading one table reads
+ * only the blocks that hold it. Thread-safe. Every failure is a {@code StoreException} that names the object.
+ */
+public final class NodeManifestReader {
+    private final NodeManifest manifest;
+    private final Supplier<List<LiveSegment>> segments;
+
+    public NodeManifestReader(ObjectStore store, NodeManifest manifest) {
+        this.manifest = manifest;
+        this.segments = Suppliers.memoize(() -> manifest.getSegmentsList().stream()
+                .map(reference -> openSegment(store, reference))
+                .toList());
+    }
+
+    /** Reads the manifest's top level with one request. */
+    public static NodeManifestReader open(ObjectStore store, BlobReference reference) {
+        return new NodeManifestReader(store, NodeManifests.read(store, reference));
+    }
+
+    public NodeManifest getManifest() {
+        return manifest;
+    }
+
+    /** Returns the bytes of each table that has an entry, legacy indexes included. Reads only the segments' indexes. */
+    public Map<TableId, Long> getTableSizes() {
+        Map<TableId, Long> sizes = new HashMap<>();
+        for (LiveSegment segment : segments.get()) {
+            segment.reader().forEachTableId((tableId, entryIndex) -> {
+                if (segment.liveEntries().get(entryIndex)) {
+                    sizes.merge(tableId, segment.reader().getEntrySize(entryIndex), Long::sum);
+                }
+            });
+        }
+        return sizes;
+    }
+
+    /** Passes every entry of the selected tables to {@code consumer}. A table's entries need not be consecutive. */
+    public void forEachEntry(Predicate<TableId> tableFilter, Consumer<DataEntry> consumer) {
+        for (LiveSegment segment : segments.get()) {
+            BitSet selected = new BitSet();
+            segment.reader()
+                    .forEachTableId((tableId, entryIndex) -> selected.set(
+                            entryIndex, segment.liveEntries().get(entryIndex) && tableFilter.test(tableId)));
+            segment.reader().forEachEntry(selected, (entry, entryIndex) -> consumer.accept(entry));
+        }
+    }
+
+    /** Returns every entry of the selected tables. */
+    public List<DataEntry> listEntries(Predicate<TableId> tableFilter) {
+        List<DataEntry> entries = new ArrayList<>();
+        forEachEntry(tableFilter, entries::add);
+        return entries;
+    }
+
+    private static LiveSegment openSegment(ObjectStore store, SegmentReference reference) {
+        SegmentReader reader = SegmentReader.open(store, reference.getIndex());
+        return new LiveSegment(reader, SegmentReader.getLiveEntries(reference, reader.getEntryCount()));
+    }
+
+    private record LiveSegment(SegmentReader reader, BitSet liveEntries) {}
+}

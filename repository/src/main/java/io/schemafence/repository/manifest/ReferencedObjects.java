@@ -1,0 +1,75 @@
+package io.schemafence.repository.manifest;
+
+import com.google.protobuf.ByteString;
+import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.protocol.format.ObjectSeries;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** A set of object keys that takes one bit for each pack or segment. Not thread-safe. */
+public final class ReferencedObjects {
+    private final Map<String, BitSet> numbersByPrefix = new HashMap<>();
+    private final Set<String> otherKeys = new HashSet<>();
+
+    /** Returns the packs and segments that {@code manifest} references. Its own key is not among them. */
+    public static ReferencedObjects of(NodeManifest manifest) {
+        ReferencedObjects objects = new ReferencedObjects();
+        objects.addAll(manifest);
+        return objects;
+    }
+
+    /** Adds the packs and segments that {@code manifest} references. */
+    public void addAll(NodeManifest manifest) {
+        for (ObjectSeries series : manifest.getObjectsList()) {
+            getNumbers(series.getKeyPrefix())
+                    .or(BitSet.valueOf(series.getNumbers().toByteArray()));
+        }
+    }
+
+    public void add(String key) {
+        NumberedKey.tryParse(key).ifPresentOrElse(this::add, () -> otherKeys.add(key));
+    }
+
+    public void add(NumberedKey key) {
+        getNumbers(key.prefix()).set(key.number());
+    }
+
+    public boolean contains(String key) {
+        Optional<NumberedKey> numbered = NumberedKey.tryParse(key);
+        if (numbered.isEmpty()) {
+            return otherKeys.contains(key);
+        }
+        BitSet numbers = numbersByPrefix.get(numbered.get().prefix());
+        return numbers != null && numbers.get(numbered.get().number());
+    }
+
+    public Stream<String> streamKeys() {
+        return Stream.concat(
+                otherKeys.stream(),
+                numbersByPrefix.entrySet().stream()
+                        .flatMap(series -> series.getValue().stream().mapToObj(number -> series.getKey() + number)));
+    }
+
+    /** Returns the packs and segments in their stored form, sorted by prefix. */
+    public List<ObjectSeries> toSeries() {
+        return new TreeMap<>(numbersByPrefix)
+                .entrySet().stream()
+                        .map(series -> ObjectSeries.newBuilder()
+                                .setKeyPrefix(series.getKey())
+                                .setNumbers(
+                                        ByteString.copyFrom(series.getValue().toByteArray()))
+                                .build())
+                        .toList();
+    }
+
+    private BitSet getNumbers(String prefix) {
+        return numbersByPrefix.computeIfAbsent(prefix, unused -> new BitSet());
+    }
+}

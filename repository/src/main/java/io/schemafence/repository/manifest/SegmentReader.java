@@ -1,0 +1,140 @@
+package io.schemafence.repository.manifest;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.BlockReference;
+import io.schemafence.protocol.format.DataEntry;
+import io.schemafence.protocol.format.EntryBlock;
+import io.schemafence.protocol.format.Extent;
+import io.schemafence.protocol.format.SegmentIndex;
+import io.schemafence.protocol.format.SegmentReference;
+import io.schemafence.protocol.format.TableRun;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.repository.pack.Blobs;
+import io.schemafence.repository.pack.PackReader;
+import io.schemafence.repository.store.CorruptObjectException;
+import io.schemafence.repository.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ObjIntConsumer;
+
+/** Reads chosen entries of one segment. An entry is addressed by its index in the segment. Thread-safe. */
+public final class SegmentReader {
+    /** Consecutive blocks share a request up to this size. */
+    private static final int MAX_REQUEST_BYTES = 4 << 20;
+
+    private final ObjectStore store;
+    private final SegmentIndex index;
+
+    private SegmentReader(ObjectStore store, SegmentIndex index) {
+        this.store = store;
+        this.index = index;
+    }
+
+    /** Reads the segment's index with one request. */
+    public static SegmentReader open(ObjectStore store, BlobReference indexReference) {
+        SegmentIndex index = Blobs.readMessage(store, indexReference, SegmentIndex.parser());
+        long blockEntryCount = index.getBlocksList().stream()
+                .mapToLong(BlockReference::getEntryCount)
+                .sum();
+        long runEntryCount = index.getTableRunsList().stream()
+                .mapToLong(TableRun::getEntryCount)
+                .sum();
+        if (blockEntryCount != index.getEntrySizesCount() || runEntryCount != index.getEntrySizesCount()) {
+            throw new CorruptObjectException(indexReference.getKey(), "the entry counts in its index differ");
+        }
+        return new SegmentReader(store, index);
+    }
+
+    /** Returns the indexes of the entries that belong to the manifest that holds {@code reference}. */
+    public static BitSet getLiveEntries(SegmentReference reference, int entryCount) {
+        BitSet live = BitSet.valueOf(reference.getDeadEntries().toByteArray()).get(0, entryCount);
+        live.flip(0, entryCount);
+        return live;
+    }
+
+    public int getEntryCount() {
+        return index.getEntrySizesCount();
+    }
+
+    /** Checks the SHA-256 of every block. */
+    public void verifyBlocks() {
+        new PackReader(store)
+                .verifyExtents(index.getBlocksList().stream()
+                        .map(block ->
+                                Extent.newBuilder().setBlob(block.getBlob()).build())
+                        .toList());
+    }
+
+    long getEntrySize(int entryIndex) {
+        return index.getEntrySizes(entryIndex);
+    }
+
+    /** Passes each entry's table ID and index to {@code consumer}, without any request. */
+    void forEachTableId(ObjIntConsumer<TableId> consumer) {
+        int entryIndex = 0;
+        for (TableRun run : index.getTableRunsList()) {
+            TableId tableId = TableId.fromBytes(run.getTableId());
+            for (int i = 0; i < run.getEntryCount(); i++) {
+                consumer.accept(tableId, entryIndex++);
+            }
+        }
+    }
+
+    /** Passes each selected entry and its index to {@code consumer}, in order. Reads only the blocks that hold one. */
+    public void forEachEntry(BitSet selected, ObjIntConsumer<DataEntry> consumer) {
+        List<Block> request = new ArrayList<>();
+        long requestBytes = 0;
+        int firstEntry = 0;
+        for (BlockReference block : index.getBlocksList()) {
+            int nextSelected = selected.nextSetBit(firstEntry);
+            boolean needed = nextSelected >= 0 && nextSelected < firstEntry + block.getEntryCount();
+            if (needed) {
+                request.add(new Block(block.getBlob(), firstEntry, block.getEntryCount()));
+                requestBytes += block.getBlob().getLength();
+            }
+            if (!needed || requestBytes >= MAX_REQUEST_BYTES) {
+                readBlocks(request, selected, consumer);
+                request.clear();
+                requestBytes = 0;
+            }
+            firstEntry += block.getEntryCount();
+        }
+        readBlocks(request, selected, consumer);
+    }
+
+    /** Completes the request first, so that a slow {@code consumer} holds no connection open. */
+    private void readBlocks(List<Block> blocks, BitSet selected, ObjIntConsumer<DataEntry> consumer) {
+        if (blocks.isEmpty()) {
+            return;
+        }
+        Map<BlobReference, byte[]> frames = new HashMap<>();
+        new PackReader(store)
+                .readExtents(
+                        blocks.stream()
+                                .map(block -> Extent.newBuilder()
+                                        .setBlob(block.blob())
+                                        .build())
+                                .toList(),
+                        (extent, frame) -> frames.put(extent.getBlob(), frame));
+        for (Block block : blocks) {
+            String key = block.blob().getKey();
+            EntryBlock entries = Blobs.parseMessage(key, requireNonNull(frames.get(block.blob())), EntryBlock.parser());
+            if (entries.getEntriesCount() != block.entryCount()) {
+                throw new CorruptObjectException(
+                        key, "a block has " + entries.getEntriesCount() + " entries, expected " + block.entryCount());
+            }
+            for (int i = 0; i < block.entryCount(); i++) {
+                if (selected.get(block.firstEntry() + i)) {
+                    consumer.accept(entries.getEntries(i), block.firstEntry() + i);
+                }
+            }
+        }
+    }
+
+    private record Block(BlobReference blob, int firstEntry, int entryCount) {}
+}

@@ -1,0 +1,89 @@
+package io.schemafence.repository.manifest;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.UnsafeByteOperations;
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.BlockReference;
+import io.schemafence.protocol.format.DataEntry;
+import io.schemafence.protocol.format.EntryBlock;
+import io.schemafence.protocol.format.SegmentIndex;
+import io.schemafence.protocol.format.TableRun;
+import io.schemafence.repository.pack.Blobs;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Builds one segment in memory. Entries keep the order in which they are added; readers are fastest when a table's
+ * entries are consecutive. Not thread-safe.
+ */
+public final class SegmentWriter {
+    /** Reading one table reads at least one block of this many uncompressed bytes. */
+    private static final int BLOCK_BYTES = 256 << 10;
+
+    private final String key;
+    private final SegmentIndex.Builder index = SegmentIndex.newBuilder();
+    private final EntryBlock.Builder block = EntryBlock.newBuilder();
+    private final TableRun.Builder run = TableRun.newBuilder();
+    private final List<ByteString> frames = new ArrayList<>();
+    private int blockBytes;
+    private long length;
+
+    public SegmentWriter(String key) {
+        this.key = key;
+    }
+
+    public void addEntry(DataEntry entry) {
+        if (!entry.getTableId().equals(run.getTableId())) {
+            finishRun();
+        }
+        run.setTableId(entry.getTableId()).setEntryCount(run.getEntryCount() + 1);
+        index.addEntrySizes(DataEntries.getSize(entry));
+        block.addEntries(entry);
+        blockBytes += entry.getSerializedSize();
+        if (blockBytes >= BLOCK_BYTES) {
+            finishBlock();
+        }
+    }
+
+    /** Returns the stored size of the blocks that are complete. */
+    public long getLength() {
+        return length;
+    }
+
+    /** The object of a segment, and the reference to the index that ends it. */
+    public record EncodedSegment(BlobReference index, ByteString bytes) {}
+
+    /** Ends the segment. The caller stores the bytes under the writer's key. */
+    public EncodedSegment encode() {
+        finishRun();
+        finishBlock();
+        BlobReference reference = appendFrame(index.build());
+        return new EncodedSegment(reference, ByteString.copyFrom(frames));
+    }
+
+    private void finishRun() {
+        if (run.getEntryCount() > 0) {
+            index.addTableRuns(run.build());
+            run.clear();
+        }
+    }
+
+    private void finishBlock() {
+        if (block.getEntriesCount() > 0) {
+            index.addBlocks(BlockReference.newBuilder()
+                    .setEntryCount(block.getEntriesCount())
+                    .setBlob(appendFrame(block.build())));
+            block.clear();
+            blockBytes = 0;
+        }
+    }
+
+    private BlobReference appendFrame(MessageLite message) {
+        byte[] frame = Blobs.compress(message.toByteArray());
+        BlobReference reference = Blobs.createReference(key, length, frame);
+        frames.add(UnsafeByteOperations.unsafeWrap(frame));
+        length += frame.length;
+        return reference;
+    }
+}

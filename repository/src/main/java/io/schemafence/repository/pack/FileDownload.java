@@ -1,0 +1,7 @@
+package io.schemafence.repository.pack;
+
+import io.schemafence.protocol.format.StoredFile;
+import java.nio.file.Path;
+
+/** A stored file and the path to write it to. The caller chooses the path, and so must validate any name in it. */
+public record FileDownload(StoredFile file, Path target) {}
