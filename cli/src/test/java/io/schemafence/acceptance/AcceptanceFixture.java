@@ -1,0 +1,122 @@
+package io.schemafence.acceptance;
+
+import io.schemafence.testkit.cluster.ClusterSettings;
+import io.schemafence.testkit.cluster.NodeSettings;
+import io.schemafence.testkit.cluster.SubnetReservation;
+import io.schemafence.testkit.process.Directories;
+import io.schemafence.testkit.process.Unchecked;
+import io.schemafence.testkit.s3.MinioServer;
+import io.schemafence.testkit.s3.S3ProxyServer;
+import io.schemafence.testkit.s3.S3Server;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.TestWatcher;
+
+/**
+ * Starts clusters and S3 servers for one test class, and kills them after it. Their directories are deleted unless a
+ * test failed or none ran.
+ *
+ * <p>Declare it as a static field with {@code @RegisterExtension}. Nodes use the batch commit log without sync calls,
+ * so a killed node loses no acknowledged write.
+ */
+public final class AcceptanceFixture implements AfterAllCallback, TestWatcher {
+    private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
+    private final AtomicInteger directoryCount = new AtomicInteger();
+    private Path rootDirectory;
+    private boolean anyTestPassed;
+    private boolean anyTestFailed;
+
+    /** Starts a cluster on a free subnet. Closing it early frees its memory and keeps its repository directory. */
+    public TestCluster startCluster(Consumer<ClusterSettings.Builder> customizer) {
+        TestCluster cluster = createCluster(customizer);
+        cluster.start();
+        return cluster;
+    }
+
+    /** Starts a cluster in the background, such as a restore's target while the source starts. */
+    public CompletableFuture<TestCluster> startClusterAsync(Consumer<ClusterSettings.Builder> customizer) {
+        TestCluster cluster = createCluster(customizer);
+        return CompletableFuture.runAsync(cluster::start, task -> new Thread(task, "cluster-start").start())
+                .thenApply(ignored -> cluster);
+    }
+
+    /** Configures a cluster on a free subnet without starting it. */
+    public TestCluster createCluster(Consumer<ClusterSettings.Builder> customizer) {
+        ClusterSettings.Builder settings =
+                ClusterSettings.builder().subnet(reserveSubnet()).configureNodes(NodeSettings.Builder::skipSyncCalls);
+        customizer.accept(settings);
+        return registerResource(new TestCluster(createDirectory(), settings));
+    }
+
+    /** Starts S3Proxy. Use {@link S3Server#configureCluster} to point a cluster at it. */
+    public S3Server startS3Proxy() {
+        return startServer(new S3ProxyServer(createDirectory(), reserveSubnet() + ".1"));
+    }
+
+    /** Starts MinIO from the PATH, for tests with the tag {@code external}. */
+    public S3Server startMinio() {
+        return startServer(new MinioServer(createDirectory(), reserveSubnet() + ".1"));
+    }
+
+    public String reserveSubnet() {
+        return registerResource(SubnetReservation.reserveSubnet()).getSubnet();
+    }
+
+    /** Returns a new empty directory whose path is short enough to hold Unix sockets. */
+    public synchronized Path createDirectory() {
+        if (rootDirectory == null) {
+            rootDirectory = Unchecked.call(() -> Files.createTempDirectory("schemafence-it"));
+            Runtime.getRuntime().addShutdownHook(new Thread(this::closeResources));
+        }
+        return Unchecked.call(
+                () -> Files.createDirectory(rootDirectory.resolve(String.valueOf(directoryCount.incrementAndGet()))));
+    }
+
+    /** Closes {@code resource} after the test class, or when the JVM exits. */
+    public <T extends AutoCloseable> T registerResource(T resource) {
+        resources.push(resource);
+        return resource;
+    }
+
+    @Override
+    public void testSuccessful(ExtensionContext context) {
+        anyTestPassed = true;
+    }
+
+    @Override
+    public void testFailed(ExtensionContext context, Throwable cause) {
+        anyTestFailed = true;
+    }
+
+    @Override
+    public synchronized void afterAll(ExtensionContext context) {
+        closeResources();
+        if (rootDirectory == null) {
+            return;
+        }
+        if (anyTestFailed || !anyTestPassed) {
+            System.err.println(
+                    "Logs (*/*/output.log) of " + context.getDisplayName() + " are kept in " + rootDirectory);
+        } else {
+            Directories.deleteRecursively(rootDirectory);
+        }
+    }
+
+    private S3Server startServer(S3Server server) {
+        registerResource(server).start();
+        return server;
+    }
+
+    private void closeResources() {
+        for (AutoCloseable resource = resources.poll(); resource != null; resource = resources.poll()) {
+            Unchecked.run(resource::close);
+        }
+    }
+}

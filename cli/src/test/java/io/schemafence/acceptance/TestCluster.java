@@ -1,0 +1,85 @@
+package io.schemafence.acceptance;
+
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.ResultSet;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.metadata.Node;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.schemafence.testkit.cluster.ClusterSettings;
+import io.schemafence.testkit.cluster.CqlSessions;
+import io.schemafence.testkit.cluster.LocalCluster;
+import io.schemafence.testkit.cluster.NodeSettings;
+import io.schemafence.testkit.process.CommandResult;
+import java.nio.file.Path;
+
+/** A cluster of an {@link AcceptanceFixture}, with a shared CQL session and shortcuts for the command line. */
+public final class TestCluster extends LocalCluster {
+    private final ClusterSettings.Builder settings;
+    private CqlSession session;
+
+    TestCluster(Path directory, ClusterSettings.Builder settings) {
+        super(initializeDirectory(directory, settings.build()));
+        this.settings = settings;
+    }
+
+    /** Runs {@code schemafence arguments} against this cluster, whatever the exit code. */
+    public CommandResult runCli(String... arguments) {
+        return getCli().run(arguments);
+    }
+
+    /** Runs {@code schemafence arguments --json}, requires exit code 0, and returns the document. */
+    public JsonNode runJson(String... arguments) {
+        return getCli().runJson(arguments);
+    }
+
+    /** Returns the shared session: QUORUM, no schema metadata, no wait for schema agreement. */
+    public synchronized CqlSession getSession() {
+        if (session == null) {
+            session = openSession();
+        }
+        return session;
+    }
+
+    public ResultSet executeCql(String query, Object... values) {
+        return getSession().execute(query, values);
+    }
+
+    /** Executes {@code query} with node {@code number} as the coordinator. */
+    public ResultSet executeOnNode(int number, ConsistencyLevel consistency, String query, Object... values) {
+        Node coordinator = CqlSessions.awaitNode(getSession(), getNode(number).getAddress());
+        return getSession()
+                .execute(SimpleStatement.newInstance(query, values)
+                        .setNode(coordinator)
+                        .setConsistencyLevel(consistency));
+    }
+
+    /** Executes schema changes through the first running node, and waits until every running node has applied them. */
+    public void executeDdl(String... statements) {
+        Node coordinator =
+                CqlSessions.awaitNode(getSession(), getRunningAddresses().get(0));
+        for (String statement : statements) {
+            getSession().execute(SimpleStatement.newInstance(statement).setNode(coordinator));
+        }
+        awaitSchemaAgreement();
+    }
+
+    /** After a node's restart, waits until the nodes see each other and the shared session reaches each of them. */
+    public void awaitConnectivity() {
+        awaitAllNodesLive();
+        getRunningAddresses().forEach(address -> CqlSessions.awaitNode(getSession(), address));
+    }
+
+    /** Returns settings like the other nodes' for the address {@code SUBNET.number}, to pass to {@link #addNode}. */
+    public NodeSettings.Builder describeNode(int number) {
+        return settings.describeNode(number);
+    }
+
+    @Override
+    public synchronized void close() {
+        if (session != null) {
+            session.close();
+        }
+        super.close();
+    }
+}

@@ -1,0 +1,96 @@
+package io.schemafence.testkit.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemafence.testkit.process.Installation;
+import io.schemafence.testkit.process.ManagedProcess;
+import io.schemafence.testkit.process.Polling;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** One agent or manager process. Each start combines the shared configuration file with this process's overrides. */
+public final class ServiceProcess extends ManagedProcess {
+    public static final int MANAGER_PORT = 8480;
+    public static final int AGENT_PORT = 8481;
+
+    private final String subcommand;
+    private final String address;
+    private final Cli cli;
+    private final Map<String, Object> overrides = new ConcurrentHashMap<>();
+    private final List<String> jvmFlags;
+
+    private ServiceProcess(String subcommand, Path directory, String address, int port, Cli cli) {
+        super(subcommand + " " + address, directory.toAbsolutePath());
+        this.subcommand = subcommand;
+        this.address = address;
+        this.cli = cli;
+        this.jvmFlags = new CopyOnWriteArrayList<>(cli.profile().getFlags());
+        overrides.put(subcommand + ".listen_address", address);
+        overrides.put(subcommand + ".port", port);
+    }
+
+    /** Describes the agent of {@code node} without starting it. */
+    public static ServiceProcess createAgent(Path directory, CassandraNode node, Cli cli) {
+        ServiceProcess agent = new ServiceProcess("agent", directory, node.getAddress(), AGENT_PORT, cli);
+        agent.putConfig("agent.plugin_socket", node.getPluginSocket().toString());
+        agent.putConfig("agent.state_directory", agent.getStateDirectory().toString());
+        agent.addJvmFlags("-Xmx256m");
+        return agent;
+    }
+
+    /** Describes a manager without starting it. */
+    public static ServiceProcess createManager(Path directory, String address, Cli cli) {
+        ServiceProcess manager = new ServiceProcess("manager", directory, address, MANAGER_PORT, cli);
+        manager.addJvmFlags("-Xmx1536m");
+        return manager;
+    }
+
+    /** Overrides a dotted configuration key for this process, from its next start by this object. */
+    public void putConfig(String key, Object value) {
+        overrides.put(key, value);
+    }
+
+    /** Adds JVM flags for this process, from its next start by this object. */
+    public void addJvmFlags(String... flags) {
+        jvmFlags.addAll(List.of(flags));
+    }
+
+    public String getAddress() {
+        return address;
+    }
+
+    public int getPort() {
+        return (Integer) requireNonNull(overrides.get(subcommand + ".port"));
+    }
+
+    public String getUrl() {
+        return "https://" + address + ":" + getPort();
+    }
+
+    /** Returns the directory of an agent's local state. */
+    public Path getStateDirectory() {
+        return getDirectory().resolve("state");
+    }
+
+    @Override
+    protected List<String> prepareCommand() {
+        ConfigFile configFile = cli.configFile().writeCopy(getDirectory().resolve("schemafence.yaml"), overrides);
+        return Installation.getCurrent()
+                .buildCliCommand(
+                        jvmFlags,
+                        List.of(subcommand, "--config", configFile.path().toString()));
+    }
+
+    @Override
+    protected Map<String, String> getEnvironment() {
+        return cli.environment();
+    }
+
+    @Override
+    protected boolean isReady() {
+        return Polling.isListening(address, getPort());
+    }
+}

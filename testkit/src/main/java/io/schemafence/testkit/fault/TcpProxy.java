@@ -1,0 +1,125 @@
+package io.schemafence.testkit.fault;
+
+import io.schemafence.testkit.process.Unchecked;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Forwards TCP connections, and can partition them without root access.
+ *
+ * <p>While blocked it holds the bytes, as a network that drops packets does, and delivers them late when unblocked.
+ */
+public final class TcpProxy implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(TcpProxy.class);
+
+    private final ServerSocket listener;
+    private final InetSocketAddress target;
+    private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+    private boolean blocked;
+    private volatile Duration delay = Duration.ZERO;
+
+    /** Listens on {@code address} and {@code port}; port 0 selects a free one. */
+    public TcpProxy(String address, int port, InetSocketAddress target) {
+        this.target = target;
+        listener = Unchecked.call(() -> new ServerSocket(port, 1024, InetAddress.getByName(address)));
+        startThread(this::acceptConnections);
+    }
+
+    public URI getHttpEndpoint() {
+        return URI.create("http://" + listener.getInetAddress().getHostAddress() + ":" + listener.getLocalPort());
+    }
+
+    public synchronized void setBlocked(boolean value) {
+        blocked = value;
+        notifyAll();
+    }
+
+    /** Delays each forwarded buffer of at most 64 KiB. */
+    public void setDelay(Duration value) {
+        delay = value;
+    }
+
+    /** Closes the open connections. Bytes that were held are lost. */
+    public void closeConnections() {
+        sockets.forEach(socket -> Unchecked.run(socket::close));
+    }
+
+    @Override
+    public void close() {
+        Unchecked.run(listener::close);
+        closeConnections();
+        setBlocked(false);
+    }
+
+    private void acceptConnections() throws IOException {
+        while (!listener.isClosed()) {
+            Socket client = listener.accept();
+            startThread(() -> forwardConnection(client));
+        }
+    }
+
+    private void forwardConnection(Socket client) throws IOException, InterruptedException {
+        Socket server = new Socket();
+        List<Socket> pair = List.of(client, server);
+        sockets.addAll(pair);
+        try (client;
+                server) {
+            awaitUnblocked();
+            server.connect(target);
+            Thread requests = startThread(() -> copyBytes(client, server));
+            startThread(() -> copyBytes(server, client)).join();
+            requests.join();
+        } finally {
+            pair.forEach(sockets::remove);
+        }
+    }
+
+    private void copyBytes(Socket source, Socket destination) throws IOException, InterruptedException {
+        try {
+            destination.setTcpNoDelay(true);
+            byte[] buffer = new byte[64 * 1024];
+            InputStream input = source.getInputStream();
+            for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
+                TimeUnit.NANOSECONDS.sleep(delay.toNanos());
+                awaitUnblocked();
+                destination.getOutputStream().write(buffer, 0, count);
+            }
+        } finally {
+            destination.shutdownOutput();
+        }
+    }
+
+    private synchronized void awaitUnblocked() throws InterruptedException {
+        while (blocked) {
+            wait();
+        }
+    }
+
+    private Thread startThread(Unchecked.Action action) {
+        Thread thread = new Thread(
+                () -> {
+                    try {
+                        Unchecked.run(action);
+                    } catch (UncheckedIOException e) {
+                        LOG.debug("Connection to {} ended: {}", target, e.getMessage());
+                    }
+                },
+                "tcp-proxy");
+        thread.setDaemon(true);
+        thread.start();
+        return thread;
+    }
+}

@@ -1,0 +1,42 @@
+package io.schemafence.testkit.process;
+
+import static java.util.Objects.requireNonNull;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The jars of a build or a distribution, under the directory that the property {@code schemafence.home} names. */
+public record Installation(Path homeDirectory) {
+    public static Installation getCurrent() {
+        String home =
+                requireNonNull(System.getProperty("schemafence.home"), "system property schemafence.home is not set");
+        return new Installation(Path.of(home).toAbsolutePath().normalize());
+    }
+
+    public static String getJavaExecutable() {
+        return Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    }
+
+    /** Returns a class path with every jar of {@code lib}, {@code cassandra} or {@code s3proxy}. */
+    public String getClasspath(String subdirectory) {
+        return homeDirectory.resolve(subdirectory) + "/*";
+    }
+
+    public Path getPluginJar() {
+        return homeDirectory.resolve("plugin/schemafence-plugin.jar");
+    }
+
+    public Path getTestkitJar() {
+        return homeDirectory.resolve("lib/schemafence-testkit.jar");
+    }
+
+    /** Returns the command line that runs {@code schemafence arguments}. */
+    public List<String> buildCliCommand(List<String> jvmFlags, List<String> arguments) {
+        List<String> command = new ArrayList<>(List.of(getJavaExecutable(), "-Dschemafence.home=" + homeDirectory));
+        command.addAll(jvmFlags);
+        command.addAll(List.of("-cp", getClasspath("lib"), "io.schemafence.cli.Main"));
+        command.addAll(arguments);
+        return command;
+    }
+}

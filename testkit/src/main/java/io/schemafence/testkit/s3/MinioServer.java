@@ -1,0 +1,41 @@
+package io.schemafence.testkit.s3;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/** MinIO from the PATH. It syncs its files, so benchmarks use it. The fixed credentials are its root user's. */
+public final class MinioServer extends S3Server {
+    public MinioServer(Path directory, String address) {
+        super("MinIO", directory, address);
+    }
+
+    @Override
+    protected List<String> prepareCommand() throws IOException {
+        return List.of(
+                "minio",
+                "server",
+                "--quiet",
+                "--address",
+                getEndpoint().getAuthority(),
+                "--certs-dir",
+                getDirectory().resolve("certs").toString(),
+                createDataDirectory().toString());
+    }
+
+    @Override
+    protected Map<String, String> getEnvironment() {
+        return Map.of(
+                "MINIO_ROOT_USER",
+                ACCESS_KEY,
+                "MINIO_ROOT_PASSWORD",
+                SECRET_KEY,
+                "MINIO_UPDATE",
+                "off",
+                "MINIO_BROWSER",
+                "off",
+                "MINIO_CALLHOME_ENABLE",
+                "off");
+    }
+}
