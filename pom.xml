@@ -17,6 +17,7 @@
   <modules>
     <module>runtime/cassandra</module>
     <module>runtime/s3proxy</module>
+    <module>runtime/testnode</module>
     <module>protocol</module>
     <module>repository</module>
     <module>plugin</module>

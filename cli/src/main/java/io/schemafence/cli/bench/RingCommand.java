@@ -1,0 +1,153 @@
+package io.schemafence.cli.bench;
+
+import io.schemafence.testkit.bench.Peer;
+import io.schemafence.testkit.bench.Report;
+import io.schemafence.testkit.bench.TestNodes;
+import io.schemafence.testkit.dataset.Dataset;
+import io.schemafence.testkit.dataset.RowChecker;
+import io.schemafence.testkit.dataset.RowClient;
+import io.schemafence.testkit.dataset.StreamPrefix;
+import io.schemafence.testkit.dataset.Traffic;
+import io.schemafence.testkit.scale.Ring;
+import io.schemafence.testkit.scale.RingLayout;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The steps of a benchmark on a large ring. docs/benchmarks.md gives their order. */
+@Command(
+        name = "ring",
+        description =
+                "Run one step of a large test ring on this machine. Its nodes have no authentication: use a private network.")
+final class RingCommand {
+    private final Report report = new Report(new PrintWriter(System.out, true, StandardCharsets.UTF_8));
+
+    @Command(name = "plan", description = "Write the layout, credentials and configuration.")
+    void writePlan(
+            @Mixin RingOptions options,
+            @Option(
+                            names = "--machines",
+                            paramLabel = "IP",
+                            split = ",",
+                            required = true,
+                            description = "The machines that run nodes.")
+                    List<String> machines,
+            @Option(
+                            names = "--managers",
+                            paramLabel = "IP",
+                            split = ",",
+                            required = true,
+                            description = "The machines that run managers.")
+                    List<String> managers,
+            @Option(names = "--nodes-per-machine", paramLabel = "COUNT", defaultValue = "1") int nodesPerMachine,
+            @Option(names = "--tokens", paramLabel = "COUNT", defaultValue = "4") int tokenCount,
+            @Option(names = "--heap", paramLabel = "SIZE", defaultValue = "256m") String heap,
+            @Option(names = "--tables", paramLabel = "COUNT", defaultValue = "30") int tableCount,
+            @Option(names = "--seed", paramLabel = "NUMBER", defaultValue = "1") long seed)
+            throws IOException {
+        Ring.writePlan(
+                options.ringDirectory,
+                new RingLayout(machines, nodesPerMachine, tokenCount, heap, new Dataset(tableCount, seed)),
+                managers,
+                options.config);
+    }
+
+    @Command(name = "seed", description = "On the first machine: start the seed, and install the ring and the tables.")
+    void startSeed(
+            @Mixin RingOptions options, @Option(names = "--empty", description = "Install no tables.") boolean empty)
+            throws IOException {
+        options.openRing().startSeed(!empty);
+    }
+
+    @Command(name = "start", description = "Start this machine's nodes and agents that are not running.")
+    void startNodes(@Mixin RingOptions options) throws IOException {
+        options.openRing().startNodes(options.address, options.config);
+    }
+
+    @Command(name = "cms", description = "Set the number of CMS members.")
+    void reconfigureCms(@Mixin RingOptions options, @Parameters(paramLabel = "COUNT") int memberCount)
+            throws IOException {
+        options.openRing().reconfigureCms(memberCount);
+    }
+
+    @Command(name = "manager", description = "Start this machine's manager.")
+    void startManager(@Mixin RingOptions options) throws IOException {
+        options.openRing().describeManager(options.address).start();
+    }
+
+    @Command(name = "stop", description = "Kill this machine's nodes, agents and manager.")
+    void killProcesses(@Mixin RingOptions options) throws IOException {
+        options.openRing().killProcesses();
+    }
+
+    @Command(name = "write", description = "Write generated rows.")
+    void writeRows(@Mixin RingOptions options, @Mixin RowOptions rows) throws IOException {
+        Ring ring = options.openRing();
+        try (RowClient client = ring.openClient()) {
+            rows.parsePrefixes(ring.getDataset()).forEach(prefix -> client.writeRows(prefix, rows::isInShard));
+        }
+    }
+
+    @Command(
+            name = "traffic",
+            description =
+                    "Write one stream at a fixed rate, with reads and schema changes. Print the time, the acknowledged row count and the schema agreement each second.")
+    void runTraffic(
+            @Mixin RingOptions options,
+            @Parameters(paramLabel = "ID:TABLES:ROW_BYTES:ROWS") String rows,
+            @Option(names = "--write-rate", paramLabel = "COUNT", defaultValue = "1000") int writeRate)
+            throws IOException, InterruptedException {
+        Ring ring = options.openRing();
+        StreamPrefix prefix = StreamPrefix.parse(ring.getDataset(), rows);
+        try (RowClient client = ring.openClient();
+                Traffic traffic = new Traffic(client, prefix.stream(), writeRate)) {
+            while (traffic.getAcknowledgedPrefix().rowCount() < prefix.rowCount()) {
+                long rowCount = traffic.getAcknowledgedPrefix().rowCount();
+                System.out.println(Instant.now() + " " + rowCount + " " + client.hasSchemaAgreement());
+                Thread.sleep(1000);
+            }
+        }
+    }
+
+    @Command(name = "flush", description = "Flush this machine's nodes.")
+    void flushNodes(
+            @Mixin RingOptions options,
+            @Option(names = "--compact", description = "Also run a major compaction.") boolean compact)
+            throws IOException {
+        options.openRing().listNodes(options.address).parallelStream()
+                .forEach(compact ? node -> TestNodes.flushAndCompact(node, 0) : TestNodes::flushAndCompact);
+    }
+
+    @Command(
+            name = "peer",
+            description = "Time a peer's backup of this machine's nodes. Uses the AWS environment variables.")
+    void measurePeer(
+            @Mixin RingOptions options,
+            @Parameters(paramLabel = "TOOL") Peer.Tool tool,
+            @Parameters(paramLabel = "S3_ENDPOINT") URI endpoint,
+            @Parameters(paramLabel = "BUCKET") String bucket)
+            throws IOException {
+        List<Peer> peers = options.openRing().listNodes(options.address).stream()
+                .map(node -> new Peer(tool, node, endpoint, bucket + "/" + tool + "/" + node.getHostId(), Map.of()))
+                .toList();
+        peers.parallelStream().forEach(Peer::prepareBackup);
+        report.measureSeconds(tool + " backup", () -> peers.parallelStream().forEach(Peer::runBackup));
+    }
+
+    @Command(name = "check", description = "Read every row, and compare with the acknowledged rows.")
+    void checkRows(@Mixin RingOptions options, @Mixin RowOptions rows) throws IOException {
+        Ring ring = options.openRing();
+        RowChecker checker = new RowChecker(ring.getDataset(), rows.parsePrefixes(ring.getDataset()));
+        try (RowClient client = ring.openClient()) {
+            report.addSample("checked rows", (double) checker.checkTables(client, rows::isInShard));
+        }
+    }
+}

@@ -1,0 +1,210 @@
+package io.schemafence.testkit.bench;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.schemafence.testkit.cluster.ClusterSettings;
+import io.schemafence.testkit.cluster.LocalCluster;
+import io.schemafence.testkit.cluster.SubnetReservation;
+import io.schemafence.testkit.dataset.Dataset;
+import io.schemafence.testkit.dataset.RowChecker;
+import io.schemafence.testkit.dataset.RowClient;
+import io.schemafence.testkit.dataset.RowStream;
+import io.schemafence.testkit.dataset.StreamPrefix;
+import io.schemafence.testkit.process.Directories;
+import io.schemafence.testkit.process.JvmProfile;
+import io.schemafence.testkit.process.Unchecked;
+import io.schemafence.testkit.s3.MinioServer;
+import io.schemafence.testkit.s3.S3ProxyServer;
+import io.schemafence.testkit.s3.S3Server;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The processes, directory and written rows of one benchmark. Closing it, from any thread, removes them all. */
+public final class BenchmarkEnvironment implements AutoCloseable {
+    private static final int NODE_PROCESSOR_COUNT = 4;
+
+    private final BenchmarkSettings settings;
+    private final Report report;
+    private final Dataset dataset;
+    private final Path directory;
+    private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+    private final List<StreamPrefix> writtenRows = new ArrayList<>();
+    private final String sourceSubnet;
+    private final String targetSubnet;
+    private final @Nullable S3Server server;
+    private final LocalCluster source;
+    private int nextStreamId;
+
+    /** Starts no process, so that the caller can first arrange for {@link #close} on Ctrl-C. */
+    public BenchmarkEnvironment(BenchmarkSettings settings, Report report) throws IOException {
+        this.settings = settings;
+        this.report = report;
+        dataset = new Dataset(settings.shape().tableCount(), settings.seed());
+        directory = Files.createTempDirectory(Files.createDirectories(settings.parentDirectory()), "bench");
+        resources.push(() -> Directories.deleteRecursively(directory));
+        sourceSubnet = register(SubnetReservation.reserveSubnet()).getSubnet();
+        targetSubnet = register(SubnetReservation.reserveSubnet()).getSubnet();
+        server = switch (settings.store()) {
+            case DIRECTORY -> null;
+            case MINIO -> register(new MinioServer(directory.resolve("store"), sourceSubnet + ".1"));
+            case S3PROXY -> register(new S3ProxyServer(directory.resolve("store"), sourceSubnet + ".1"));
+        };
+        source = createCluster("source", sourceSubnet);
+    }
+
+    /** Starts the store and the source cluster, and fills the tables with flushed rows. */
+    public void start() {
+        report.measureSeconds("set-up", () -> {
+            if (server != null) {
+                server.start();
+            }
+            source.start();
+            TestNodes.installSchema(source.getNode(1), dataset, settings.shape().nodeCount());
+            source.awaitSchemaAgreement();
+            writeRows(dataset.tableCount(), settings.shape().totalBytes());
+            flushTables();
+        });
+    }
+
+    BenchmarkSettings getSettings() {
+        return settings;
+    }
+
+    Report getReport() {
+        return report;
+    }
+
+    Dataset getDataset() {
+        return dataset;
+    }
+
+    LocalCluster getSource() {
+        return source;
+    }
+
+    List<StreamPrefix> getWrittenRows() {
+        return List.copyOf(writtenRows);
+    }
+
+    RowStream createStream(int tableCount) {
+        return new RowStream(
+                dataset, nextStreamId++, tableCount, settings.shape().rowBytes());
+    }
+
+    void writeRows(int tableCount, long byteCount) {
+        StreamPrefix rows = new StreamPrefix(
+                createStream(tableCount), byteCount / settings.shape().rowBytes());
+        try (RowClient client = TestNodes.openClient(source.getNode(1))) {
+            client.writeRows(rows, sequence -> true);
+        }
+        writtenRows.add(rows);
+    }
+
+    void flushTables() {
+        source.getNodes().parallelStream().forEach(TestNodes::flushAndCompact);
+    }
+
+    Peer createPeer(Peer.Tool tool) {
+        S3Server peerServer = requireNonNull(server);
+        return new Peer(
+                tool,
+                source.getNode(1),
+                peerServer.getEndpoint(),
+                S3Server.BUCKET + "/" + tool,
+                peerServer.getClientEnvironment());
+    }
+
+    /** Deletes what {@code tool} has stored and cached, so that its next backup is a first one. */
+    void deletePeerRepository(Peer.Tool tool) {
+        Directories.deleteRecursively(directory.resolve(Path.of("store", "data", S3Server.BUCKET, tool.toString())));
+        Directories.deleteRecursively(source.getNode(1).getDirectory().resolve(tool.toString()));
+    }
+
+    /** Times {@code schemafence backup}, which must end as restorable, and returns the backup's ID. */
+    String measureBackup(String name) {
+        long startNanos = System.nanoTime();
+        JsonNode backup = source.getCli().runJson("backup");
+        report.addSample(name + " s", (System.nanoTime() - startNanos) / 1e9);
+        report.addSample(
+                name + " in manager s",
+                Duration.between(
+                                        Instant.parse(backup.path("started_at").asText()),
+                                        Instant.parse(backup.path("finished_at").asText()))
+                                .toMillis()
+                        / 1e3);
+        report.addSample(name + " uploaded MB", backup.path("uploaded_bytes").asLong() / 1e6);
+        return backup.path("id").asText();
+    }
+
+    /** Restores {@code backupId} into a new cluster, records the time, and checks every row. */
+    void checkBackup(String backupId, List<StreamPrefix> acknowledgedRows) {
+        checkRestore(
+                "restore", acknowledgedRows, (target, client) -> target.getCli().runJson("restore", backupId));
+    }
+
+    /** Times {@code restore} on a new, empty cluster, and then checks every row there. */
+    void checkRestore(String name, List<StreamPrefix> acknowledgedRows, BiConsumer<LocalCluster, RowClient> restore) {
+        LocalCluster target = createCluster("target", targetSubnet);
+        target.start();
+        try (target;
+                RowClient client = TestNodes.openClient(target.getNode(1))) {
+            double startCpuSeconds = getCpuSeconds(target);
+            report.measureSeconds(name, () -> restore.accept(target, client));
+            report.addSample(name + " CPU s", getCpuSeconds(target) - startCpuSeconds);
+            report.addSample("checked rows", (double)
+                    new RowChecker(dataset, acknowledgedRows).checkTables(client, index -> true));
+        }
+        Directories.deleteRecursively(target.getDirectory());
+    }
+
+    /** Returns the CPU time of everything but the store: nodes, agents, managers and ended commands. */
+    static double getCpuSeconds(LocalCluster cluster) {
+        return ProcessUsage.getEndedChildrenCpuSeconds()
+                + Stream.of(cluster.getNodes(), cluster.getAgents(), cluster.getManagers())
+                        .flatMap(List::stream)
+                        .mapToDouble(ProcessUsage::getCpuSeconds)
+                        .sum();
+    }
+
+    private LocalCluster createCluster(String name, String subnet) {
+        ClusterSettings.Builder cluster = ClusterSettings.builder()
+                .subnet(subnet)
+                .nodeCount(settings.shape().nodeCount())
+                .managerCount(settings.scenario() == Scenario.FAULTS ? 2 : 1)
+                .profile(JvmProfile.STANDARD)
+                .repository(directory.resolve("repository").toUri())
+                .configureNodes(node -> TestNodes.configureNode(node)
+                        .heap(settings.shape().heap())
+                        .addJvmFlags("-XX:ActiveProcessorCount=" + NODE_PROCESSOR_COUNT));
+        if (server != null) {
+            server.configureCluster(cluster, "schemafence");
+        }
+        settings.config().forEach(cluster::putConfig);
+        return register(LocalCluster.create(directory.resolve(name), cluster.build()));
+    }
+
+    private synchronized <T extends AutoCloseable> T register(T resource) {
+        checkState(!resources.isEmpty(), "the benchmark is closed");
+        resources.push(resource);
+        return resource;
+    }
+
+    @Override
+    public synchronized void close() {
+        while (!resources.isEmpty()) {
+            Unchecked.run(resources.pop()::close);
+        }
+    }
+}

@@ -1,0 +1,173 @@
+package io.schemafence.testkit.bench;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.schemafence.testkit.cluster.LocalCluster;
+import io.schemafence.testkit.dataset.RowClient;
+import io.schemafence.testkit.dataset.RowStream;
+import io.schemafence.testkit.dataset.StreamPrefix;
+import io.schemafence.testkit.dataset.Traffic;
+import io.schemafence.testkit.dataset.Traffic.RequestKind;
+import io.schemafence.testkit.process.ManagedProcess;
+import io.schemafence.testkit.process.Polling;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+
+/** Times backups under writes, reads and schema changes, and measures what they do to client latency. */
+final class LoadBenchmark {
+    private static final int PEAK_PROBE_ROW_COUNT = 100_000;
+
+    private final BenchmarkEnvironment environment;
+    private final BenchmarkSettings settings;
+    private final Report report;
+    private final LocalCluster source;
+    private final Map<String, List<StreamPrefix>> uncheckedBackups = new LinkedHashMap<>();
+    private final Map<String, Histogram> pooledLatencies = new HashMap<>();
+
+    LoadBenchmark(BenchmarkEnvironment environment) {
+        this.environment = environment;
+        settings = environment.getSettings();
+        report = environment.getReport();
+        source = environment.getSource();
+    }
+
+    /** Compares the requests that end while {@code schemafence backup} runs with those of the window before it. */
+    String measureLatency() {
+        runUnderTraffic(traffic -> {
+            for (int run = 0; run < settings.runCount(); run++) {
+                sleepForWindow();
+                recordLatencies(traffic, "control");
+                measureBackup(traffic, "backup under load");
+                recordLatencies(traffic, "backup");
+            }
+        });
+        for (RequestKind kind : RequestKind.values()) {
+            Histogram duringBackups = getPooledLatencies(kind, "backup");
+            report.addSample(kind + " requests during backups", (double) duringBackups.getTotalCount());
+            if (duringBackups.getTotalCount() > 0) {
+                report.addSample(
+                        kind + " pooled p99 ratio",
+                        getP99Millis(duringBackups) / getP99Millis(getPooledLatencies(kind, "control")));
+            }
+        }
+        return "backup under load s";
+    }
+
+    /** Injects each fault as soon as the backup has its ID. The node is killed for good, so that fault is last and runs once. */
+    String measureFaults() {
+        runUnderTraffic(traffic -> {
+            ManagedProcess manager = source.getManager(1);
+            ManagedProcess agent = source.getAgent(2);
+            ManagedProcess node = source.getNode(3);
+            for (int run = 0; run < settings.runCount(); run++) {
+                measureFault(traffic, "no fault", () -> {});
+                measureFault(traffic, "manager killed", manager::kill);
+                manager.start();
+                measureFault(traffic, "agent killed", agent::kill);
+                agent.start();
+                measureFault(traffic, "CMS member paused", node::pause);
+                node.resume();
+                source.awaitAllNodesLive();
+            }
+            measureFault(traffic, "node killed", node::kill);
+        });
+        return "time to restorable s";
+    }
+
+    private void runUnderTraffic(Consumer<Traffic> measurement) {
+        double writeRate = settings.writeRate() > 0 ? settings.writeRate() : measurePeakWriteRate() / 2;
+        report.addSample("writes per second", writeRate);
+        environment.measureBackup("first backup");
+        RowStream stream = environment.createStream(settings.shape().changedTableCount());
+        try (RowClient client = TestNodes.openClient(source.getNode(1));
+                Traffic traffic = new Traffic(client, stream, writeRate)) {
+            sleepForWindow();
+            measureBackup(traffic, "warm-up backup");
+            recordLatencies(traffic, "warm-up");
+            measurement.accept(traffic);
+        }
+        source.close();
+        uncheckedBackups.forEach(environment::checkBackup);
+    }
+
+    private double measurePeakWriteRate() {
+        long startNanos = System.nanoTime();
+        environment.writeRows(
+                settings.shape().changedTableCount(),
+                (long) PEAK_PROBE_ROW_COUNT * settings.shape().rowBytes());
+        return PEAK_PROBE_ROW_COUNT * 1e9 / (System.nanoTime() - startNanos);
+    }
+
+    private void measureBackup(Traffic traffic, String name) {
+        List<StreamPrefix> acknowledgedRows = getAcknowledgedRows(traffic);
+        uncheckedBackups.put(environment.measureBackup(name), acknowledgedRows);
+    }
+
+    private void measureFault(Traffic traffic, String name, Runnable fault) {
+        sleepForWindow();
+        List<StreamPrefix> acknowledgedRows = getAcknowledgedRows(traffic);
+        Instant requestTime = Instant.now();
+        String backupId =
+                source.getCli().runJson("backup", "--detach").path("id").asText();
+        fault.run();
+        Instant faultTime = Instant.now();
+        Polling.waitUntil(
+                "backup " + backupId + " ends",
+                () -> !showBackup(backupId).path("status").asText().equals("running"));
+        JsonNode backup = showBackup(backupId);
+        checkState(
+                backup.path("status").asText().equals("restorable"),
+                "after '%s' the backup is not restorable: %s",
+                name,
+                backup);
+        Instant finishTime = Instant.parse(backup.path("finished_at").asText());
+        checkState(
+                finishTime.isAfter(faultTime),
+                "the backup ended before '%s': raise --window-seconds or --write-rate",
+                name);
+        double seconds = Duration.between(requestTime, finishTime).toMillis() / 1e3;
+        report.addSample(name + " s", seconds);
+        report.addSample("time to restorable s", seconds);
+        uncheckedBackups.put(backupId, acknowledgedRows);
+    }
+
+    private JsonNode showBackup(String backupId) {
+        return source.getCli().runJson("show", backupId);
+    }
+
+    private List<StreamPrefix> getAcknowledgedRows(Traffic traffic) {
+        return Stream.concat(environment.getWrittenRows().stream(), Stream.of(traffic.getAcknowledgedPrefix()))
+                .toList();
+    }
+
+    private void recordLatencies(Traffic traffic, String window) {
+        for (RequestKind kind : RequestKind.values()) {
+            Histogram latencies = traffic.drainLatencies(kind);
+            getPooledLatencies(kind, window).add(latencies);
+            if (latencies.getTotalCount() > 0) {
+                report.addSample(kind + " p99 in " + window + " window ms", getP99Millis(latencies));
+            }
+        }
+    }
+
+    private Histogram getPooledLatencies(RequestKind kind, String window) {
+        return pooledLatencies.computeIfAbsent(kind + window, key -> new Histogram(3));
+    }
+
+    private static double getP99Millis(Histogram latencies) {
+        return latencies.getValueAtPercentile(99) / 1e6;
+    }
+
+    private void sleepForWindow() {
+        Uninterruptibles.sleepUninterruptibly(settings.window());
+    }
+}

@@ -1,0 +1,43 @@
+package io.schemafence.testkit.bench;
+
+import io.schemafence.testkit.process.ManagedProcess;
+import io.schemafence.testkit.process.Unchecked;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Reads the resource usage of processes from Linux's /proc. */
+public final class ProcessUsage {
+    private static final double CLOCK_TICKS_PER_SECOND = 100;
+    private static final int USER_TIME_FIELD = 13;
+    private static final int CHILD_USER_TIME_FIELD = 15;
+
+    private ProcessUsage() {}
+
+    public static double getCpuSeconds(ManagedProcess process) {
+        return readCpuSeconds(process.findPid().orElseThrow(), USER_TIME_FIELD);
+    }
+
+    /** Returns the CPU time of this JVM's child processes that have ended. */
+    static double getEndedChildrenCpuSeconds() {
+        return readCpuSeconds(ProcessHandle.current().pid(), CHILD_USER_TIME_FIELD);
+    }
+
+    public static double getPeakResidentMebibytes(ManagedProcess process) {
+        String line = readFile(process.findPid().orElseThrow(), "status")
+                .lines()
+                .filter(text -> text.startsWith("VmHWM:"))
+                .findFirst()
+                .orElseThrow();
+        return Long.parseLong(line.replaceAll("[^0-9]", "")) / 1024.0;
+    }
+
+    private static double readCpuSeconds(long pid, int userTimeField) {
+        String[] fields = readFile(pid, "stat").split(" ");
+        return (Long.parseLong(fields[userTimeField]) + Long.parseLong(fields[userTimeField + 1]))
+                / CLOCK_TICKS_PER_SECOND;
+    }
+
+    private static String readFile(long pid, String name) {
+        return Unchecked.call(() -> Files.readString(Path.of("/proc", Long.toString(pid), name)));
+    }
+}

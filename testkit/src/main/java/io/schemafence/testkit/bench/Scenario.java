@@ -1,0 +1,40 @@
+package io.schemafence.testkit.bench;
+
+import java.util.Locale;
+
+/** The benchmarks that run on one machine, with their default sizes. */
+public enum Scenario {
+    SMALL(new Shape(1, 1000, 322_000_000, 100, 10_000_000, 1000, "2g")),
+    MANY_TABLES(new Shape(1, 9000, 322_000_000, 3000, 10_000_000, 1000, "6g")),
+    LARGE_FILES(new Shape(1, 4, 20_000_000_000L, 4, 600_000_000, 65_536, "4g")),
+    LOADED(new Shape(3, 100, 500_000_000, 100, 0, 500, "4g")),
+    FAULTS(new Shape(3, 100, 100_000_000, 100, 0, 500, "4g")),
+    RESTORE(new Shape(1, 1000, 322_000_000, 100, 0, 1000, "6g"));
+
+    @SuppressWarnings("ImmutableEnumChecker") // A record of numbers and a string.
+    private final Shape defaultShape;
+
+    Scenario(Shape defaultShape) {
+        this.defaultShape = defaultShape;
+    }
+
+    public Shape getDefaultShape() {
+        return defaultShape;
+    }
+
+    /** Runs the scenario and returns the name of its main figure. */
+    public String runBenchmark(BenchmarkEnvironment environment) {
+        return switch (this) {
+            case SMALL, MANY_TABLES -> new BackupBenchmark(environment).runIncrementalBackups();
+            case LARGE_FILES -> new BackupBenchmark(environment).runFirstBackups();
+            case LOADED -> new LoadBenchmark(environment).measureLatency();
+            case FAULTS -> new LoadBenchmark(environment).measureFaults();
+            case RESTORE -> new RestoreBenchmark(environment).runRestores();
+        };
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

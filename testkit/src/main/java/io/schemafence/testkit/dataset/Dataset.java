@@ -1,0 +1,51 @@
+package io.schemafence.testkit.dataset;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The tables of a benchmark, 30 to a keyspace. Table 0 receives the most rows.
+ *
+ * @param seed determines the table, key and payload of every row
+ */
+public record Dataset(int tableCount, long seed) {
+    /** Further tables stay empty: Cassandra holds two descriptors per SSTable, and a common limit is 20,000. */
+    public static final int MAX_POPULATED_TABLE_COUNT = 5500;
+
+    private static final int TABLES_PER_KEYSPACE = 30;
+
+    public Dataset {
+        checkArgument(tableCount > 0, "tableCount must be positive, but is %s", tableCount);
+    }
+
+    public int getPopulatedTableCount() {
+        return Math.min(tableCount, MAX_POPULATED_TABLE_COUNT);
+    }
+
+    public static String getKeyspaceName(int tableIndex) {
+        return "team" + tableIndex / TABLES_PER_KEYSPACE;
+    }
+
+    public static String getQualifiedName(int tableIndex) {
+        return getKeyspaceName(tableIndex) + ".table" + tableIndex;
+    }
+
+    public Map<String, List<String>> createStatementsByKeyspace() {
+        return IntStream.range(0, tableCount)
+                .boxed()
+                .collect(Collectors.groupingBy(
+                        Dataset::getKeyspaceName,
+                        TreeMap::new,
+                        Collectors.mapping(Dataset::createTableStatement, Collectors.toList())));
+    }
+
+    private static String createTableStatement(int tableIndex) {
+        return "CREATE TABLE " + getQualifiedName(tableIndex)
+                + " (key bigint, stream int, sequence bigint, payload blob, PRIMARY KEY (key, stream, sequence))";
+    }
+}

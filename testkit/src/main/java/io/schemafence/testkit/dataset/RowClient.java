@@ -1,0 +1,138 @@
+package io.schemafence.testkit.dataset;
+
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
+import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
+import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
+import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import dev.failsafe.Failsafe;
+import dev.failsafe.FailsafeExecutor;
+import dev.failsafe.RetryPolicy;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+
+/**
+ * Reads and writes generated rows at {@code QUORUM}. Every request is idempotent and retried.
+ *
+ * <p>The session keeps no schema metadata and prepares nothing, since both cost the driver time for each table and node.
+ */
+public final class RowClient implements AutoCloseable {
+    private static final int WRITE_CONCURRENCY = 128;
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    private final ScheduledExecutorService retryExecutor = Executors.newScheduledThreadPool(2);
+    private final FailsafeExecutor<AsyncResultSet> retries = Failsafe.with(RetryPolicy.<AsyncResultSet>builder()
+                    .withBackoff(Duration.ofMillis(100), Duration.ofSeconds(5))
+                    .withMaxAttempts(30)
+                    .build())
+            .with(retryExecutor);
+    private final CqlSession session;
+
+    public RowClient(InetSocketAddress contactPoint) {
+        DriverConfigLoader configuration = DriverConfigLoader.programmaticBuilder()
+                .withString(DefaultDriverOption.LOAD_BALANCING_POLICY_CLASS, "DcInferringLoadBalancingPolicy")
+                .withString(DefaultDriverOption.PROTOCOL_VERSION, "V4")
+                .withString(DefaultDriverOption.REQUEST_CONSISTENCY, ConsistencyLevel.QUORUM.name())
+                .withBoolean(DefaultDriverOption.METADATA_SCHEMA_ENABLED, false)
+                .withBoolean(DefaultDriverOption.METADATA_TOKEN_MAP_ENABLED, false)
+                .withBoolean(DefaultDriverOption.REQUEST_LOG_WARNINGS, false)
+                .withDuration(DefaultDriverOption.CONTROL_CONNECTION_AGREEMENT_TIMEOUT, Duration.ZERO)
+                .withDuration(DefaultDriverOption.REQUEST_TIMEOUT, TIMEOUT)
+                .withDuration(DefaultDriverOption.CONNECTION_INIT_QUERY_TIMEOUT, TIMEOUT)
+                .withDuration(DefaultDriverOption.CONTROL_CONNECTION_TIMEOUT, TIMEOUT)
+                .withInt(DefaultDriverOption.NETTY_IO_SHUTDOWN_QUIET_PERIOD, 0)
+                .withInt(DefaultDriverOption.NETTY_ADMIN_SHUTDOWN_QUIET_PERIOD, 0)
+                .build();
+        session = CqlSession.builder()
+                .addContactPoints(List.of(contactPoint))
+                .withConfigLoader(configuration)
+                .build();
+    }
+
+    /** Writes the rows of {@code prefix} whose sequence number passes {@code filter}, and waits for all acknowledgements. */
+    public void writeRows(StreamPrefix prefix, LongPredicate filter) {
+        Semaphore permits = new Semaphore(WRITE_CONCURRENCY);
+        AtomicReference<Throwable> firstFailure = new AtomicReference<>();
+        for (long sequence = 0; sequence < prefix.rowCount() && firstFailure.get() == null; sequence++) {
+            if (filter.test(sequence)) {
+                permits.acquireUninterruptibly();
+                var unused = writeRow(prefix.stream(), sequence).whenComplete((result, failure) -> {
+                    firstFailure.compareAndSet(null, failure);
+                    permits.release();
+                });
+            }
+        }
+        permits.acquireUninterruptibly(WRITE_CONCURRENCY);
+        if (firstFailure.get() != null) {
+            throw new IllegalStateException(
+                    "a write of stream " + prefix.stream().getId() + " failed: " + firstFailure.get(),
+                    firstFailure.get());
+        }
+    }
+
+    public CompletableFuture<AsyncResultSet> writeRow(RowStream stream, long sequence) {
+        String table = Dataset.getQualifiedName(stream.getTableIndex(sequence));
+        return executeWithRetries(SimpleStatement.newInstance(
+                "INSERT INTO " + table + " (key, stream, sequence, payload) VALUES (?, ?, ?, ?)",
+                stream.getKey(sequence),
+                stream.getId(),
+                sequence,
+                stream.getPayload(sequence)));
+    }
+
+    public CompletableFuture<AsyncResultSet> readRow(RowStream stream, long sequence) {
+        String table = Dataset.getQualifiedName(stream.getTableIndex(sequence));
+        return executeWithRetries(SimpleStatement.newInstance(
+                "SELECT payload FROM " + table + " WHERE key = ? AND stream = ? AND sequence = ?",
+                stream.getKey(sequence),
+                stream.getId(),
+                sequence));
+    }
+
+    /** Executes an idempotent statement. */
+    public CompletableFuture<AsyncResultSet> executeStatement(String statement) {
+        return executeWithRetries(SimpleStatement.newInstance(statement));
+    }
+
+    /** Reports whether all live nodes show one schema version at this moment. */
+    public boolean hasSchemaAgreement() {
+        return session.execute("SELECT schema_version FROM system.peers_v2").all().stream()
+                        .map(row -> row.getUuid(0))
+                        .distinct()
+                        .count()
+                <= 1;
+    }
+
+    void scanTable(String qualifiedName, Consumer<Row> consumer) {
+        SimpleStatement statement = SimpleStatement.newInstance(
+                        "SELECT key, stream, sequence, payload FROM " + qualifiedName)
+                .setPageSize(200);
+        do {
+            AsyncResultSet page = executeWithRetries(statement).join();
+            page.currentPage().forEach(consumer);
+            statement = statement.setPagingState(page.getExecutionInfo().getPagingState());
+        } while (statement.getPagingState() != null);
+    }
+
+    private CompletableFuture<AsyncResultSet> executeWithRetries(SimpleStatement statement) {
+        return session.executeAsync(statement)
+                .toCompletableFuture()
+                .exceptionallyCompose(failure -> retries.getStageAsync(() -> session.executeAsync(statement)));
+    }
+
+    @Override
+    public void close() {
+        retryExecutor.shutdownNow();
+        session.close();
+    }
+}
