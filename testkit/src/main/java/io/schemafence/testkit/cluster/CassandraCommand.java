@@ -99,7 +99,7 @@ final class CassandraCommand {
         classpath.addAll(List.of(
                 directory.resolve("conf").toString(),
                 installation.getClasspath("cassandra"),
-                installation.getTestkitJar().toString()));
+                installation.getClasspath("testnode")));
         List<String> command = new ArrayList<>(List.of(Installation.getJavaExecutable()));
         OPENED_PACKAGES.forEach(name -> command.add("--add-opens=" + name + "=ALL-UNNAMED"));
         command.add("-Dcassandra.storagedir=" + directory.resolve("storage"));

@@ -152,7 +152,7 @@ public final class CassandraNode extends ManagedProcess {
     }
 
     private void updateFilter(String operation, List<String> values) {
-        jmx.createMBean(MESSAGE_FILTER, "io.schemafence.testkit.node.MessageFilter");
+        jmx.createMBean(MESSAGE_FILTER, "io.schemafence.testnode.MessageFilter");
         jmx.invoke(MESSAGE_FILTER, operation, new ArrayList<>(values));
     }
 

@@ -215,8 +215,17 @@ public class LocalCluster implements AutoCloseable {
         return directory.resolve(ClusterConfiguration.REPOSITORY_DIRECTORY);
     }
 
+    public final Path getTlsDirectory() {
+        return directory.resolve(ClusterConfiguration.TLS_DIRECTORY);
+    }
+
+    /** Returns the file that holds the administrator token. */
+    public final Path getTokenFile() {
+        return directory.resolve(ClusterConfiguration.TOKEN_FILE);
+    }
+
     /** Rewrites cluster.json with the current process IDs and the CMS members of the last start. */
-    public final ClusterDescription writeDescription() {
+    public final synchronized ClusterDescription writeDescription() {
         List<String> cmsAddresses =
                 Files.exists(getCmsFile()) ? Unchecked.call(() -> Files.readAllLines(getCmsFile())) : List.of();
         List<ClusterDescription.NodeEntry> nodeEntries = new ArrayList<>();

@@ -2,7 +2,6 @@ package io.schemafence.testkit.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemafence.testkit.process.Installation;
 import io.schemafence.testkit.process.ManagedProcess;
 import io.schemafence.testkit.process.Polling;
 import java.nio.file.Path;
@@ -20,14 +19,13 @@ public final class ServiceProcess extends ManagedProcess {
     private final String address;
     private final Cli cli;
     private final Map<String, Object> overrides = new ConcurrentHashMap<>();
-    private final List<String> jvmFlags;
+    private final List<String> jvmFlags = new CopyOnWriteArrayList<>();
 
     private ServiceProcess(String subcommand, Path directory, String address, int port, Cli cli) {
         super(subcommand + " " + address, directory.toAbsolutePath());
         this.subcommand = subcommand;
         this.address = address;
         this.cli = cli;
-        this.jvmFlags = new CopyOnWriteArrayList<>(cli.profile().getFlags());
         overrides.put(subcommand + ".listen_address", address);
         overrides.put(subcommand + ".port", port);
     }
@@ -37,15 +35,12 @@ public final class ServiceProcess extends ManagedProcess {
         ServiceProcess agent = new ServiceProcess("agent", directory, node.getAddress(), AGENT_PORT, cli);
         agent.putConfig("agent.plugin_socket", node.getPluginSocket().toString());
         agent.putConfig("agent.state_directory", agent.getStateDirectory().toString());
-        agent.addJvmFlags("-Xmx256m");
         return agent;
     }
 
     /** Describes a manager without starting it. */
     public static ServiceProcess createManager(Path directory, String address, Cli cli) {
-        ServiceProcess manager = new ServiceProcess("manager", directory, address, MANAGER_PORT, cli);
-        manager.addJvmFlags("-Xmx1536m");
-        return manager;
+        return new ServiceProcess("manager", directory, address, MANAGER_PORT, cli);
     }
 
     /** Overrides a dotted configuration key for this process, from its next start by this object. */
@@ -78,15 +73,12 @@ public final class ServiceProcess extends ManagedProcess {
     @Override
     protected List<String> prepareCommand() {
         ConfigFile configFile = cli.configFile().writeCopy(getDirectory().resolve("schemafence.yaml"), overrides);
-        return Installation.getCurrent()
-                .buildCliCommand(
-                        jvmFlags,
-                        List.of(subcommand, "--config", configFile.path().toString()));
+        return cli.buildCommand(configFile, jvmFlags, subcommand);
     }
 
     @Override
     protected Map<String, String> getEnvironment() {
-        return cli.environment();
+        return cli.buildEnvironment(jvmFlags);
     }
 
     @Override

@@ -18,17 +18,13 @@ public record Installation(Path homeDirectory) {
         return Path.of(System.getProperty("java.home"), "bin", "java").toString();
     }
 
-    /** Returns a class path with every jar of {@code lib}, {@code cassandra} or {@code s3proxy}. */
+    /** Returns a class path with every jar of {@code lib}, {@code cassandra}, {@code testnode} or {@code s3proxy}. */
     public String getClasspath(String subdirectory) {
         return homeDirectory.resolve(subdirectory) + "/*";
     }
 
     public Path getPluginJar() {
         return homeDirectory.resolve("plugin/schemafence-plugin.jar");
-    }
-
-    public Path getTestkitJar() {
-        return homeDirectory.resolve("lib/schemafence-testkit.jar");
     }
 
     /** Returns the command line that runs {@code schemafence arguments}. */

@@ -1,4 +1,4 @@
-package io.schemafence.testkit.node;
+package io.schemafence.testnode;
 
 import java.util.List;
 
