@@ -7,7 +7,7 @@ import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 
 /** The ways in which Cassandra lets a column's defined type differ from the type with which a file was written. */
-final class TypeCompatibility {
+public final class TypeCompatibility {
     /** By native type, the other native types whose dropped columns Cassandra lets it replace. */
     private static final Map<String, Set<String>> REPLACEABLE_TYPES = Map.of(
             "text", Set.of("ascii"),
@@ -20,11 +20,11 @@ final class TypeCompatibility {
 
     private TypeCompatibility() {}
 
-    static boolean describesKey(DataType defined, DataType written) {
+    public static boolean describesKey(DataType defined, DataType written) {
         return defined.getReversed() == written.getReversed() && isSameOrExtended(defined, written);
     }
 
-    static boolean describesLiveCells(DataType defined, DataType written) {
+    public static boolean describesLiveCells(DataType defined, DataType written) {
         return defined.getMultiCell() == written.getMultiCell() && isSameOrExtended(defined, written);
     }
 

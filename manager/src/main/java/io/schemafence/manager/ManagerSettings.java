@@ -1,0 +1,34 @@
+package io.schemafence.manager;
+
+import io.schemafence.manager.backup.BackupSettings;
+import io.schemafence.manager.cluster.AgentConnectionSettings;
+import io.schemafence.manager.schedule.BackupSchedule;
+import io.schemafence.repository.RepositorySettings;
+import io.schemafence.repository.retention.RetentionPolicy;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a manager needs to run.
+ *
+ * @param name names this manager in leases and in the audit log, such as its listen address; unique among the managers
+ *     and stable across restarts, so that a restarted manager resumes its own operations at once
+ * @param retention applied after each scheduled backup; null keeps every backup
+ */
+public record ManagerSettings(
+        String name,
+        RepositorySettings repository,
+        AgentConnectionSettings agents,
+        BackupSettings backup,
+        List<BackupSchedule> schedules,
+        @Nullable RetentionPolicy retention) {
+    public ManagerSettings {
+        if (name.isBlank()) {
+            throw new IllegalArgumentException("name must not be blank");
+        }
+        schedules = List.copyOf(schedules);
+        if (schedules.stream().map(BackupSchedule::name).distinct().count() < schedules.size()) {
+            throw new IllegalArgumentException("schedules must have distinct names");
+        }
+    }
+}

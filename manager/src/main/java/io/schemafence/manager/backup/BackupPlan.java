@@ -1,0 +1,17 @@
+package io.schemafence.manager.backup;
+
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.annotation.JsonNaming;
+import io.schemafence.repository.catalog.Coverage;
+import java.util.List;
+
+/**
+ * What a backup would do now.
+ *
+ * @param tables the selected {@code keyspace.table} names
+ * @param nodes the addresses of the nodes that would be saved
+ * @param missingNodes the addresses of the other members
+ * @param coverage what the reachable nodes would give
+ */
+@JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+public record BackupPlan(List<String> tables, List<String> nodes, List<String> missingNodes, Coverage coverage) {}

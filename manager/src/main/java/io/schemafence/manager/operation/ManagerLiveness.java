@@ -1,0 +1,124 @@
+package io.schemafence.manager.operation;
+
+import io.schemafence.repository.catalog.Heartbeats;
+import io.schemafence.repository.store.ObjectKeys;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Sends this manager's heartbeats and observes those of the others. Silence is counted in successful polls, not in
+ * time, so neither clock skew, a store outage nor a pause of this process makes another manager look dead.
+ */
+public final class ManagerLiveness {
+    /** Without running operations, only every this many calls reach the store. */
+    private static final int IDLE_CALL_INTERVAL = 20;
+
+    private static final int UNRESPONSIVE_POLL_COUNT = 3 * IDLE_CALL_INTERVAL;
+    private static final int FORGOTTEN_POLL_COUNT = 3_600;
+    private static final char INSTANCE_SEPARATOR = '-';
+
+    /** A manager that has used the repository within the last hour and was not stopped in an orderly way. */
+    public record ManagerStatus(String name, boolean alive) {}
+
+    private record Observation(String version, int silentPollCount) {}
+
+    private final Heartbeats heartbeats;
+    private final String managerId;
+    private final Set<String> predecessors = ConcurrentHashMap.newKeySet();
+    private volatile Map<String, Observation> observations = Map.of();
+    private int callsSinceHeartbeat = IDLE_CALL_INTERVAL;
+    private int callsSinceObservation = IDLE_CALL_INTERVAL;
+
+    /** Creates an ID that is unique to this process from {@code name}, which is stable across restarts. */
+    public ManagerLiveness(Heartbeats heartbeats, String name) {
+        this.heartbeats = heartbeats;
+        managerId = name.replaceAll("^\\.|[^\\w.-]", "_")
+                + INSTANCE_SEPARATOR
+                + ObjectKeys.createToken().substring(0, 8);
+    }
+
+    public String getManagerId() {
+        return managerId;
+    }
+
+    /** Replaces the heartbeats of earlier processes with this manager's name by its own. Call it before any other. */
+    public void registerManager() {
+        for (String sender : heartbeats.readVersions().keySet()) {
+            if (getName(sender).equals(getName(managerId))) {
+                predecessors.add(sender);
+                heartbeats.removeSender(sender);
+            }
+        }
+        sendHeartbeat(true);
+    }
+
+    public void unregisterManager() {
+        heartbeats.removeSender(managerId);
+    }
+
+    /** One thread calls this every {@link OperationRunner#POLL_INTERVAL}. */
+    public void sendHeartbeat(boolean holdsLease) {
+        callsSinceHeartbeat++;
+        if (holdsLease || callsSinceHeartbeat >= IDLE_CALL_INTERVAL) {
+            heartbeats.sendHeartbeat(managerId);
+            callsSinceHeartbeat = 0;
+        }
+    }
+
+    /** Returns this manager and the others, by name. */
+    public List<ManagerStatus> listManagers() {
+        Map<String, Boolean> aliveByName = new TreeMap<>(Map.of(getName(managerId), true));
+        heartbeats
+                .readVersions()
+                .forEach((sender, version) -> aliveByName.merge(
+                        getName(sender),
+                        countSilentPolls(sender, version, 0) < UNRESPONSIVE_POLL_COUNT,
+                        Boolean::logicalOr));
+        return aliveByName.entrySet().stream()
+                .map(entry -> new ManagerStatus(entry.getKey(), entry.getValue()))
+                .toList();
+    }
+
+    void observeHeartbeats(boolean othersHoldLeases) {
+        callsSinceObservation++;
+        if (!othersHoldLeases && callsSinceObservation < IDLE_CALL_INTERVAL) {
+            return;
+        }
+        int elapsedPollCount = callsSinceObservation;
+        callsSinceObservation = 0;
+        Map<String, Observation> current = new HashMap<>();
+        heartbeats.readVersions().forEach((sender, version) -> {
+            int silentPollCount = countSilentPolls(sender, version, elapsedPollCount);
+            if (silentPollCount < FORGOTTEN_POLL_COUNT) {
+                current.put(sender, new Observation(version, silentPollCount));
+            } else {
+                heartbeats.removeSender(sender);
+            }
+        });
+        observations = current;
+    }
+
+    boolean isPredecessor(String otherManagerId) {
+        return predecessors.contains(otherManagerId);
+    }
+
+    boolean isOtherManagerActive(String otherManagerId, int pollCount) {
+        Observation observation = observations.get(otherManagerId);
+        return !otherManagerId.equals(managerId) && observation != null && observation.silentPollCount() < pollCount;
+    }
+
+    private int countSilentPolls(String sender, String version, int elapsedPollCount) {
+        Observation previous = observations.get(sender);
+        return previous != null && previous.version().equals(version)
+                ? previous.silentPollCount() + elapsedPollCount
+                : 0;
+    }
+
+    private static String getName(String managerId) {
+        return managerId.substring(0, Math.max(0, managerId.lastIndexOf(INSTANCE_SEPARATOR)));
+    }
+}

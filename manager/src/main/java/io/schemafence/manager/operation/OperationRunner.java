@@ -1,0 +1,153 @@
+package io.schemafence.manager.operation;
+
+import io.schemafence.protocol.id.OperationId;
+import io.schemafence.repository.catalog.Catalog;
+import io.schemafence.repository.catalog.CatalogEvent;
+import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.Lease;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.MDC;
+
+/** Runs this manager's operations, each on its own thread, for as long as it holds their leases. Thread-safe. */
+public final class OperationRunner implements AutoCloseable {
+    /** How often {@link #pollLeases} must be called. */
+    public static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+    /** A lease is taken over after this many polls without a heartbeat from its holder. */
+    static final int LEASE_POLL_COUNT = 5;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(OperationRunner.class);
+    private static final Duration REMOTE_END_POLL_INTERVAL = Duration.ofMillis(250);
+
+    private record LocalRun(Lease lease, Thread thread, AtomicBoolean interrupted) {}
+
+    private final Map<OperationId, LocalRun> localRuns = new ConcurrentHashMap<>();
+    private final Map<Lease, Integer> pollCountsByLease = new HashMap<>();
+    private final List<OperationResumer> resumers = new CopyOnWriteArrayList<>();
+    private final Catalog catalog;
+    private final ManagerLiveness liveness;
+
+    public OperationRunner(Catalog catalog, ManagerLiveness liveness) {
+        this.catalog = catalog;
+        this.liveness = liveness;
+    }
+
+    /** Returns the ID under which this process holds leases. */
+    public String getManagerId() {
+        return liveness.getManagerId();
+    }
+
+    public void addResumer(OperationResumer resumer) {
+        resumers.add(resumer);
+    }
+
+    /** Starts {@code operation} under the lease that this manager's start record granted, unless it already runs. */
+    public void startOperation(OperationId id, Lease lease, Operation operation) {
+        Thread thread = new Thread(() -> runOperation(id, lease, operation), id.value());
+        thread.setDaemon(true);
+        if (localRuns.putIfAbsent(id, new LocalRun(lease, thread, new AtomicBoolean())) == null) {
+            thread.start();
+        }
+    }
+
+    /** Interrupts the operation, once, if it runs on this manager. */
+    public void interruptOperation(OperationId id) {
+        LocalRun run = localRuns.get(id);
+        if (run != null && run.thread().isAlive() && run.interrupted().compareAndSet(false, true)) {
+            run.thread().interrupt();
+        }
+    }
+
+    public boolean hasRunningOperations() {
+        return !localRuns.isEmpty();
+    }
+
+    /** Returns the catalog's state once the operation has ended on any manager, or after {@code timeout}. */
+    public CatalogState awaitEnd(OperationId id, Duration timeout) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        CatalogState state = catalog.getCachedState();
+        if (state.findLease(id).isEmpty()) {
+            state = catalog.read();
+        }
+        while (state.findLease(id).isPresent() && deadlineNanos - System.nanoTime() > 0) {
+            long remainingNanos = deadlineNanos - System.nanoTime();
+            LocalRun run = localRuns.get(id);
+            if (run == null) {
+                TimeUnit.NANOSECONDS.sleep(Math.min(remainingNanos, REMOTE_END_POLL_INTERVAL.toNanos()));
+                state = catalog.read();
+            } else {
+                TimeUnit.NANOSECONDS.timedJoin(run.thread(), remainingNanos);
+                state = catalog.getCachedState();
+            }
+        }
+        return state;
+    }
+
+    /** Interrupts the local operations that have lost their lease, and takes over those that no manager runs. */
+    public synchronized void pollLeases() {
+        CatalogState state = catalog.read();
+        localRuns.forEach((id, run) -> {
+            if (state.position() >= run.lease().generation()
+                    && !run.lease().equals(state.leases().get(id))) {
+                interruptOperation(id);
+            }
+        });
+        Map<OperationId, Lease> otherLeases = new LinkedHashMap<>(state.leases());
+        otherLeases.keySet().removeAll(localRuns.keySet());
+        liveness.observeHeartbeats(!otherLeases.isEmpty());
+        pollCountsByLease.keySet().retainAll(otherLeases.values());
+        otherLeases.forEach((id, lease) -> {
+            int pollCount = pollCountsByLease.merge(lease, 1, Integer::sum);
+            if (liveness.isPredecessor(lease.managerId())
+                    || (pollCount > LEASE_POLL_COUNT
+                            && !liveness.isOtherManagerActive(lease.managerId(), LEASE_POLL_COUNT))) {
+                takeOverOperation(id, lease, state);
+            }
+        });
+    }
+
+    /** Stops the local operations without ending them, so that another manager takes them over. */
+    @Override
+    public void close() {
+        localRuns.keySet().forEach(this::interruptOperation);
+    }
+
+    private void takeOverOperation(OperationId id, Lease lease, CatalogState state) {
+        try {
+            resumers.stream()
+                    .flatMap(resumer -> resumer.prepareOperation(id, state).stream())
+                    .findFirst()
+                    .ifPresent(operation -> {
+                        CatalogState acquired = catalog.append(
+                                getManagerId(), new CatalogEvent.LeaseAcquired(id, getManagerId(), lease.generation()));
+                        LOGGER.info("Taking over {} from manager {}", id, lease.managerId());
+                        startOperation(id, acquired.findLease(id).orElseThrow(), operation);
+                    });
+        } catch (RuntimeException e) {
+            LOGGER.info("Did not take over {}: {}", id, e.getMessage());
+        }
+    }
+
+    private void runOperation(OperationId id, Lease lease, Operation operation) {
+        MDC.put("operation_id", id.value());
+        try {
+            operation.run(lease);
+        } catch (InterruptedException e) {
+            LOGGER.info("Stopped running {}", id);
+        } catch (RuntimeException e) {
+            LOGGER.error("{} stopped without recording its end", id, e);
+        } finally {
+            localRuns.remove(id);
+        }
+    }
+}

@@ -1,0 +1,5 @@
+/** Starts backups from cron schedules, and applies retention and cleanup after them. */
+@NullMarked
+package io.schemafence.manager.schedule;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,75 @@
+package io.schemafence.manager.status;
+
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.annotation.JsonNaming;
+import io.schemafence.manager.operation.ManagerLiveness;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer to {@code schemafence status}.
+ *
+ * @param healthy whether {@code problems} is empty
+ * @param clusterName null if no agent answers
+ */
+@JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+public record SystemStatus(
+        boolean healthy,
+        List<Problem> problems,
+        @Nullable String clusterName,
+        List<NodeStatus> nodes,
+        CmsStatus cms,
+        List<ManagerLiveness.ManagerStatus> managers,
+        RepositoryStatus repository,
+        List<ScheduleStatus> schedules) {
+
+    /** Something that needs an operator's attention. {@code code} is stable. */
+    public record Problem(String code, String message, String remedy) {}
+
+    /**
+     * One member of the cluster. The nullable fields other than {@code error} are null unless it is reachable.
+     *
+     * @param alive whether Cassandra's failure detector considers the node up
+     * @param reachable whether its agent and plugin answered
+     * @param ready whether it has finished starting and streaming
+     * @param lastBackupAt the start of the newest committed backup that holds the node's data
+     */
+    @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+    public record NodeStatus(
+            String hostId,
+            String address,
+            String datacenter,
+            String rack,
+            boolean cmsMember,
+            boolean alive,
+            boolean reachable,
+            boolean ready,
+            @Nullable Long epoch,
+            @Nullable String cassandraVersion,
+            @Nullable Instant lastBackupAt,
+            @Nullable String error) {}
+
+    /** The Cluster Metadata Service. {@code quorum} is whether a majority of its members is up. */
+    @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+    public record CmsStatus(int memberCount, int aliveCount, boolean quorum) {}
+
+    /** The age of the newest restorable backup is measured from its start, which precedes all of its snapshots. */
+    @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+    public record RepositoryStatus(
+            boolean reachable,
+            int backupCount,
+            List<String> runningOperations,
+            @Nullable String newestRestorableId,
+            @Nullable Long newestRestorableAgeSeconds,
+            @Nullable Long rateLimitBytesPerSecond) {}
+
+    /** One configured schedule. */
+    @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+    public record ScheduleStatus(
+            String name,
+            String cron,
+            String timeZone,
+            boolean paused,
+            @Nullable Instant nextRunAt) {}
+}

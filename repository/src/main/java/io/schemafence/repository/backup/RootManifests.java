@@ -1,0 +1,53 @@
+package io.schemafence.repository.backup;
+
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.RootManifest;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.repository.pack.Blobs;
+import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.StoreException;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Reads and writes root manifests. */
+public final class RootManifests {
+    public static final int FORMAT_VERSION = 1;
+
+    private RootManifests() {}
+
+    /** Writes {@code manifest} under a new key. Every object that it references must be stored already. */
+    public static BlobReference write(ObjectStore store, RootManifest manifest) {
+        String key = ObjectKeys.createBackupKey(BackupId.parse(manifest.getBackupId()), "root");
+        return Blobs.writeMessage(
+                store,
+                key,
+                manifest.toBuilder().setFormatVersion(FORMAT_VERSION).build());
+    }
+
+    /**
+     * Reads a root manifest and checks its hash.
+     *
+     * @throws StoreException if it is missing, corrupt or of an unknown format version
+     */
+    public static RootManifest read(ObjectStore store, BlobReference reference) {
+        RootManifest manifest = Blobs.readMessage(store, reference, RootManifest.parser());
+        if (manifest.getFormatVersion() != FORMAT_VERSION) {
+            throw new StoreException("Root manifest " + reference.getKey() + " has format version "
+                    + manifest.getFormatVersion() + "; this version of schemafence reads " + FORMAT_VERSION);
+        }
+        return manifest;
+    }
+
+    /**
+     * Returns the keys of the schema's layers, which an older backup may have written. The manifest's only other
+     * references are its nodes' manifests.
+     */
+    public static List<String> getReferencedKeys(RootManifest manifest) {
+        return manifest.getSchema().getLayersList().stream()
+                .flatMap(layer -> Stream.of(
+                        layer.getDefinitions().getKey(), layer.getCql().getKey()))
+                .distinct()
+                .toList();
+    }
+}

@@ -1,0 +1,140 @@
+package io.schemafence.repository.schema;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.ClusterSchema;
+import io.schemafence.protocol.format.SchemaLayer;
+import io.schemafence.protocol.format.SchemaLayerReference;
+import io.schemafence.protocol.format.SchemaLayers;
+import io.schemafence.protocol.format.SchemaReference;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.repository.cql.SchemaScript;
+import io.schemafence.repository.pack.Blobs;
+import io.schemafence.repository.store.CorruptObjectException;
+import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.repository.store.ObjectNotFoundException;
+import io.schemafence.repository.store.ObjectStore;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and writes schemas at a cost that follows what changed since the base layer. Thread-safe. */
+public final class SchemaStore {
+    private static final int CACHED_LAYER_COUNT = 3;
+    /** A delta that holds more than this share of the tables is written as a new base instead. */
+    private static final double MAX_DELTA_SHARE = 0.25;
+
+    private static final int ZSTD_SKIPPABLE_FRAME_MAGIC = 0x184D2A50;
+
+    private final Cache<BlobReference, SchemaLayer> layers = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumSize(CACHED_LAYER_COUNT)
+            .build();
+    private final ObjectStore store;
+
+    public SchemaStore(ObjectStore store) {
+        this.store = store;
+    }
+
+    /** Returns the stored schema. Definitions that two results take from the same cached layer are the same objects. */
+    public ClusterSchema read(SchemaReference reference) {
+        if (reference.getLayersCount() == 0) {
+            throw new IllegalArgumentException("reference names no schema layer");
+        }
+        ClusterSchema schema = readLayer(reference.getLayers(0)).getSchema();
+        for (int index = 1; index < reference.getLayersCount(); index++) {
+            schema = SchemaLayers.applyDelta(schema, readLayer(reference.getLayers(index)));
+        }
+        return schema.toBuilder().setEpoch(reference.getEpoch()).build();
+    }
+
+    /** Returns whether the store, not the cache, holds every layer of {@code reference} with the right hash. */
+    public boolean isIntact(SchemaReference reference) {
+        try {
+            reference.getLayersList().forEach(layer -> Blobs.read(store, layer.getDefinitions()));
+            return true;
+        } catch (ObjectNotFoundException | CorruptObjectException e) {
+            return false;
+        }
+    }
+
+    /**
+     * Stores {@code schema} with at most one request.
+     *
+     * @param previous the intact schema of a backup that {@code backupId} has pinned, whose layers may be reused
+     */
+    public SchemaReference write(BackupId backupId, ClusterSchema schema, @Nullable SchemaReference previous) {
+        SchemaReference.Builder reference = SchemaReference.newBuilder().setEpoch(schema.getEpoch());
+        // Layers carry no epoch, so that a log entry that changes no definition needs no new layer.
+        ClusterSchema definitions = schema.toBuilder().clearEpoch().build();
+        if (previous != null) {
+            SchemaLayerReference base = previous.getLayers(0);
+            if (read(previous).toBuilder().clearEpoch().build().equals(definitions)) {
+                return reference.addAllLayers(previous.getLayersList()).build();
+            }
+            SchemaLayer delta = SchemaLayers.computeDelta(readLayer(base).getSchema(), definitions);
+            if (delta.getSchema().getTablesCount() + delta.getRemovedTableIdsCount()
+                    <= MAX_DELTA_SHARE * schema.getTablesCount()) {
+                return reference
+                        .addLayers(base)
+                        .addLayers(writeLayer(backupId, delta, schema))
+                        .build();
+            }
+        }
+        return reference
+                .addLayers(writeLayer(
+                        backupId,
+                        SchemaLayer.newBuilder().setSchema(definitions).build(),
+                        schema))
+                .build();
+    }
+
+    private SchemaLayer readLayer(SchemaLayerReference reference) {
+        SchemaLayer layer = layers.getIfPresent(reference.getDefinitions());
+        if (layer == null) {
+            layer = Blobs.readMessage(store, reference.getDefinitions(), SchemaLayer.parser());
+            layers.put(reference.getDefinitions(), layer);
+        }
+        return layer;
+    }
+
+    /** The definitions follow the CQL inside a skippable frame, so {@code zstd -d} on the object prints only the CQL. */
+    private SchemaLayerReference writeLayer(BackupId backupId, SchemaLayer layer, ClusterSchema schema) {
+        byte[] cql = Blobs.compress(renderCql(layer.getSchema(), schema).getBytes(StandardCharsets.UTF_8));
+        byte[] definitions = Blobs.compress(layer.toByteArray());
+        int definitionsOffset = cql.length + 2 * Integer.BYTES;
+        String key = ObjectKeys.createBackupKey(backupId, "schema");
+        store.put(
+                key,
+                ByteBuffer.allocate(definitionsOffset + definitions.length)
+                        .order(ByteOrder.LITTLE_ENDIAN)
+                        .put(cql)
+                        .putInt(ZSTD_SKIPPABLE_FRAME_MAGIC)
+                        .putInt(definitions.length)
+                        .put(definitions)
+                        .array());
+        SchemaLayerReference reference = SchemaLayerReference.newBuilder()
+                .setCql(Blobs.createReference(key, 0, cql))
+                .setDefinitions(Blobs.createReference(key, definitionsOffset, definitions))
+                .build();
+        layers.put(reference.getDefinitions(), layer);
+        return reference;
+    }
+
+    private static String renderCql(ClusterSchema changed, ClusterSchema schema) {
+        Set<String> keyspaceNames = new HashSet<>();
+        changed.getKeyspacesList().forEach(keyspace -> keyspaceNames.add(keyspace.getName()));
+        changed.getTablesList().forEach(table -> keyspaceNames.add(table.getKeyspace()));
+        return SchemaScript.render(changed.toBuilder()
+                .setEpoch(schema.getEpoch())
+                .clearKeyspaces()
+                .addAllKeyspaces(schema.getKeyspacesList().stream()
+                        .filter(keyspace -> keyspaceNames.contains(keyspace.getName()))
+                        .toList())
+                .build());
+    }
+}
