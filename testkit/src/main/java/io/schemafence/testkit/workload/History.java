@@ -1,0 +1,73 @@
+package io.schemafence.testkit.workload;
+
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.databind.SequenceWriter;
+import io.schemafence.testkit.cluster.Documents;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Every operation of a workload. An operation is recorded before it is sent, so a reader never misses an effect. */
+public final class History {
+    private final Map<Long, Operation> operationsByStart = new ConcurrentSkipListMap<>();
+    private final AtomicLong lastTimestamp = new AtomicLong();
+
+    /** Returns microseconds since 1970, greater than any earlier result. */
+    public long nextTimestamp() {
+        long now = convertToMicros(Instant.now());
+        return lastTimestamp.updateAndGet(last -> Math.max(last + 1, now));
+    }
+
+    public static long convertToMicros(Instant instant) {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, instant);
+    }
+
+    /** Returns the operations so far, in the order in which they were sent. */
+    public List<Operation> getOperations() {
+        return List.copyOf(operationsByStart.values());
+    }
+
+    /** Writes one JSON document per operation and line. */
+    public void writeFile(Path file) throws IOException {
+        try (SequenceWriter writer =
+                Documents.JSON.writer().withRootValueSeparator("\n").writeValues(file.toFile())) {
+            writer.writeAll(operationsByStart.values());
+        }
+    }
+
+    public static List<Operation> readFile(Path file) throws IOException {
+        try (MappingIterator<Operation> iterator =
+                Documents.JSON.readerFor(Operation.class).readValues(file.toFile())) {
+            return iterator.readAll();
+        }
+    }
+
+    /** Records and sends {@code operation}. The result is whether it was acknowledged, and is never a failure. */
+    CompletableFuture<Boolean> sendOperation(CqlSession session, Operation operation, boolean quorum) {
+        operationsByStart.put(operation.startMicros(), operation);
+        SimpleStatement statement = operation
+                .toStatement()
+                .setConsistencyLevel(quorum ? ConsistencyLevel.QUORUM : ConsistencyLevel.ONE)
+                .setTimeout(Duration.ofSeconds(operation.kind().isSchemaChange() ? 30 : 5));
+        Operation.Outcome success = quorum ? Operation.Outcome.ACKNOWLEDGED : Operation.Outcome.ACKNOWLEDGED_BY_ONE;
+        return session.executeAsync(statement)
+                .handle((result, failure) -> {
+                    operationsByStart.put(
+                            operation.startMicros(),
+                            operation.withOutcome(
+                                    nextTimestamp(), failure == null ? success : Operation.Outcome.UNKNOWN));
+                    return failure == null;
+                })
+                .toCompletableFuture();
+    }
+}

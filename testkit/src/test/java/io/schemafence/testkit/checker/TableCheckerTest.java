@@ -1,0 +1,141 @@
+package io.schemafence.testkit.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemafence.testkit.checker.TableContent.RowKey;
+import io.schemafence.testkit.workload.Operation;
+import io.schemafence.testkit.workload.Operation.Kind;
+import io.schemafence.testkit.workload.Operation.Outcome;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class TableCheckerTest {
+    private static final BackupWindow WINDOW = new BackupWindow(100, 200, false);
+    private static final Set<String> COLUMNS = Set.of("version", "payload");
+    private static final RowKey KEY = new RowKey(1, 2);
+    private static final TableContent EMPTY = new TableContent(COLUMNS, Map.of());
+    private static final Operation OLD_INSERT = createOperation(Kind.INSERT, 10);
+    private static final Operation NEW_INSERT = createOperation(Kind.INSERT, 20);
+
+    @Test
+    void reportsMissingRow() {
+        assertThat(findViolations(EMPTY, OLD_INSERT)).containsExactly(Violation.Kind.MISSING_ROW);
+        assertThat(findViolations(EMPTY, createOperation(Kind.DELETE_ROW, 5), OLD_INSERT))
+                .containsExactly(Violation.Kind.MISSING_ROW);
+        assertThat(findViolations(EMPTY, createOperation(Kind.TRUNCATE, 5), OLD_INSERT))
+                .containsExactly(Violation.Kind.MISSING_ROW);
+        assertThat(findViolations(EMPTY, OLD_INSERT, createOperation(Kind.DELETE_ROW, 210)))
+                .containsExactly(Violation.Kind.MISSING_ROW);
+        assertThat(findViolations(EMPTY, OLD_INSERT, createOperation(Kind.TRUNCATE, 150)))
+                .isEmpty();
+    }
+
+    @Test
+    void reportsStaleValue() {
+        assertThat(findViolations(createContent(OLD_INSERT), OLD_INSERT, NEW_INSERT))
+                .containsExactly(Violation.Kind.STALE_VALUE);
+    }
+
+    @Test
+    void reportsDeletedValue() {
+        assertThat(findViolations(createContent(OLD_INSERT), OLD_INSERT, createOperation(Kind.DELETE_PARTITION, 20)))
+                .containsExactly(Violation.Kind.DELETED_VALUE);
+    }
+
+    @Test
+    void reportsPayloadOfAnotherWrite() {
+        TableContent content =
+                new TableContent(COLUMNS, Map.of(KEY, Map.of("version", 20L, "payload", OLD_INSERT.generatePayload())));
+        assertThat(findViolations(content, OLD_INSERT, NEW_INSERT)).containsExactly(Violation.Kind.UNWRITTEN_VALUE);
+    }
+
+    @Test
+    void reportsMissingColumnAndMissingValue() {
+        Operation addition = createOperation(Kind.ADD_COLUMN, 5);
+        TableContent withColumn = new TableContent(
+                Set.of("version", "payload", "added"), createContent(OLD_INSERT).rows());
+        assertThat(findViolations(EMPTY, addition)).containsExactly(Violation.Kind.MISSING_COLUMN);
+        assertThat(findViolations(EMPTY, addition, createOperation(Kind.DROP_COLUMN, 150)))
+                .isEmpty();
+        assertThat(findViolations(withColumn, addition, OLD_INSERT)).containsExactly(Violation.Kind.MISSING_VALUE);
+        assertThat(findViolations(withColumn, addition, OLD_INSERT, createOperation(Kind.DROP_COLUMN, 50)))
+                .contains(Violation.Kind.UNEXPECTED_COLUMN);
+    }
+
+    @Test
+    void reportsMissingAndDroppedTables() {
+        Operation creation = createOperation(Kind.CREATE_TABLE, 5);
+        assertThat(findViolations(null, creation)).containsExactly(Violation.Kind.MISSING_TABLE);
+        assertThat(findViolations(null, OLD_INSERT)).containsExactly(Violation.Kind.MISSING_TABLE);
+        assertThat(findViolations(null, creation, createOperation(Kind.DROP_TABLE, 150)))
+                .isEmpty();
+        assertThat(findViolations(EMPTY, creation, createOperation(Kind.DROP_TABLE, 50)))
+                .containsExactly(Violation.Kind.UNEXPECTED_TABLE);
+    }
+
+    @Test
+    void requiresWriteAtOneOnlyWithCoverageAll() {
+        Operation insert = OLD_INSERT.withOutcome(11, Outcome.ACKNOWLEDGED_BY_ONE);
+        assertThat(findViolations(EMPTY, insert)).isEmpty();
+        assertThat(TableChecker.checkTable(
+                        "shop.orders", List.of(insert), new BackupWindow(100, 200, true), Optional.of(EMPTY)))
+                .hasSize(1);
+    }
+
+    /** The reference applies every subset of the optional operations by brute force. */
+    @Property(seed = "1", tries = 500)
+    void acceptsExactlyTheReachableStates(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        List<Kind> kinds = List.of(Kind.INSERT, Kind.INSERT, Kind.DELETE_ROW, Kind.DELETE_PARTITION);
+        Operation[] operations = random.longs(7, 1, 260)
+                .distinct()
+                .sorted()
+                .mapToObj(start -> createOperation(kinds.get(random.nextInt(kinds.size())), start)
+                        .withOutcome(
+                                start + random.nextInt(1, 40),
+                                random.nextInt(4) == 0 ? Outcome.UNKNOWN : Outcome.ACKNOWLEDGED))
+                .toArray(Operation[]::new);
+        Set<TableContent> reachable = new HashSet<>();
+        for (int subset = 0; subset < 1 << operations.length; subset++) {
+            TableContent state = EMPTY;
+            for (int index = 0; index < operations.length; index++) {
+                Operation operation = operations[index];
+                boolean required = operation.outcome() == Outcome.ACKNOWLEDGED && operation.endMicros() < 100;
+                if (required || (operation.startMicros() < 200 && (subset & (1 << index)) != 0)) {
+                    state = operation.kind() == Kind.INSERT ? createContent(operation) : EMPTY;
+                }
+            }
+            reachable.add(state);
+        }
+        Stream<TableContent> candidates =
+                Stream.concat(Stream.of(EMPTY), Stream.of(operations).map(TableCheckerTest::createContent));
+        assertThat(candidates.filter(
+                        content -> findViolations(content, operations).isEmpty()))
+                .containsExactlyInAnyOrderElementsOf(reachable);
+    }
+
+    private static Operation createOperation(Kind kind, long startMicros) {
+        return new Operation(
+                kind, "shop.orders", "added", 1, 2, 16, startMicros, startMicros + 1, Outcome.ACKNOWLEDGED);
+    }
+
+    private static TableContent createContent(Operation insert) {
+        return new TableContent(
+                COLUMNS, Map.of(KEY, Map.of("version", insert.startMicros(), "payload", insert.generatePayload())));
+    }
+
+    private static List<Violation.Kind> findViolations(TableContent content, Operation... operations) {
+        return TableChecker.checkTable("shop.orders", List.of(operations), WINDOW, Optional.ofNullable(content))
+                .stream()
+                .map(Violation::kind)
+                .toList();
+    }
+}
