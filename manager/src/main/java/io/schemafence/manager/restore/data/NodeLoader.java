@@ -82,6 +82,10 @@ final class NodeLoader {
                 .setRestoreId(plan.getRestoreId())
                 .setMilestone(milestone)
                 .setTimeoutMillis(POLL_TIMEOUT.toMillis())
+                .setReleasedTableCount((int) releases.stream()
+                        .flatMap(release -> release.getTablesList().stream())
+                        .distinct()
+                        .count())
                 .build();
         boolean reached = false;
         while (!reached) {
@@ -147,6 +151,6 @@ final class NodeLoader {
     }
 
     private NodeRestoreBlockingStub createStub() {
-        return NodeRestoreGrpc.newBlockingStub(node.channel()).withDeadlineAfter(CALL_TIMEOUT);
+        return NodeRestoreGrpc.newBlockingStub(node.channels().get()).withDeadlineAfter(CALL_TIMEOUT);
     }
 }
