@@ -12,8 +12,22 @@ final class Subcommands {
     private static final Map<String, String> CLASS_NAMES = new LinkedHashMap<>();
 
     static {
+        CLASS_NAMES.put("backup", "backup.BackupCommand");
+        CLASS_NAMES.put("status", "control.StatusCommand");
+        CLASS_NAMES.put("expire", "control.ExpireCommand");
+        CLASS_NAMES.put("cleanup", "control.CleanupCommand");
+        CLASS_NAMES.put("hold", "control.HoldCommand");
+        CLASS_NAMES.put("release", "control.ReleaseCommand");
+        CLASS_NAMES.put("schedule", "control.ScheduleCommand");
+        CLASS_NAMES.put("rate-limit", "control.RateLimitCommand");
+        CLASS_NAMES.put("repository", "control.RepositoryCommand");
+        CLASS_NAMES.put("init", "setup.InitCommand");
+        CLASS_NAMES.put("certificate", "setup.CertificateCommand");
+        CLASS_NAMES.put("key", "setup.KeyCommand");
         CLASS_NAMES.put("token", "setup.TokenCommand");
         CLASS_NAMES.put("completion", "CompletionCommand");
+        CLASS_NAMES.put("local", "local.LocalCommand");
+        CLASS_NAMES.put("bench", "bench.BenchCommand");
     }
 
     private Subcommands() {}

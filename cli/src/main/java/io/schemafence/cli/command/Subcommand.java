@@ -2,10 +2,17 @@ package io.schemafence.cli.command;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.schemafence.cli.client.ApiCall;
+import io.schemafence.cli.client.ManagerClient;
 import io.schemafence.cli.config.Configuration;
 import io.schemafence.cli.output.Output;
+import io.schemafence.manager.api.ApiJson;
+import io.schemafence.repository.Repository;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
@@ -16,6 +23,8 @@ import picocli.CommandLine.Spec;
  * command with {@link ExitCode#USAGE}, and any other exception with {@link ExitCode#FAILURE}.
  */
 public abstract class Subcommand implements Callable<Integer> {
+    private static final Duration QUERY_TIMEOUT = Duration.ofMinutes(1);
+
     @Spec
     @Nullable
     CommandSpec commandSpec;
@@ -37,6 +46,26 @@ public abstract class Subcommand implements Callable<Integer> {
             configuration = Configuration.load(getConfigFile());
         }
         return configuration;
+    }
+
+    protected final ManagerClient createClient() {
+        return new ManagerClient(getConfiguration().getClientSettings(), getOutput());
+    }
+
+    /** Opens the configured repository, which the caller closes. */
+    protected final Repository openRepository() {
+        return Repository.openForReading(getConfiguration().getRepositorySettings());
+    }
+
+    /** Runs {@code query}. A user whose configuration has only a {@code client} section asks a manager to run it. */
+    protected final JsonNode queryRepository(Function<Repository, Object> query, ApiCall equivalentCall)
+            throws InterruptedException {
+        if (getConfiguration().hasSection("client") && !getConfiguration().hasSection("repository")) {
+            return createClient().sendRequest(equivalentCall, QUERY_TIMEOUT);
+        }
+        try (Repository repository = openRepository()) {
+            return ApiJson.toTree(query.apply(repository));
+        }
     }
 
     private RootCommand getRootCommand() {

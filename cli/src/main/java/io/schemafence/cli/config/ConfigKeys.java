@@ -34,7 +34,8 @@ final class ConfigKeys {
     static final ConfigKey<String> MANAGER_NAME = defineString("manager.name");
     static final ConfigKey<String> MANAGER_ADDRESS = defineString("manager.listen_address");
     static final ConfigKey<Integer> MANAGER_PORT = definePort("manager.port");
-    static final ConfigKey<String> SEED_AGENTS = defineStrings("manager.seed_agents");
+    static final ConfigKey<String> SEED_AGENTS =
+            defineList("manager.seed_agents", String.class, Scalars::parseEndpoint);
     static final ConfigKey<Integer> MANAGER_AGENT_PORT = definePort("manager.agent_port");
     static final ConfigKey<Path> TOKENS_FILE = definePath("manager.tokens_file");
 
@@ -42,6 +43,8 @@ final class ConfigKeys {
     static final ConfigKey<Integer> AGENT_PORT = definePort("agent.port");
     static final ConfigKey<Path> PLUGIN_SOCKET = definePath("agent.plugin_socket");
     static final ConfigKey<Path> STATE_DIRECTORY = definePath("agent.state_directory");
+    static final ConfigKey<Long> MIN_FREE_SPACE = define("agent.min_free_space", Long.class, Quantities::parseSize);
+    static final ConfigKey<Boolean> ADAPTIVE_RATE = defineBoolean("agent.adaptive_rate");
 
     static final ConfigKey<Duration> BACKUP_DEADLINE = defineDuration("backup.deadline");
     static final ConfigKey<Duration> UNREACHABLE_NODE_TIMEOUT = defineDuration("backup.unreachable_node_timeout");
@@ -51,8 +54,8 @@ final class ConfigKeys {
     static final ConfigKey<String> SCHEDULE_NAME = defineString("schedules.name");
     static final ConfigKey<String> SCHEDULE_CRON = defineString("schedules.cron");
     static final ConfigKey<ZoneId> SCHEDULE_TIME_ZONE = defineTimeZone("schedules.time_zone");
-    static final ConfigKey<String> SCHEDULE_INCLUDE = defineStrings("schedules.include");
-    static final ConfigKey<String> SCHEDULE_EXCLUDE = defineStrings("schedules.exclude");
+    static final ConfigKey<String> SCHEDULE_INCLUDE = defineList("schedules.include", String.class, Scalars::parseGlob);
+    static final ConfigKey<String> SCHEDULE_EXCLUDE = defineList("schedules.exclude", String.class, Scalars::parseGlob);
 
     static final ConfigKey<Integer> KEEP_LAST = defineCount("retention.last");
     static final ConfigKey<Integer> KEEP_HOURLY = defineCount("retention.hourly");
@@ -61,8 +64,7 @@ final class ConfigKeys {
     static final ConfigKey<Integer> KEEP_MONTHLY = defineCount("retention.monthly");
     static final ConfigKey<ZoneId> RETENTION_TIME_ZONE = defineTimeZone("retention.time_zone");
 
-    static final ConfigKey<URI> MANAGER_URLS =
-            registerKey(new ConfigKey<>("client.managers", URI.class, Scalars::parseManagerUrl, true));
+    static final ConfigKey<URI> MANAGER_URLS = defineList("client.managers", URI.class, Scalars::parseManagerUrl);
     static final ConfigKey<Path> TOKEN_FILE = definePath("client.token_file");
 
     private ConfigKeys() {}
@@ -90,8 +92,8 @@ final class ConfigKeys {
         return define(path, String.class, Function.identity());
     }
 
-    private static ConfigKey<String> defineStrings(String path) {
-        return registerKey(new ConfigKey<>(path, String.class, Function.identity(), true));
+    private static <T> ConfigKey<T> defineList(String path, Class<T> type, Function<String, T> parser) {
+        return registerKey(new ConfigKey<>(path, type, parser, true));
     }
 
     private static ConfigKey<Path> definePath(String path) {

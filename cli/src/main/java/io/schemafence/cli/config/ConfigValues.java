@@ -56,8 +56,10 @@ record ConfigValues(Path file, int line, Map<String, ParsedValue> entries, List<
         try {
             return Files.readString(secretFile).strip();
         } catch (IOException e) {
-            throw new ConfigurationException(
-                    file, findLine(key.path(), ""), key.path() + ": " + ApiException.describeIoFailure(e));
+            // A configured value is not quoted: it could be the secret itself, pasted in place of its path.
+            String problem =
+                    ApiException.describeIoFailure(e).replace(find(key).isPresent() ? secretFile + ": " : "", "");
+            throw new ConfigurationException(file, findLine(key.path(), ""), key.path() + ": " + problem);
         }
     }
 

@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Parses the configuration's values other than quantities. Each method throws {@link IllegalArgumentException}. */
 final class Scalars {
@@ -43,6 +45,30 @@ final class Scalars {
         } catch (DateTimeException e) {
             throw new IllegalArgumentException("'" + text + "' is not a time zone such as UTC or Europe/Berlin", e);
         }
+    }
+
+    /** Checks {@code HOST[:PORT]}. An IPv6 address needs brackets only before a port. */
+    static String parseEndpoint(String text) {
+        Matcher endpoint = Pattern.compile(
+                        "(?:[\\w.-]+|\\[[\\p{XDigit}:.]+])(?::([0-9]+))?|(?:\\p{XDigit}*:){2}[\\p{XDigit}:.]*")
+                .matcher(text);
+        if (!endpoint.matches()) {
+            throw new IllegalArgumentException(
+                    "'" + text + "' is not HOST or HOST:PORT; write several as [first, second]");
+        }
+        if (endpoint.group(1) != null) {
+            parsePort(endpoint.group(1));
+        }
+        return text;
+    }
+
+    /** Refuses characters that no table name has, since such a glob would silently match nothing. */
+    static String parseGlob(String text) {
+        if (!text.matches("[\\w.*?]+")) {
+            throw new IllegalArgumentException(
+                    "'" + text + "' is not a glob such as shop.*; write several as [first, second]");
+        }
+        return text;
     }
 
     /** Expands a leading {@code ~/} as a shell does. */

@@ -39,6 +39,7 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
         Logger root = loggerContext.getLogger(Logger.ROOT_LOGGER_NAME);
         root.addAppender(appender);
         root.setLevel(Level.WARN);
+        loggerContext.getLogger("com.datastax").setLevel(Level.ERROR);
         setProductLevel(loggerContext, Level.WARN);
         return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
     }

@@ -4,6 +4,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.schemafence.repository.catalog.CatalogRefusalException;
+import io.schemafence.repository.catalog.Refusal;
+import io.schemafence.repository.encryption.EncryptionKeyException;
+import io.schemafence.repository.store.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -17,6 +21,7 @@ import org.slf4j.LoggerFactory;
 /** A failure as the API and the command line report it: an HTTP status, a stable code and a message. */
 public final class ApiException extends RuntimeException {
     public static final String INVALID_REQUEST = "invalid_request";
+    public static final String STORE_ERROR = "store_error";
 
     private final int httpStatus;
     private final String reasonCode;
@@ -37,6 +42,16 @@ public final class ApiException extends RuntimeException {
                         || failure instanceof CompletionException
                         || failure instanceof UncheckedIOException)) {
             return from(cause);
+        } else if (failure instanceof CatalogRefusalException refused) {
+            return new ApiException(
+                    refused.getRefusal() == Refusal.NOT_FOUND ? 404 : 409,
+                    refused.getRefusal().getCode(),
+                    failure.getMessage());
+
+        } else if (failure instanceof EncryptionKeyException) {
+            return new ApiException(500, "encryption_key_error", failure.getMessage());
+        } else if (failure instanceof StoreException) {
+            return new ApiException(503, STORE_ERROR, failure.getMessage());
         } else if (failure instanceof IllegalArgumentException) {
             return new ApiException(400, INVALID_REQUEST, failure.getMessage());
         } else if (failure instanceof IOException ioFailure) {

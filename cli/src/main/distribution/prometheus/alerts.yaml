@@ -1,0 +1,84 @@
+# The thresholds assume hourly backups and one scrape job per cluster.
+groups:
+  - name: schemafence
+    rules:
+      - alert: SchemafenceBackupTooOld
+        expr: min by (job) (schemafence_restorable_backup_age_seconds) > 2 * 3600
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: "The snapshots of the newest restorable backup are over two hours old"
+          description: "Run 'schemafence status', then 'schemafence show' for the newest backup."
+
+      - alert: SchemafenceMetricsAbsent
+        expr: absent(schemafence_restorable_backup_age_seconds)
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: "No schemafence manager reports metrics"
+          description: "Start a manager, and check the scrape's token and certificate."
+
+      - alert: SchemafenceNodeUploadTooOld
+        expr: min by (job, host_id, address) (schemafence_node_upload_age_seconds) > 3 * 3600
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "No backup of the last three hours holds node {{ $labels.address }}"
+          description: "Check the node and its agent. A new node's first upload can take hours."
+
+      - alert: SchemafenceBackupDamaged
+        expr: max by (job) (schemafence_backups{status="damaged"}) > 0
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "A backup has a missing or corrupt object"
+          description: "Take a new backup, and check the bucket's lifecycle rules."
+
+      - alert: SchemafenceRepositoryUnreachable
+        expr: max by (job) (schemafence_repository_reachable) == 0
+        for: 10m
+        labels:
+          severity: critical
+        annotations:
+          summary: "No manager can read the repository"
+          description: "Run 'schemafence status' for the store's error."
+
+      - alert: SchemafenceCmsQuorumLost
+        expr: max by (job) (schemafence_cms_quorum) == 0
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: "The CMS has no quorum, so new backups are data-only"
+          description: "Start the CMS members that 'schemafence status' shows as down."
+
+      - alert: SchemafenceNodeUnreachable
+        expr: max by (job, host_id, address) (schemafence_node_reachable) == 0
+        for: 15m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The agent or plugin of node {{ $labels.address }} does not answer"
+          description: "Start Cassandra and schemafence-agent on the node."
+
+      - alert: SchemafenceSchedulePaused
+        expr: max by (job) (schemafence_schedule_paused) == 1
+        for: 1h
+        labels:
+          severity: warning
+        annotations:
+          summary: "Scheduled backups have been paused for an hour"
+          description: "Run 'schemafence schedule resume'."
+
+      - alert: SchemafenceCertificateExpiring
+        expr: schemafence_problems{code="certificate_expiring"} > 0
+        for: 1h
+        labels:
+          severity: warning
+        annotations:
+          summary: "A certificate expires within 30 days"
+          description: "Run 'schemafence certificate renew' and copy the certificates to every host."

@@ -1,0 +1,148 @@
+package io.schemafence.cli.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.schemafence.cli.output.Output;
+import io.schemafence.cli.output.ProgressLine;
+import io.schemafence.manager.api.ApiException;
+import java.io.IOException;
+import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Calls whichever manager answers, and repeats a call on the next one when the connection fails. Repeating is safe
+ * because a call that starts an operation carries the operation's ID.
+ */
+public final class ManagerClient {
+    private static final Duration FIRST_CONNECT_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration MAX_CONNECT_TIMEOUT = Duration.ofSeconds(16);
+    private static final Duration FIRST_RESPONSE_TIMEOUT = Duration.ofSeconds(8);
+    private static final Duration MAX_RESPONSE_TIMEOUT = Duration.ofMinutes(30);
+    private static final Duration RECONNECT_TIMEOUT = Duration.ofMinutes(5);
+    private static final Duration RECONNECT_INTERVAL = Duration.ofMillis(250);
+
+    private final List<URI> managers;
+    private final HttpsTransport transport;
+    private final Output output;
+    private int managerIndex;
+    private boolean connected;
+
+    public ManagerClient(ClientSettings settings, Output output) {
+        this.managers = settings.managers();
+        this.transport = new HttpsTransport(settings);
+        this.output = output;
+    }
+
+    /** Returns the response, or throws {@link ApiException} if the call is refused or no manager is reachable. */
+    public JsonNode sendRequest(ApiCall call) throws InterruptedException {
+        return sendRequest(call, FIRST_RESPONSE_TIMEOUT);
+    }
+
+    /** Like {@link #sendRequest(ApiCall)}, for a call that can take up to {@code expectedDuration} on a healthy manager. */
+    public JsonNode sendRequest(ApiCall call, Duration expectedDuration) throws InterruptedException {
+        if (!connected) {
+            selectManager(Duration.ZERO);
+            connected = true;
+        }
+        Duration timeout = expectedDuration;
+        while (true) {
+            try {
+                return transport.sendRequest(managers.get(managerIndex), call, timeout);
+            } catch (IOException e) {
+                timeout = timeout.multipliedBy(2);
+                if (timeout.compareTo(MAX_RESPONSE_TIMEOUT) > 0) {
+                    throw createUnreachableException(List.of(describeFailure(e)));
+                }
+                output.printMessage("Lost manager " + describeFailure(e) + "; reconnecting");
+                managerIndex = (managerIndex + 1) % managers.size();
+                selectManager(RECONNECT_TIMEOUT);
+            }
+        }
+    }
+
+    /** Asks each manager once, briefly, and returns the first successful response. */
+    public Optional<JsonNode> findResponse(ApiCall call) {
+        for (URI manager : managers) {
+            try {
+                return Optional.of(transport.sendRequest(manager, call, FIRST_CONNECT_TIMEOUT));
+            } catch (IOException | ApiException e) {
+                output.printMessage("Manager " + manager + ": " + e.getMessage());
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Repeats {@code poll}, a long poll, while {@code operation} is running, and returns its final state. */
+    public JsonNode awaitOperation(JsonNode operation, ApiCall poll, ProgressLine progress)
+            throws InterruptedException {
+        try (progress) {
+            JsonNode current = operation;
+            while (current.path("status").asText().equals("running")) {
+                progress.showProgress(current);
+                current = pollOperation(
+                        poll.withParameter("wait_ms", progress.getInterval().toMillis()));
+            }
+            return current;
+        }
+    }
+
+    /** An operation outlasts an outage of the store, so a poll that fails for that reason is repeated. */
+    private JsonNode pollOperation(ApiCall poll) throws InterruptedException {
+        long deadline = System.nanoTime() + RECONNECT_TIMEOUT.toNanos();
+        while (true) {
+            try {
+                return sendRequest(poll);
+            } catch (ApiException e) {
+                if (!poll.method().equals("GET")
+                        || !e.getReasonCode().equals(ApiException.STORE_ERROR)
+                        || System.nanoTime() - deadline > 0) {
+                    throw e;
+                }
+                Thread.sleep(RECONNECT_INTERVAL.toMillis());
+            }
+        }
+    }
+
+    /** Tries the managers in turn. A paused one accepts connections, so the timeout starts short and grows. */
+    private void selectManager(Duration retryDuration) throws InterruptedException {
+        long deadline = System.nanoTime() + retryDuration.toNanos();
+        Duration timeout = FIRST_CONNECT_TIMEOUT;
+        while (true) {
+            List<String> failures = new ArrayList<>();
+            boolean timedOut = false;
+            while (failures.size() < managers.size()) {
+                try {
+                    transport.sendRequest(managers.get(managerIndex), ApiCall.LIVENESS_CHECK, timeout);
+                    return;
+                } catch (IOException e) {
+                    timedOut |= e instanceof SocketTimeoutException;
+                    failures.add(describeFailure(e));
+                    managerIndex = (managerIndex + 1) % managers.size();
+                }
+            }
+            if (timedOut && timeout.compareTo(MAX_CONNECT_TIMEOUT) < 0) {
+                timeout = timeout.multipliedBy(2);
+            } else if (System.nanoTime() - deadline >= 0) {
+                throw createUnreachableException(failures);
+            }
+            Thread.sleep(RECONNECT_INTERVAL.toMillis());
+        }
+    }
+
+    private String describeFailure(IOException failure) {
+        return managers.get(managerIndex) + " ("
+                + (failure instanceof UnknownHostException ? "unknown host" : failure.getMessage()) + ")";
+    }
+
+    private ApiException createUnreachableException(List<String> failures) {
+        String remedy = connected
+                ? "The request may still take effect: check with 'schemafence list' or 'schemafence show ID'"
+                : "Start one with 'schemafence manager', or correct client.managers and tls.directory";
+        return new ApiException(
+                503, "manager_unreachable", "No manager is reachable: " + String.join(", ", failures) + ". " + remedy);
+    }
+}

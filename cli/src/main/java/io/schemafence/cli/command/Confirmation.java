@@ -1,0 +1,36 @@
+package io.schemafence.cli.command;
+
+import io.schemafence.cli.output.Output;
+import io.schemafence.manager.api.ApiException;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import picocli.CommandLine.Option;
+
+/** The {@code --yes} option of a command that destroys data. */
+public final class Confirmation {
+    @Option(
+            names = {"-y", "--yes"},
+            description = "Do not ask for confirmation. Required without a terminal.")
+    boolean confirmed;
+
+    /** Returns whether the caller must {@link #askUser}. Refuses {@code action} if that is needed and impossible. */
+    public boolean needsPrompt(String action) {
+        // bin/schemafence sets the property if stdin and stderr are terminals; stdout may be a pipe.
+        if (!confirmed && !Boolean.getBoolean("schemafence.interactive")) {
+            throw new ApiException(
+                    400, "confirmation_required", action + " destroys data: run it on a terminal, or add --yes");
+        }
+        return !confirmed;
+    }
+
+    /** Returns only if the user agrees. */
+    public void askUser(Output output, String question) throws IOException {
+        output.stderr().append(question + " [y/N] ").flush();
+        String answer = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)).readLine();
+        if (answer == null || !answer.strip().matches("(?i)y|yes")) {
+            throw new ApiException(400, "not_confirmed", "Not confirmed; nothing was changed");
+        }
+    }
+}

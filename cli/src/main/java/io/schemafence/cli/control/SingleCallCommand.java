@@ -1,0 +1,20 @@
+package io.schemafence.cli.control;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.schemafence.cli.client.ApiCall;
+import io.schemafence.cli.command.ExitCode;
+import io.schemafence.cli.command.Subcommand;
+
+/** A command that sends one request to a manager and prints the response. */
+abstract class SingleCallCommand extends Subcommand {
+    abstract ApiCall createCall();
+
+    abstract String renderResponse(JsonNode response);
+
+    @Override
+    public final Integer call() throws InterruptedException {
+        ApiCall call = createCall();
+        getOutput().printResult(createClient().sendRequest(call), this::renderResponse);
+        return ExitCode.SUCCESS;
+    }
+}

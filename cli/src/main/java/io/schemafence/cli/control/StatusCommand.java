@@ -1,0 +1,103 @@
+package io.schemafence.cli.control;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.schemafence.cli.client.ApiCall;
+import io.schemafence.cli.command.ExitCode;
+import io.schemafence.cli.command.Subcommand;
+import io.schemafence.cli.output.Formats;
+import io.schemafence.cli.output.TextTable;
+import java.time.Duration;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "status",
+        description = "Show the nodes, managers and repository. Exits 1 when something needs attention.")
+final class StatusCommand extends Subcommand {
+    /** The manager waits for agents and for the store before it answers. */
+    private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(30);
+
+    @Override
+    public Integer call() throws InterruptedException {
+        JsonNode status = createClient().sendRequest(ApiCall.of("GET", "status"), RESPONSE_TIMEOUT);
+        getOutput()
+                .printResult(
+                        status,
+                        json -> renderSummary(json) + "\n" + renderNodes(json.path("nodes")) + "\n"
+                                + renderProblems(json.path("problems")));
+        return status.path("healthy").asBoolean() ? ExitCode.SUCCESS : ExitCode.FAILURE;
+    }
+
+    private static String renderSummary(JsonNode status) {
+        JsonNode cms = status.path("cms");
+        JsonNode repository = status.path("repository");
+        TextTable summary = new TextTable()
+                .addRow("Cluster", status.path("cluster_name"))
+                .addRow(
+                        "Newest restorable",
+                        repository.hasNonNull("newest_restorable_id")
+                                ? repository.path("newest_restorable_id").asText() + ", snapshots "
+                                        + Formats.formatDuration(Duration.ofSeconds(repository
+                                                .path("newest_restorable_age_seconds")
+                                                .asLong()))
+                                        + " old"
+                                : "none")
+                .addRow(
+                        "Repository",
+                        repository.path("reachable").asBoolean()
+                                ? "reachable, backups: "
+                                        + repository.path("backup_count").asLong()
+                                : "unreachable")
+                .addRowIfPresent("Running", repository.path("running_operations"))
+                .addRow("Rate limit", RateLimitCommand.renderRate(repository.path("rate_limit_bytes_per_second")))
+                .addRow(
+                        "CMS",
+                        cms.path("alive_count").asLong() + " of "
+                                + cms.path("member_count").asLong() + " members up, "
+                                + (cms.path("quorum").asBoolean() ? "quorum" : "no quorum"));
+        for (JsonNode manager : status.path("managers")) {
+            summary.addRow(
+                    "Manager",
+                    manager.path("name").asText() + (manager.path("alive").asBoolean() ? " up" : " down"));
+        }
+        for (JsonNode schedule : status.path("schedules")) {
+            summary.addRow(
+                    "Schedule",
+                    schedule.path("name").asText() + " ("
+                            + schedule.path("cron").asText() + " "
+                            + schedule.path("time_zone").asText() + "), "
+                            + (schedule.path("paused").asBoolean()
+                                    ? "paused"
+                                    : "next at " + Formats.formatValue(schedule.path("next_run_at"))));
+        }
+        return summary.toString();
+    }
+
+    private static String renderNodes(JsonNode nodes) {
+        TextTable table = new TextTable()
+                .addRow("ADDRESS", "HOST ID", "DATACENTER", "RACK", "NODE", "AGENT", "CMS", "EPOCH", "LAST BACKUP");
+        for (JsonNode node : nodes) {
+            table.addRow(
+                    node.path("address"),
+                    node.path("host_id"),
+                    node.path("datacenter"),
+                    node.path("rack"),
+                    node.path("alive").asBoolean() ? "up" : "down",
+                    node.path("reachable").asBoolean() ? "up" : "down",
+                    node.path("cms_member").asBoolean() ? "member" : "-",
+                    node.path("epoch"),
+                    node.path("last_backup_at"));
+        }
+        return table.toString();
+    }
+
+    private static String renderProblems(JsonNode problems) {
+        return problems.isEmpty()
+                ? "Nothing needs attention."
+                : problems.valueStream()
+                        .map(problem -> "Problem: " + problem.path("message").asText() + " ["
+                                + problem.path("code").asText() + "]\n Remedy: "
+                                + problem.path("remedy").asText())
+                        .collect(Collectors.joining("\n"));
+    }
+}
