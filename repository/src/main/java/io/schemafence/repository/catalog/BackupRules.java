@@ -21,7 +21,7 @@ final class BackupRules {
 
     void startBackup(CatalogEvent.BackupStarted event) {
         BackupId id = event.id();
-        if (next.backups.containsKey(id) || next.expiredBackups.containsKey(id)) {
+        if (next.backups.containsKey(id) || next.expiredBackups.containsKey(id) || next.removedBackups.contains(id)) {
             throw new CatalogRefusalException(Refusal.DUPLICATE_ID, "Backup " + id + " already exists");
         }
         claimRepository(event.cluster());

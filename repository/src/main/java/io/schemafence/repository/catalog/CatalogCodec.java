@@ -16,6 +16,7 @@ import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.StdDelegatingSerializer;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import com.fasterxml.jackson.databind.util.StdConverter;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.id.BackupId;
@@ -24,7 +25,6 @@ import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.OperationId;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.TableId;
-import io.schemafence.repository.store.Blobs;
 import io.schemafence.repository.store.CorruptObjectException;
 import io.schemafence.repository.store.StoreException;
 import java.io.IOException;
@@ -80,7 +80,7 @@ public final class CatalogCodec {
     }
 
     static byte[] wrapContent(byte[] content) {
-        String sha256 = HexFormat.of().formatHex(Blobs.computeSha256(content).toByteArray());
+        String sha256 = Hashing.sha256().hashBytes(content).toString();
         byte[] head = ("{\"sha256\":\"" + sha256 + "\",\"content\":").getBytes(StandardCharsets.UTF_8);
         byte[] stored = Arrays.copyOf(head, head.length + content.length + 1);
         System.arraycopy(content, 0, stored, head.length, content.length);

@@ -63,32 +63,36 @@ public record ReuseGraph(List<Group> groups) {
         return nearest;
     }
 
+    /** Merges the groups that share an upload, as a search would, so that a node that stays missing costs linear space. */
     ReuseGraph addBackup(BackupId id, Pins pins) {
-        Group group = new Group(
+        Group added = new Group(
                 Stream.concat(pins.backups().stream(), Stream.of(id)).toList(),
                 pins.partialUploads().stream().map(PartialUpload::backupId).toList());
-        return createGraph(groups.stream(), group);
+        return mergeGroups(
+                Stream.concat(groups.stream(), Stream.of(added)).toList(),
+                group -> group.equals(added) || group.uploads().stream().anyMatch(added.uploads()::contains),
+                vertex -> true);
     }
 
     /** Removes both vertices of a backup and keeps their neighbors connected. */
     ReuseGraph removeBackup(BackupId id) {
-        Set<BackupId> backups = new HashSet<>();
-        Set<BackupId> uploads = new HashSet<>();
-        for (Group group : groups) {
-            if (group.containsVertex(id)) {
-                backups.addAll(group.backups());
-                uploads.addAll(group.uploads());
-            }
-        }
-        backups.remove(id);
-        uploads.remove(id);
-        return createGraph(
-                groups.stream().filter(group -> !group.containsVertex(id)),
-                new Group(List.copyOf(backups), List.copyOf(uploads)));
+        return mergeGroups(groups, group -> group.containsVertex(id), vertex -> !vertex.equals(id));
     }
 
-    private static ReuseGraph createGraph(Stream<Group> existing, Group added) {
-        boolean hasEdge = added.backups().size() + added.uploads().size() > 1;
-        return new ReuseGraph((hasEdge ? Stream.concat(existing, Stream.of(added)) : existing).toList());
+    private static ReuseGraph mergeGroups(List<Group> groups, Predicate<Group> isMerged, Predicate<BackupId> isKept) {
+        Group merged = new Group(
+                groups.stream()
+                        .filter(isMerged)
+                        .flatMap(group -> group.backups().stream())
+                        .filter(isKept)
+                        .toList(),
+                groups.stream()
+                        .filter(isMerged)
+                        .flatMap(group -> group.uploads().stream())
+                        .filter(isKept)
+                        .toList());
+        Stream<Group> others = groups.stream().filter(isMerged.negate());
+        boolean hasEdge = merged.backups().size() + merged.uploads().size() > 1;
+        return new ReuseGraph((hasEdge ? Stream.concat(others, Stream.of(merged)) : others).toList());
     }
 }

@@ -1,0 +1,115 @@
+package io.schemafence.repository;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.schemafence.repository.catalog.CatalogEvent;
+import io.schemafence.repository.encryption.Keysets;
+import io.schemafence.repository.store.FileObjectStore;
+import io.schemafence.repository.store.ForwardingObjectStore;
+import io.schemafence.repository.store.MemoryObjectStore;
+import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.S3Settings;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RepositoryTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void readingCreatesNothing() {
+        try (Repository repository = Repository.openForReading(createSettings(null))) {
+            assertThat(repository.getCatalog().read().listBackups()).isEmpty();
+        }
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void agentDoesNotWriteToAnUnmountedDirectory() {
+        try (ObjectStore store = Repository.openStore(createSettings(null))) {
+            assertThatThrownBy(() -> store.put("nodes/a", new byte[1])).hasMessageContaining("mounted on every host");
+        }
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void serverThatIgnoresConditionalWritesIsRefused() {
+        ObjectStore unconditional = new ForwardingObjectStore(new MemoryObjectStore()) {
+            @Override
+            public boolean createIfAbsent(String key, byte[] content) {
+                put(key, content);
+                return true;
+            }
+        };
+        try (Repository repository = new Repository(unconditional, createSettings(null))) {
+            assertThatThrownBy(() -> appendRecord(repository)).hasMessageContaining("ignores If-None-Match");
+        }
+        assertThat(unconditional.list("catalog/records/")).isEmpty();
+    }
+
+    @Test
+    void encryptedRepositoryHidesItsCatalogAndNamesAWrongOrMissingKey() {
+        RepositorySettings settings = createSettings("right.json");
+        try (Repository repository = Repository.openForWriting(settings)) {
+            appendRecord(repository);
+        }
+        ObjectStore rawStore = new FileObjectStore(Path.of(settings.uri()));
+        assertThat(rawStore.list("").map(object -> new String(rawStore.get(object.key()), StandardCharsets.ISO_8859_1)))
+                .hasSize(3)
+                .noneMatch(text -> text.contains("operator"));
+        assertThatThrownBy(() -> Repository.openForReading(createSettings("wrong.json")))
+                .hasMessageContaining("Wrong encryption key");
+        assertThatThrownBy(() -> Repository.openStore(createSettings(null)).put("nodes/a", new byte[1]))
+                .hasMessageContaining("no encryption key file is configured");
+        try (Repository repository = Repository.openForReading(settings)) {
+            assertThat(repository.getCatalog().read().schedulePaused()).isTrue();
+        }
+    }
+
+    @Test
+    void keyForAnUnencryptedRepositoryAndANewerFormatAreRefused() throws IOException {
+        try (Repository repository = Repository.openForWriting(createSettings(null))) {
+            repository.checkWritable();
+        }
+        assertThatThrownBy(() -> Repository.openForReading(createSettings("key.json")))
+                .hasMessageContaining("created without encryption");
+        Files.writeString(directory.resolve("repository").resolve(RepositoryDescriptor.KEY), "format_version=2\n");
+        assertThatThrownBy(() -> Repository.openForReading(createSettings(null)))
+                .hasMessageContaining("format_version 2");
+    }
+
+    @Test
+    void invalidUrisAreRefused() {
+        for (String uri : List.of(
+                "/relative",
+                "file://host/path",
+                "file:path",
+                "s3:///prefix",
+                "s3://host:9000/bucket",
+                "https://bucket",
+                "s3://key:secret@bucket")) {
+            assertThatThrownBy(() -> new RepositorySettings(URI.create(uri), S3Settings.DEFAULT, null))
+                    .hasMessageContaining("repository uri")
+                    .hasMessageNotContaining("secret");
+        }
+    }
+
+    private static void appendRecord(Repository repository) {
+        repository.getCatalog().append("operator", new CatalogEvent.SchedulePauseChanged(true));
+    }
+
+    private RepositorySettings createSettings(String keyFileName) {
+        Path keyFile = keyFileName == null ? null : directory.resolve(keyFileName);
+        if (keyFile != null) {
+            Keysets.createKeyFile(keyFile);
+        }
+        return new RepositorySettings(directory.resolve("repository").toUri(), S3Settings.DEFAULT, keyFile);
+    }
+}

@@ -1,0 +1,134 @@
+package io.schemafence.repository.encryption;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.schemafence.repository.store.CorruptObjectException;
+import io.schemafence.repository.store.MemoryObjectStore;
+import io.schemafence.repository.store.ObjectStore;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.lifecycle.AfterProperty;
+import net.jqwik.api.lifecycle.BeforeProperty;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class EncryptionTest {
+    private static final int SEGMENT_SIZE = SegmentCipher.PLAINTEXT_SIZE;
+
+    private final ObjectStore ciphertexts = new MemoryObjectStore();
+    private Path directory;
+    private Path keyFile;
+    private ObjectStore store;
+
+    @BeforeEach
+    @BeforeProperty
+    void createKey() throws IOException {
+        directory = Files.createTempDirectory("keys");
+        keyFile = directory.resolve("keyset.json");
+        Keysets.createKeyFile(keyFile);
+        store = new EncryptingObjectStore(ciphertexts, keyFile);
+    }
+
+    @AfterEach
+    @AfterProperty
+    void deleteKey() throws IOException {
+        MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+
+    @Property(seed = "3", tries = 300)
+    void rangesAroundSegmentBoundariesEqualThePlaintext(@ForAll long seed) throws IOException {
+        Random random = new Random(seed);
+        byte[] plaintext = new byte[selectOffset(random)];
+        random.nextBytes(plaintext);
+        store.put("object", plaintext);
+        int offset = selectOffset(random);
+        int length = selectOffset(random);
+
+        assertThat(store.get("object")).isEqualTo(plaintext);
+        assertThat(store.findSize("object")).hasValue(plaintext.length);
+        assertThat(ciphertexts.findSize("object")).hasValue(SegmentCipher.getCiphertextLength(plaintext.length));
+        try (InputStream input = store.openRange("object", offset, length)) {
+            assertThat(input.readAllBytes())
+                    .isEqualTo(Arrays.copyOfRange(
+                            plaintext,
+                            Math.min(offset, plaintext.length),
+                            Math.min(offset + length, plaintext.length)));
+        }
+    }
+
+    @Property(seed = "4", tries = 200)
+    void changedByteIsDetected(@ForAll @IntRange(min = 0) int index) {
+        store.put("object", new byte[SEGMENT_SIZE + 100]);
+        byte[] ciphertext = ciphertexts.get("object");
+        ciphertext[index % ciphertext.length]++;
+        ciphertexts.put("object", ciphertext);
+        assertThatThrownBy(() -> store.get("object"))
+                .isInstanceOfAny(CorruptObjectException.class, EncryptionKeyException.class);
+    }
+
+    @Test
+    void truncatedReorderedAndMovedSegmentsAreDetected() {
+        store.put("object", new byte[2 * SEGMENT_SIZE]);
+        byte[] ciphertext = ciphertexts.get("object");
+        ciphertexts.put("moved", ciphertext);
+        assertThatThrownBy(() -> store.get("moved")).isInstanceOf(CorruptObjectException.class);
+        for (byte[] changed : List.of(
+                new byte[0],
+                Arrays.copyOf(ciphertext, SegmentCipher.CIPHERTEXT_SIZE),
+                Arrays.copyOfRange(ciphertext, SegmentCipher.CIPHERTEXT_SIZE, ciphertext.length))) {
+            ciphertexts.put("object", changed);
+            assertThatThrownBy(() -> store.get("object")).isInstanceOf(CorruptObjectException.class);
+            assertThatThrownBy(() -> store.readRange("object", 0, 2 * SEGMENT_SIZE))
+                    .isInstanceOf(CorruptObjectException.class);
+        }
+    }
+
+    @Test
+    void rotationKeepsOldObjectsReadableAndNamesAMissingKey() throws IOException {
+        ObjectStore outdated =
+                new EncryptingObjectStore(ciphertexts, Files.copy(keyFile, directory.resolve("old.json")));
+        long keyId = Keysets.addKey(keyFile);
+        new EncryptingObjectStore(ciphertexts, keyFile).put("before", new byte[] {1});
+        Keysets.promoteKey(keyFile, keyId);
+        ObjectStore rotated = new EncryptingObjectStore(ciphertexts, keyFile);
+        rotated.put("after", new byte[] {2});
+
+        assertThat(rotated.get("before")).containsExactly(1);
+        assertThat(rotated.get("after")).containsExactly(2);
+        assertThat(outdated.get("before")).containsExactly(1);
+        assertThatThrownBy(() -> outdated.get("after"))
+                .isInstanceOf(EncryptionKeyException.class)
+                .hasMessageContaining("key " + keyId);
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(keyFile)))
+                .isEqualTo("rw-------");
+    }
+
+    @Test
+    void keyFileIsNeverOverwrittenOrQuoted() throws IOException {
+        String keyset = Files.readString(keyFile);
+        assertThatThrownBy(() -> Keysets.createKeyFile(keyFile)).hasMessageContaining("FileAlreadyExists");
+        assertThat(keyFile).hasContent(keyset);
+        Files.writeString(keyFile, "secret-material");
+        assertThatThrownBy(() -> new EncryptingObjectStore(ciphertexts, keyFile))
+                .hasMessageContaining("not a Tink keyset")
+                .hasMessageNotContaining("secret-material")
+                .hasNoCause();
+    }
+
+    private static int selectOffset(Random random) {
+        return Math.max(0, random.nextInt(4) * SEGMENT_SIZE + random.nextInt(-2, 3) * (random.nextBoolean() ? 1 : 30));
+    }
+}
