@@ -1,0 +1,102 @@
+package io.schemafence.agent;
+
+import com.google.common.base.Throwables;
+import com.google.common.io.Closer;
+import io.grpc.Server;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.schemafence.agent.backup.NodeBackupService;
+import io.schemafence.protocol.plugin.PluginClient;
+import io.schemafence.protocol.tls.MutualTls;
+import io.schemafence.repository.Repository;
+import io.schemafence.repository.store.ObjectStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running agent: the composition root of this module. */
+public final class Agent implements AutoCloseable {
+    /** The largest request, a restore plan, holds the definitions of all restored tables. */
+    public static final int MAX_REQUEST_BYTES = 32 << 20;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
+
+    /** Closed in reverse order of creation. */
+    private final Closer resources = Closer.create();
+
+    private final CountDownLatch closed = new CountDownLatch(1);
+
+    private Agent() {}
+
+    /**
+     * Starts an agent and returns once it listens. Neither Cassandra nor the repository has to be reachable yet.
+     *
+     * @throws UncheckedIOException if it cannot listen on the configured address
+     */
+    public static Agent start(AgentSettings settings) {
+        Agent agent = new Agent();
+        try {
+            agent.startServices(settings);
+            return agent;
+        } catch (RuntimeException e) {
+            agent.close();
+            throw e;
+        }
+    }
+
+    /** Blocks until {@link #close} has been called. */
+    public void awaitTermination() throws InterruptedException {
+        closed.await();
+    }
+
+    @Override
+    public void close() {
+        try {
+            resources.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } finally {
+            closed.countDown();
+        }
+    }
+
+    private void startServices(AgentSettings settings) {
+        MutualTls tls = MutualTls.load(settings.tls());
+        resources.register(tls::close);
+        ObjectStore store = Repository.openStore(settings.repository());
+        resources.register(store::close);
+        Path pluginSocket =
+                settings.pluginSocket().orElse(settings.stateDirectory().resolve("plugin.sock"));
+        PluginClient plugin = new PluginClient(pluginSocket);
+        NodeBackupService backupService = new NodeBackupService(
+                store,
+                plugin,
+                settings.stateDirectory().resolve("cache"),
+                settings.minFreeBytes(),
+                settings.adaptiveRate());
+        resources.register(backupService::close);
+
+        InetSocketAddress address =
+                new InetSocketAddress(settings.listenAddress().orElse(null), settings.port());
+        Server server = NettyServerBuilder.forAddress(address, tls.createServerCredentials())
+                .maxInboundMessageSize(MAX_REQUEST_BYTES)
+                .permitKeepAliveTime(1, TimeUnit.SECONDS)
+                .permitKeepAliveWithoutCalls(true)
+                .addService(backupService)
+                .build();
+        resources.register(server::shutdownNow);
+        try {
+            server.start();
+        } catch (IOException e) {
+            throw new UncheckedIOException(
+                    "Cannot listen on " + address + ": "
+                            + Throwables.getRootCause(e).getMessage(),
+                    e);
+        }
+        LOG.info("Agent listening on {}", address);
+    }
+}

@@ -1,0 +1,37 @@
+package io.schemafence.agent;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.schemafence.protocol.tls.TlsFiles;
+import io.schemafence.repository.RepositorySettings;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * The configuration of an agent.
+ *
+ * @param listenAddress the address of the gRPC server; empty for every interface
+ * @param stateDirectory holds only caches, so it may be old or empty
+ * @param pluginSocket the socket of a plugin that was loaded with {@code -javaagent}; empty to find the node and attach
+ * @param minFreeBytes the free space on a data volume below which a backup fails; empty for 2% of the volume, at most 20 GiB
+ * @param adaptiveRate whether client latency controls the upload rate; if not, only the operator's cap does
+ */
+public record AgentSettings(
+        Optional<InetAddress> listenAddress,
+        int port,
+        TlsFiles tls,
+        RepositorySettings repository,
+        Path stateDirectory,
+        Optional<Path> pluginSocket,
+        OptionalLong minFreeBytes,
+        boolean adaptiveRate) {
+    public static final int DEFAULT_PORT = 8481;
+
+    public AgentSettings {
+        checkArgument(port >= 1 && port <= 65535, "port must be from 1 to 65535, but is %s", port);
+        checkArgument(
+                minFreeBytes.orElse(0) >= 0, "minFreeBytes must not be negative, but is %s", minFreeBytes.orElse(0));
+    }
+}

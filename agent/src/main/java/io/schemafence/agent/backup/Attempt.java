@@ -1,0 +1,211 @@
+package io.schemafence.agent.backup;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Stopwatch;
+import io.grpc.Status;
+import io.schemafence.agent.rate.RequiredRate;
+import io.schemafence.agent.reuse.ReuseIndex;
+import io.schemafence.agent.reuse.ReuseScope;
+import io.schemafence.agent.upload.UploadCounters;
+import io.schemafence.agent.upload.UploadResult;
+import io.schemafence.protocol.agent.StartAttemptRequest;
+import io.schemafence.protocol.agent.UploadProgress;
+import io.schemafence.protocol.id.AttemptId;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.plugin.CallStatus;
+import io.schemafence.protocol.plugin.PinnedSnapshot;
+import io.schemafence.protocol.plugin.PluginException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.DoubleSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One snapshot of the node and its upload. It runs to its end without further calls from a manager. Thread-safe. */
+final class Attempt {
+    private static final Logger LOG = LoggerFactory.getLogger(Attempt.class);
+
+    private final AttemptContext context;
+    private final StartAttemptRequest request;
+    private final AttemptId id;
+    private final ReuseScope scope;
+    private final Stopwatch age = Stopwatch.createStarted();
+    private final UploadCounters counters = new UploadCounters();
+    private final CompletableFuture<NodeSnapshot> pinned = new CompletableFuture<>();
+    private final CompletableFuture<UploadResult> uploaded = new CompletableFuture<>();
+    private final FutureTask<Boolean> task = new FutureTask<>(this::runToEnd, true);
+
+    Attempt(AttemptContext context, StartAttemptRequest request) {
+        checkArgument(
+                request.getTimeoutMillis() > 0,
+                "timeout_millis must be positive, but is %s",
+                request.getTimeoutMillis());
+        this.context = context;
+        this.request = request;
+        this.id = new AttemptId(request.getAttemptId());
+        this.scope = new ReuseScope(
+                HostId.fromBytes(request.getHostId()),
+                BackupId.parse(request.getBackupId()),
+                request.getBaseManifestsList(),
+                request.getResumableBackupIdsList().stream()
+                        .map(BackupId::parse)
+                        .toList(),
+                Set.copyOf(request.getDamagedKeysList()));
+    }
+
+    void start() {
+        context.executor().execute(task);
+    }
+
+    AttemptId getId() {
+        return id;
+    }
+
+    ReuseScope getScope() {
+        return scope;
+    }
+
+    boolean isRunning() {
+        return !uploaded.isDone();
+    }
+
+    /** Returns the time until the backup's deadline, which is negative after it. */
+    Duration getRemainingTime() {
+        return Duration.ofMillis(request.getTimeoutMillis()).minus(age.elapsed());
+    }
+
+    NodeSnapshot awaitSnapshot() {
+        return pinned.join();
+    }
+
+    UploadResult awaitUpload() {
+        return uploaded.join();
+    }
+
+    UploadProgress awaitProgress(Duration maxWait) throws InterruptedException {
+        UploadProgress.Builder progress = UploadProgress.newBuilder();
+        try {
+            uploaded.get(maxWait.toMillis(), TimeUnit.MILLISECONDS);
+            progress.setState(UploadProgress.State.UPLOADED);
+        } catch (TimeoutException e) {
+            progress.setState(UploadProgress.State.UPLOADING);
+        } catch (ExecutionException e) {
+            Status status = CallErrors.toStatus(e);
+            progress.setState(UploadProgress.State.FAILED)
+                    .setError(String.valueOf(status.getDescription()))
+                    .setPermanent(CallErrors.isPermanent(status));
+        }
+        double rate = context.governor().getThrottle().getRate();
+        return progress.setTotalBytes(counters.totalBytes().get())
+                .setUploadedBytes(counters.uploadedBytes().get())
+                .setPendingBytes(Math.max(0, counters.pendingBytes().get()))
+                .setBytesPerSecond(Double.isInfinite(rate) ? 0 : (long) rate)
+                .build();
+    }
+
+    /** Renews the snapshot's lease. Fails a running upload whose deadline has passed or whose snapshot has ended. */
+    void superviseSnapshot() {
+        if (isRunning() && getRemainingTime().isNegative()) {
+            end(Status.DEADLINE_EXCEEDED
+                    .withDescription("the backup's deadline has passed")
+                    .asRuntimeException());
+        } else if (pinned.isDone() && !uploaded.isCompletedExceptionally()) {
+            try {
+                context.snapshots().renewSnapshot(id);
+            } catch (PluginException e) {
+                boolean unreachable =
+                        e.getCode() == CallStatus.Code.UNAVAILABLE || e.getCode() == CallStatus.Code.DEADLINE_EXCEEDED;
+                // Files outlive a killed node, and each read is checked against the file's version, so that upload goes
+                // on.
+                if (isRunning() && !unreachable) {
+                    end(e);
+                }
+            }
+        }
+    }
+
+    /** Stops the upload with {@code reason} if it is running, and ends the snapshot in the background. */
+    void end(Throwable reason) {
+        pinned.completeExceptionally(reason);
+        if (uploaded.completeExceptionally(reason)) {
+            Status status = CallErrors.toStatus(reason);
+            LOG.warn(
+                    "Backup {}: attempt {} failed: {}",
+                    scope.backupId(),
+                    id,
+                    status.getDescription(),
+                    status.getCause());
+            task.cancel(true);
+        }
+        context.executor().execute(() -> {
+            try {
+                context.snapshots().endSnapshot(id);
+            } catch (PluginException e) {
+                LOG.debug("Backup {}: the snapshot {} is left to its lease", scope.backupId(), id, e);
+            }
+        });
+    }
+
+    private void runToEnd() {
+        try {
+            Future<ReuseIndex> reuseIndex =
+                    context.executor().submit(() -> context.uploader().loadReuseIndex(scope));
+            NodeSnapshot snapshot = context.snapshots().createSnapshot(request);
+            pinned.complete(snapshot);
+            long pinnedMillis = age.elapsed().toMillis();
+            ReuseIndex loadedIndex = reuseIndex.get();
+            long listedMillis = age.elapsed().toMillis();
+            UploadResult result = uploadSnapshot(snapshot.pinned(), loadedIndex);
+            if (request.getIncludesCount() + request.getExcludesCount() == 0) {
+                context.previousSnapshotAge().set(age);
+            }
+            uploaded.complete(result);
+            LOG.info(
+                    "Backup {}: pinned {} entries after {} ms, listed the repository after {} ms, uploaded {} and repacked {} bytes after {} ms",
+                    scope.backupId(),
+                    snapshot.pinned().getHandlesCount(),
+                    pinnedMillis,
+                    listedMillis,
+                    counters.uploadedBytes(),
+                    counters.repackedBytes(),
+                    age.elapsed().toMillis());
+        } catch (Throwable e) {
+            end(e);
+        }
+    }
+
+    private UploadResult uploadSnapshot(PinnedSnapshot snapshot, ReuseIndex reuseIndex)
+            throws IOException, InterruptedException {
+        Optional<Duration> interval = Optional.ofNullable(
+                        context.previousSnapshotAge().get())
+                .filter(previous -> !scope.baseManifests().isEmpty())
+                .map(Stopwatch::elapsed);
+        DoubleSupplier requiredRate = () -> Math.max(
+                RequiredRate.computeForDeadline(counters.pendingBytes().get(), getRemainingTime()),
+                interval.map(elapsed -> RequiredRate.computeForProduction(
+                                counters.changedBytes().get(), elapsed))
+                        .orElse(0.0));
+        context.governor().addUpload(requiredRate);
+        try {
+            return context.uploader()
+                    .uploadSnapshot(
+                            scope,
+                            reuseIndex,
+                            context.snapshots().openSnapshot(id, snapshot),
+                            context.governor().getThrottle(),
+                            counters);
+        } finally {
+            context.governor().removeUpload(requiredRate);
+        }
+    }
+}

@@ -1,0 +1,112 @@
+package io.schemafence.agent.backup;
+
+import com.google.common.collect.EvictingQueue;
+import io.grpc.Status;
+import io.schemafence.protocol.agent.StartAttemptRequest;
+import io.schemafence.protocol.id.AttemptId;
+import io.schemafence.protocol.id.BackupId;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+
+/**
+ * The current attempt of each backup. It refuses calls that arrive late, which saves work; the catalog alone decides what
+ * is committed, so losing this state at a restart is safe. Thread-safe.
+ */
+final class AttemptRegistry {
+    /** Each running attempt holds one partly filled pack and one index of the stored entries. */
+    private static final int MAX_RUNNING_ATTEMPTS = 3;
+
+    /** How long after its deadline an attempt can still be finished. It holds no pins by then. */
+    private static final Duration FINISH_PERIOD = Duration.ofMinutes(10);
+
+    private static final int MAX_ENDED_IDS = 256;
+
+    private final AttemptContext context;
+    private final Map<BackupId, CurrentAttempt> attempts = new HashMap<>();
+    private final Queue<BackupId> endedBackups = EvictingQueue.create(MAX_ENDED_IDS);
+    private final Queue<AttemptId> supersededAttempts = EvictingQueue.create(MAX_ENDED_IDS);
+
+    AttemptRegistry(AttemptContext context) {
+        this.context = context;
+    }
+
+    /** Returns the attempt of {@code request}, which it starts unless an earlier call did. */
+    synchronized Attempt startAttempt(StartAttemptRequest request) {
+        Attempt attempt = new Attempt(context, request);
+        BackupId backupId = attempt.getScope().backupId();
+        CurrentAttempt current = attempts.get(backupId);
+        if (current != null && current.attempt().getId().equals(attempt.getId())) {
+            return current.attempt();
+        }
+        if (endedBackups.contains(backupId)) {
+            throw Status.ABORTED
+                    .withDescription("backup " + backupId + " has ended")
+                    .asRuntimeException();
+        }
+        if (supersededAttempts.contains(attempt.getId())
+                || (current != null && request.getGeneration() < current.generation())) {
+            throw Status.ABORTED
+                    .withDescription("backup " + backupId + " has a newer attempt than " + attempt.getId())
+                    .asRuntimeException();
+        }
+        if (attempts.values().stream()
+                        .filter(other ->
+                                !other.equals(current) && other.attempt().isRunning())
+                        .count()
+                >= MAX_RUNNING_ATTEMPTS) {
+            throw Status.RESOURCE_EXHAUSTED
+                    .withDescription(MAX_RUNNING_ATTEMPTS + " other backups are uploading from this node")
+                    .asRuntimeException();
+        }
+        context.governor().setCap(request.getMaxBytesPerSecond());
+        if (current != null) {
+            supersededAttempts.add(current.attempt().getId());
+            current.attempt()
+                    .end(Status.ABORTED
+                            .withDescription("attempt " + attempt.getId() + " superseded it")
+                            .asRuntimeException());
+        }
+        attempts.put(backupId, new CurrentAttempt(attempt, request.getGeneration()));
+        attempt.start();
+        return attempt;
+    }
+
+    synchronized Attempt getAttempt(BackupId backupId, AttemptId attemptId) {
+        CurrentAttempt current = attempts.get(backupId);
+        if (current == null || !current.attempt().getId().equals(attemptId)) {
+            throw Status.NOT_FOUND
+                    .withDescription("the agent has no attempt " + attemptId + " of backup " + backupId)
+                    .asRuntimeException();
+        }
+        return current.attempt();
+    }
+
+    synchronized void endBackup(BackupId backupId) {
+        endedBackups.add(backupId);
+        CurrentAttempt current = attempts.remove(backupId);
+        if (current != null) {
+            current.attempt()
+                    .end(Status.ABORTED.withDescription("the backup has ended").asRuntimeException());
+        }
+    }
+
+    /** Enforces deadlines and renews leases. It must be called every few seconds. */
+    void superviseAttempts() {
+        for (Attempt attempt : listAttempts()) {
+            if (attempt.getRemainingTime().plus(FINISH_PERIOD).isNegative()) {
+                endBackup(attempt.getScope().backupId());
+            } else {
+                attempt.superviseSnapshot();
+            }
+        }
+    }
+
+    synchronized List<Attempt> listAttempts() {
+        return attempts.values().stream().map(CurrentAttempt::attempt).toList();
+    }
+
+    private record CurrentAttempt(Attempt attempt, long generation) {}
+}

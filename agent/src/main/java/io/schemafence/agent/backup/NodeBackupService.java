@@ -1,0 +1,164 @@
+package io.schemafence.agent.backup;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.protobuf.Empty;
+import com.google.protobuf.MessageLite;
+import io.grpc.Context;
+import io.grpc.Deadline;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import io.schemafence.agent.rate.RateGovernor;
+import io.schemafence.agent.upload.Uploader;
+import io.schemafence.protocol.agent.AwaitProgressRequest;
+import io.schemafence.protocol.agent.EndBackupRequest;
+import io.schemafence.protocol.agent.EndBackupResponse;
+import io.schemafence.protocol.agent.FinishAttemptRequest;
+import io.schemafence.protocol.agent.FinishAttemptResponse;
+import io.schemafence.protocol.agent.NodeBackupGrpc;
+import io.schemafence.protocol.agent.StartAttemptRequest;
+import io.schemafence.protocol.agent.StartAttemptResponse;
+import io.schemafence.protocol.agent.UploadProgress;
+import io.schemafence.protocol.id.AttemptId;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.plugin.CaptureSchemaRequest;
+import io.schemafence.protocol.plugin.CaptureSchemaResponse;
+import io.schemafence.protocol.plugin.NodeState;
+import io.schemafence.protocol.plugin.NodeStateRequest;
+import io.schemafence.protocol.plugin.PinnedSnapshot;
+import io.schemafence.protocol.plugin.PluginClient;
+import io.schemafence.protocol.plugin.PluginMethod;
+import io.schemafence.protocol.plugin.PluginMethods;
+import io.schemafence.protocol.plugin.ReadBarrierResult;
+import io.schemafence.repository.store.ObjectStore;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** Implements the backup calls of agent.proto. */
+public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase implements AutoCloseable {
+    private static final Duration SUPERVISION_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration DEFAULT_CALL_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
+
+    private final PluginClient plugin;
+    private final RateGovernor governor = new RateGovernor();
+    private final ExecutorService executor = Executors.newCachedThreadPool(createThreadFactory("backup-%d"));
+    private final ScheduledExecutorService timer =
+            Executors.newScheduledThreadPool(2, createThreadFactory("backup-timer-%d"));
+    private final AttemptRegistry attempts;
+    private final AttemptFinisher finisher;
+
+    public NodeBackupService(
+            ObjectStore store,
+            PluginClient plugin,
+            Path cacheDirectory,
+            OptionalLong minFreeBytes,
+            boolean adaptiveRate) {
+        this.plugin = plugin;
+        SnapshotClient snapshots = new SnapshotClient(plugin, minFreeBytes);
+        Uploader uploader = new Uploader(store, cacheDirectory, executor);
+        attempts = new AttemptRegistry(
+                new AttemptContext(snapshots, uploader, governor, executor, new AtomicReference<>()));
+        finisher = new AttemptFinisher(store, snapshots);
+        scheduleTask(attempts::superviseAttempts, SUPERVISION_INTERVAL);
+        if (adaptiveRate) {
+            scheduleTask(() -> governor.sampleLatency(plugin), RateGovernor.SAMPLE_INTERVAL);
+        }
+    }
+
+    @Override
+    public void getNodeState(NodeStateRequest request, StreamObserver<NodeState> observer) {
+        forwardCall(PluginMethods.GET_NODE_STATE, request, observer);
+    }
+
+    @Override
+    public void readBarrier(Empty request, StreamObserver<ReadBarrierResult> observer) {
+        forwardCall(PluginMethods.READ_BARRIER, request, observer);
+    }
+
+    @Override
+    public void captureSchema(CaptureSchemaRequest request, StreamObserver<CaptureSchemaResponse> observer) {
+        forwardCall(PluginMethods.CAPTURE_SCHEMA, request, observer);
+    }
+
+    @Override
+    public void startAttempt(StartAttemptRequest request, StreamObserver<StartAttemptResponse> observer) {
+        CallErrors.answerCall(observer, () -> {
+            PinnedSnapshot pinned =
+                    attempts.startAttempt(request).awaitSnapshot().pinned();
+            return StartAttemptResponse.newBuilder()
+                    .setStartEpoch(pinned.getStartEpoch())
+                    .setSnapshotEpoch(pinned.getEpoch())
+                    .setNodeReady(pinned.getReady())
+                    .build();
+        });
+    }
+
+    @Override
+    public void awaitProgress(AwaitProgressRequest request, StreamObserver<UploadProgress> observer) {
+        CallErrors.answerCall(observer, () -> {
+            Attempt attempt =
+                    attempts.getAttempt(BackupId.parse(request.getBackupId()), new AttemptId(request.getAttemptId()));
+            governor.setCap(request.getMaxBytesPerSecond());
+            return attempt.awaitProgress(Duration.ofMillis(request.getMaxWaitMillis()));
+        });
+    }
+
+    @Override
+    public void finishAttempt(FinishAttemptRequest request, StreamObserver<FinishAttemptResponse> observer) {
+        CallErrors.answerCall(observer, () -> {
+            Attempt attempt =
+                    attempts.getAttempt(BackupId.parse(request.getBackupId()), new AttemptId(request.getAttemptId()));
+            return FinishAttemptResponse.newBuilder()
+                    .setManifest(finisher.finishAttempt(attempt, request))
+                    .build();
+        });
+    }
+
+    @Override
+    public void endBackup(EndBackupRequest request, StreamObserver<EndBackupResponse> observer) {
+        CallErrors.answerCall(observer, () -> {
+            attempts.endBackup(BackupId.parse(request.getBackupId()));
+            return EndBackupResponse.getDefaultInstance();
+        });
+    }
+
+    /** Stops the uploads and releases their pins. */
+    @Override
+    public void close() {
+        timer.shutdownNow();
+        attempts.listAttempts()
+                .forEach(attempt -> attempt.end(Status.UNAVAILABLE
+                        .withDescription("the agent is stopping")
+                        .asRuntimeException()));
+        MoreExecutors.shutdownAndAwaitTermination(executor, CLOSE_TIMEOUT);
+    }
+
+    /** The plugin's call ends with the deadline of the manager's. */
+    private <Q extends MessageLite, R extends MessageLite> void forwardCall(
+            PluginMethod<Q, R> method, Q request, StreamObserver<R> observer) {
+        Deadline deadline = Context.current().getDeadline();
+        Duration timeout = deadline == null
+                ? DEFAULT_CALL_TIMEOUT
+                : Duration.ofMillis(Math.max(1, deadline.timeRemaining(TimeUnit.MILLISECONDS)));
+        CallErrors.answerCall(observer, () -> plugin.call(method, request, timeout));
+    }
+
+    private void scheduleTask(Runnable task, Duration interval) {
+        var unused = timer.scheduleWithFixedDelay(task, 0, interval.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    private static ThreadFactory createThreadFactory(String nameFormat) {
+        return new ThreadFactoryBuilder()
+                .setNameFormat(nameFormat)
+                .setDaemon(true)
+                .build();
+    }
+}

@@ -1,0 +1,42 @@
+package io.schemafence.agent.rate;
+
+import com.google.common.primitives.ImmutableLongArray;
+import java.util.List;
+
+/** A histogram of the client requests of one kind during one interval. Buckets are in ascending order of latency. */
+record LatencyWindow(ImmutableLongArray counts) {
+    /** Returns the requests between two cumulative samples, or none if the node restarted between them. */
+    static LatencyWindow between(List<Long> earlier, List<Long> later) {
+        long[] counts = new long[later.size()];
+        for (int i = 0; i < counts.length && earlier.size() == later.size(); i++) {
+            counts[i] = later.get(i) - earlier.get(i);
+            if (counts[i] < 0) {
+                return new LatencyWindow(ImmutableLongArray.of());
+            }
+        }
+        return new LatencyWindow(ImmutableLongArray.copyOf(counts));
+    }
+
+    long getRequestCount() {
+        return countAbove(-1);
+    }
+
+    /** Returns the number of requests in the buckets after {@code bucketIndex}. */
+    long countAbove(int bucketIndex) {
+        long count = 0;
+        for (int i = bucketIndex + 1; i < counts.length(); i++) {
+            count += counts.get(i);
+        }
+        return count;
+    }
+
+    /** Returns the first bucket that has at most {@code fraction} of the requests after it. */
+    int findTailBucket(double fraction) {
+        double remaining = fraction * (double) getRequestCount();
+        int bucketIndex = counts.length() - 1;
+        while (bucketIndex > 0 && remaining >= (double) counts.get(bucketIndex)) {
+            remaining -= (double) counts.get(bucketIndex--);
+        }
+        return bucketIndex;
+    }
+}

@@ -1,0 +1,45 @@
+package io.schemafence.agent.rate;
+
+import java.util.concurrent.TimeUnit;
+
+/** Limits a byte rate that can change while callers wait. Thread-safe. */
+final class TokenBucket {
+    private static final double NANOS_PER_SECOND = 1e9;
+
+    /** Unused time gives credit up to this long, which absorbs scheduling delays. */
+    private static final double MAX_CREDIT_SECONDS = 0.02;
+
+    private double bytesPerSecond = Double.POSITIVE_INFINITY;
+    private double debtBytes;
+    private long updatedNanos = System.nanoTime();
+
+    synchronized double getRate() {
+        return bytesPerSecond;
+    }
+
+    synchronized void setRate(double newBytesPerSecond) {
+        repayDebt();
+        bytesPerSecond = newBytesPerSecond;
+        notifyAll();
+    }
+
+    /** Waits until the earlier acquisitions are paid for. */
+    synchronized void acquireBytes(long byteCount) throws InterruptedException {
+        repayDebt();
+        while (debtBytes > 0) {
+            TimeUnit.NANOSECONDS.timedWait(this, 1 + (long) (debtBytes / bytesPerSecond * NANOS_PER_SECOND));
+            repayDebt();
+        }
+        debtBytes += (double) byteCount;
+    }
+
+    private void repayDebt() {
+        long nowNanos = System.nanoTime();
+        debtBytes = Double.isInfinite(bytesPerSecond)
+                ? 0
+                : Math.max(
+                        -MAX_CREDIT_SECONDS * bytesPerSecond,
+                        debtBytes - bytesPerSecond * (double) (nowNanos - updatedNanos) / NANOS_PER_SECOND);
+        updatedNanos = nowNanos;
+    }
+}

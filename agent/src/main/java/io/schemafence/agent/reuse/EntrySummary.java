@@ -1,0 +1,56 @@
+package io.schemafence.agent.reuse;
+
+import com.google.common.collect.Lists;
+import io.schemafence.agent.source.Fingerprint;
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.DataEntry;
+import io.schemafence.protocol.format.Extent;
+import io.schemafence.repository.manifest.DataEntries;
+import io.schemafence.repository.manifest.NumberedKey;
+import io.schemafence.repository.pack.Extents;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What change detection keeps in memory of a stored entry: about 150 bytes, and 60 more for each further pack. */
+public record EntrySummary(
+        Fingerprint fingerprint,
+        long nameHash,
+        TableHeader tableHeader,
+        long size,
+        int fileCount,
+        List<PackUsage> packs) {
+
+    /** An extent's share of the pack index, which is not waste. */
+    private static final int INDEX_BYTES_PER_EXTENT = 60;
+
+    /** The entry has {@code byteCount} stored bytes in {@code pack}, all before {@code endOffset}. */
+    public record PackUsage(NumberedKey pack, int byteCount, int endOffset) {
+        private PackUsage merge(PackUsage other) {
+            return new PackUsage(pack, byteCount + other.byteCount, Math.max(endOffset, other.endOffset));
+        }
+    }
+
+    public static EntrySummary of(DataEntry entry) {
+        Map<String, PackUsage> packs = new HashMap<>();
+        for (Extent extent : DataEntries.listExtents(entry)) {
+            BlobReference blob = extent.getBlob();
+            PackUsage previous = packs.get(blob.getKey());
+            NumberedKey pack =
+                    previous == null ? NumberedKey.parse(blob.getKey()).intern() : previous.pack();
+            packs.merge(
+                    blob.getKey(),
+                    new PackUsage(
+                            pack, (int) blob.getLength() + INDEX_BYTES_PER_EXTENT, (int) Extents.getEndOffset(blob)),
+                    PackUsage::merge);
+        }
+        return new EntrySummary(
+                Fingerprint.combine(
+                        Lists.transform(entry.getFilesList(), file -> Fingerprint.fromBytes(file.getFingerprint()))),
+                Fingerprint.hashName(entry),
+                TableHeader.of(entry),
+                DataEntries.getSize(entry),
+                entry.getFilesCount(),
+                List.copyOf(packs.values()));
+    }
+}

@@ -1,0 +1,89 @@
+package io.schemafence.agent.reuse;
+
+import com.google.common.primitives.Longs;
+import io.schemafence.repository.store.ObjectKeys;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies of immutable repository metadata on the local disk. They save requests and never decide anything: a missing,
+ * torn or unwritable file only causes a read from the repository. Thread-safe.
+ */
+public final class LocalCache {
+    private static final Logger LOG = LoggerFactory.getLogger(LocalCache.class);
+
+    private final Path directory;
+
+    public LocalCache(Path directory) {
+        this.directory = directory;
+    }
+
+    /** Returns the cached value of the object {@code key}, or else loads and caches it. */
+    byte[] getValue(String key, Supplier<byte[]> loader) {
+        return findValue(key).orElseGet(() -> {
+            byte[] value = loader.get();
+            putValue(key, value);
+            return value;
+        });
+    }
+
+    void putValue(String key, byte[] value) {
+        try {
+            if (!Files.isDirectory(directory)) {
+                Files.createDirectories(
+                        directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            }
+            try (OutputStream output = Files.newOutputStream(getPath(key))) {
+                output.write(computeChecksum(value));
+                output.write(value);
+            }
+        } catch (IOException e) {
+            LOG.warn("Cannot write to the cache {}: {}", directory, e.toString());
+        }
+    }
+
+    /** Deletes the value of every key that {@code retained} rejects. */
+    void retainKeys(Predicate<String> retained) {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
+            for (Path file : files) {
+                if (!retained.test(file.getFileName().toString().replace('+', '/'))) {
+                    Files.deleteIfExists(file);
+                }
+            }
+        } catch (IOException e) {
+            LOG.debug("Cannot prune the cache {}", directory, e);
+        }
+    }
+
+    private Optional<byte[]> findValue(String key) {
+        try (InputStream input = Files.newInputStream(getPath(key))) {
+            byte[] checksum = input.readNBytes(Long.BYTES);
+            byte[] value = input.readAllBytes();
+            return Arrays.equals(checksum, computeChecksum(value)) ? Optional.of(value) : Optional.empty();
+        } catch (IOException e) {
+            return Optional.empty();
+        }
+    }
+
+    private Path getPath(String key) {
+        return directory.resolve(ObjectKeys.checkKey(key).replace('/', '+'));
+    }
+
+    private static byte[] computeChecksum(byte[] value) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(value);
+        return Longs.toByteArray((value.length + 1L) << Integer.SIZE | checksum.getValue());
+    }
+}

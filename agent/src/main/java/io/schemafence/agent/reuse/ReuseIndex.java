@@ -1,0 +1,48 @@
+package io.schemafence.agent.reuse;
+
+import io.schemafence.agent.source.FilePosition;
+import io.schemafence.agent.source.Fingerprint;
+import io.schemafence.protocol.format.DataEntry;
+import io.schemafence.protocol.format.Extent;
+import io.schemafence.repository.manifest.ObjectListing;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Looks up stored entries and extents. It returns only what its {@link ReuseScope} permits. */
+public final class ReuseIndex {
+    private final ObjectListing listing;
+    private final ResumableExtents resumableExtents;
+    private final Map<Fingerprint, StoredEntry> entriesByFingerprint = new HashMap<>();
+    private final Map<Long, StoredEntry> entriesByName = new HashMap<>();
+
+    /** Of two equal entries in {@code baseEntries}, the first is used. */
+    ReuseIndex(List<StoredEntry> baseEntries, ObjectListing listing, ResumableExtents resumableExtents) {
+        this.listing = listing;
+        this.resumableExtents = resumableExtents;
+        for (StoredEntry entry : baseEntries) {
+            entriesByFingerprint.putIfAbsent(entry.getSummary().fingerprint(), entry);
+            entriesByName.putIfAbsent(entry.getSummary().nameHash(), entry);
+        }
+    }
+
+    public ObjectListing getListing() {
+        return listing;
+    }
+
+    /** Returns the base entry with exactly these files. Its packs may have vanished. */
+    public Optional<StoredEntry> findEntry(Fingerprint fingerprint) {
+        return Optional.ofNullable(entriesByFingerprint.get(fingerprint));
+    }
+
+    /** Returns a base entry with the name of {@code description}. Only fingerprints tell which files it shares. */
+    public Optional<StoredEntry> findPredecessor(DataEntry description) {
+        return Optional.ofNullable(entriesByName.get(Fingerprint.hashName(description)));
+    }
+
+    /** Returns an extent that an interrupted upload stored, and whose pack exists. */
+    public Optional<Extent> findResumableExtent(FilePosition position) {
+        return resumableExtents.findExtent(position);
+    }
+}

@@ -1,0 +1,98 @@
+package io.schemafence.agent.reuse;
+
+import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.protocol.format.SegmentReference;
+import io.schemafence.repository.manifest.NodeManifests;
+import io.schemafence.repository.manifest.NumberedKey;
+import io.schemafence.repository.manifest.ObjectListing;
+import io.schemafence.repository.manifest.SegmentReader;
+import io.schemafence.repository.pack.PackIndexes;
+import io.schemafence.repository.store.CorruptObjectException;
+import io.schemafence.repository.store.ObjectNotFoundException;
+import io.schemafence.repository.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Builds a {@link ReuseIndex} from the repository. Manifests and the listing are always read from there, so an old or
+ * empty local cache cannot make a backup reference something that is gone. Thread-safe.
+ */
+public final class ReuseIndexLoader {
+    private static final Logger LOG = LoggerFactory.getLogger(ReuseIndexLoader.class);
+
+    private final ObjectStore store;
+    private final SegmentCache segmentCache;
+    private final LocalCache packIndexCache;
+    private final Executor executor;
+
+    public ReuseIndexLoader(
+            ObjectStore store, SegmentCache segmentCache, LocalCache packIndexCache, Executor executor) {
+        this.store = store;
+        this.segmentCache = segmentCache;
+        this.packIndexCache = packIndexCache;
+        this.executor = executor;
+    }
+
+    /** A missing or corrupt manifest or segment is skipped, so that its files are uploaded again. */
+    public ReuseIndex loadIndex(ReuseScope scope) {
+        List<NodeManifest> bases = scope.baseManifests().stream()
+                .distinct()
+                .flatMap(reference -> readUnlessDamaged(() -> NodeManifests.read(store, reference)).stream())
+                .filter(manifest -> manifest.getHostId().equals(scope.hostId().toBytes()))
+                .toList();
+        CompletableFuture<List<StoredEntry>> baseEntries =
+                CompletableFuture.supplyAsync(() -> listLiveEntries(bases), executor);
+
+        Set<String> resumablePrefixes = scope.getResumablePrefixes();
+        ObjectListing listing =
+                ObjectListing.read(store, scope.hostId(), bases, resumablePrefixes, scope.damagedKeys());
+
+        packIndexCache.retainKeys(key -> resumablePrefixes.stream().anyMatch(key::startsWith));
+        List<NumberedKey> packs = resumablePrefixes.stream()
+                .flatMap(prefix -> listing.streamKeys(prefix + PackIndexes.PACK_KIND))
+                .toList();
+        ResumableExtents resumableExtents = new ResumableExtents(store, packIndexCache, listing, packs, executor);
+        return new ReuseIndex(baseEntries.join(), listing, resumableExtents);
+    }
+
+    /** Keeps the index of a new pack, so that resuming from it takes no request. */
+    public void cachePackIndex(String packKey, byte[] frame) {
+        packIndexCache.putValue(packKey, frame);
+    }
+
+    private List<StoredEntry> listLiveEntries(List<NodeManifest> bases) {
+        List<SegmentReference> references = bases.stream()
+                .flatMap(manifest -> manifest.getSegmentsList().stream())
+                .distinct()
+                .toList();
+        segmentCache.retainSegments(references.stream()
+                .map(reference -> reference.getIndex().getKey())
+                .collect(Collectors.toSet()));
+        List<StoredEntry> entries = new ArrayList<>();
+        for (SegmentReference reference : references) {
+            readUnlessDamaged(() -> segmentCache.getSegment(reference.getIndex()))
+                    .ifPresent(segment -> SegmentReader.getLiveEntries(
+                                    reference, segment.getEntries().size())
+                            .stream()
+                            .forEach(index -> entries.add(new StoredEntry(segment, index))));
+        }
+        return entries;
+    }
+
+    private static <T> Optional<T> readUnlessDamaged(Supplier<T> read) {
+        try {
+            return Optional.of(read.get());
+        } catch (ObjectNotFoundException | CorruptObjectException e) {
+            LOG.warn("{}; the files that it describes are uploaded again", e.getMessage());
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package io.schemafence.agent.reuse;
+
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.DataEntry;
+import io.schemafence.repository.manifest.SegmentReader;
+import io.schemafence.repository.manifest.SegmentWriter;
+import io.schemafence.repository.store.ForwardingObjectStore;
+import io.schemafence.repository.store.ObjectStore;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Reads and writes this node's segments, keeping their summaries in memory and their bytes on disk. Thread-safe. */
+public final class SegmentCache {
+    private final ObjectStore store;
+    private final LocalCache localCache;
+    private final Map<BlobReference, Segment> segments = new ConcurrentHashMap<>();
+
+    public SegmentCache(ObjectStore store, LocalCache localCache) {
+        this.store = store;
+        this.localCache = localCache;
+    }
+
+    /** Stores the segment that {@code writer} holds. {@code entries} are the summaries of its entries, in order. */
+    public Segment writeSegment(SegmentWriter writer, List<EntrySummary> entries) {
+        SegmentWriter.EncodedSegment encoded = writer.encode();
+        byte[] bytes = encoded.bytes().toByteArray();
+        store.put(encoded.index().getKey(), bytes);
+        localCache.putValue(encoded.index().getKey(), bytes);
+        Segment segment = new Segment(encoded.index(), entries);
+        segments.put(encoded.index(), segment);
+        return segment;
+    }
+
+    /** Returns the whole entries at {@code positions}, reading each segment once. */
+    public Map<StoredEntry, DataEntry> readEntries(Collection<StoredEntry> positions) {
+        Map<StoredEntry, DataEntry> entries = new HashMap<>();
+        StoredEntry.groupBySegment(positions)
+                .forEach((segment, indexes) -> openReader(segment.getIndex())
+                        .forEachEntry(indexes, (entry, index) -> entries.put(new StoredEntry(segment, index), entry)));
+        return entries;
+    }
+
+    Segment getSegment(BlobReference index) {
+        return segments.computeIfAbsent(index, unused -> {
+            SegmentReader reader = openReader(index);
+            BitSet allEntries = new BitSet();
+            allEntries.set(0, reader.getEntryCount());
+            List<EntrySummary> entries = new ArrayList<>();
+            reader.forEachEntry(allEntries, (entry, entryIndex) -> entries.add(EntrySummary.of(entry)));
+            return new Segment(index, entries);
+        });
+    }
+
+    /** Evicts every segment whose key is not in {@code keys}. */
+    void retainSegments(Set<String> keys) {
+        segments.keySet().removeIf(index -> !keys.contains(index.getKey()));
+        localCache.retainKeys(keys::contains);
+    }
+
+    private SegmentReader openReader(BlobReference index) {
+        byte[] bytes = localCache.getValue(index.getKey(), () -> {
+            byte[] loaded = store.get(index.getKey());
+            // A corrupt answer must not enter the cache.
+            openReader(index, loaded).verifyBlocks();
+            return loaded;
+        });
+        return openReader(index, bytes);
+    }
+
+    private SegmentReader openReader(BlobReference index, byte[] segmentBytes) {
+        return SegmentReader.open(
+                new ForwardingObjectStore(store) {
+                    @Override
+                    public InputStream openRange(String key, long offset, long length) {
+                        return new ByteArrayInputStream(segmentBytes, (int) offset, (int) length);
+                    }
+                },
+                index);
+    }
+}

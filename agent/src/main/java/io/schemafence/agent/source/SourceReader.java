@@ -1,0 +1,75 @@
+package io.schemafence.agent.source;
+
+import com.google.common.base.Suppliers;
+import com.sun.nio.file.ExtendedOpenOption;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads source files. Large ones are read with direct I/O, so that a backup does not evict the database's page cache.
+ * Not thread-safe.
+ */
+public final class SourceReader {
+    public static final int MAX_READ_BYTES = 1 << 20;
+
+    /** A new file below this size is usually in the page cache already, where a direct read would add disk I/O. */
+    private static final long MIN_DIRECT_FILE_BYTES = 8 << 20;
+
+    /** A multiple of the block size of every common file system. */
+    private static final int ALIGNMENT = 4096;
+
+    private static final Logger LOG = LoggerFactory.getLogger(SourceReader.class);
+
+    private final Supplier<ByteBuffer> alignedBuffer = Suppliers.memoize(
+            () -> ByteBuffer.allocateDirect(MAX_READ_BYTES + ALIGNMENT).alignedSlice(ALIGNMENT));
+
+    private @Nullable Path pathWithoutDirectIo;
+
+    /**
+     * Reads {@code length} bytes of {@code file} into the start of {@code target}.
+     *
+     * @param offset a multiple of {@link #MAX_READ_BYTES}
+     * @throws EOFException if the file has become shorter
+     */
+    public void readFully(SourceFile file, long offset, byte[] target, int length) throws IOException {
+        if (file.size() >= MIN_DIRECT_FILE_BYTES
+                && file.version().isPresent()
+                && !file.path().equals(pathWithoutDirectIo)) {
+            try {
+                readDirect(file.path(), offset, target, length);
+                return;
+            } catch (IOException | UnsupportedOperationException e) {
+                // tmpfs and some network file systems refuse direct I/O. A real read error recurs below.
+                LOG.debug("Direct I/O on {} failed", file.path(), e);
+                pathWithoutDirectIo = file.path();
+            }
+        }
+        try (FileChannel channel = FileChannel.open(file.path())) {
+            ByteBuffer buffer = ByteBuffer.wrap(target, 0, length);
+            while (buffer.hasRemaining()) {
+                if (channel.read(buffer, file.offset() + offset + buffer.position()) < 0) {
+                    throw new EOFException(
+                            file.path() + " is shorter than " + (file.offset() + file.size()) + " bytes");
+                }
+            }
+        }
+    }
+
+    private void readDirect(Path path, long offset, byte[] target, int length) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ, ExtendedOpenOption.DIRECT)) {
+            ByteBuffer buffer = alignedBuffer.get().clear().limit(MAX_READ_BYTES);
+            if (channel.read(buffer, offset) < length) {
+                throw new EOFException("short direct read at offset " + offset);
+            }
+            buffer.get(0, target, 0, length);
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package io.schemafence.agent.upload;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.schemafence.agent.reuse.EntrySummary;
+import io.schemafence.agent.reuse.ReuseIndex;
+import io.schemafence.agent.reuse.StoredEntry;
+import io.schemafence.agent.source.Fingerprint;
+import io.schemafence.agent.source.SnapshotSource;
+import io.schemafence.agent.source.SourceEntry;
+import io.schemafence.repository.manifest.NumberedKey;
+import io.schemafence.repository.manifest.ObjectListing;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Compares one snapshot with the repository, and releases the pins of what is stored. An entry whose handle is known
+ * costs two hash lookups; any other costs one {@code stat} for each file. No file is read.
+ */
+final class ChangeDetector {
+    static final int DESCRIBE_BATCH_SIZE = 512;
+    private static final int MAX_DESCRIBED_ENTRIES = 4096;
+
+    private final SnapshotSource snapshot;
+    private final ReuseIndex reuseIndex;
+    private final Map<Long, Fingerprint> knownHandles;
+    private final Map<Long, StoredEntry> storedEntries = new HashMap<>();
+    private final Map<Long, SourceEntry> describedEntries = new HashMap<>();
+    private long changedBytes;
+
+    /** {@code knownHandles} holds the fingerprints that earlier snapshots found, and receives the new ones. */
+    ChangeDetector(SnapshotSource snapshot, ReuseIndex reuseIndex, Map<Long, Fingerprint> knownHandles) {
+        this.snapshot = snapshot;
+        this.reuseIndex = reuseIndex;
+        this.knownHandles = knownHandles;
+    }
+
+    ChangeSet detectChanges() throws IOException {
+        for (List<Long> batch : Lists.partition(matchKnownHandles(), DESCRIBE_BATCH_SIZE)) {
+            snapshot.describeEntries(batch).forEach(this::matchEntry);
+        }
+        ObjectListing listing = reuseIndex.getListing();
+        markChanged(usage -> listing.getSize(usage.pack()) < usage.endOffset());
+        Set<NumberedKey> sparsePacks = RepackPolicy.selectPacks(measurePacks());
+        markChanged(usage -> sparsePacks.contains(usage.pack()));
+
+        snapshot.releaseEntries(List.copyOf(storedEntries.keySet()));
+        List<Long> changedHandles = snapshot.listHandles().stream()
+                .filter(handle -> !storedEntries.containsKey(handle))
+                .toList();
+        return new ChangeSet(
+                List.copyOf(storedEntries.values()), changedHandles, changedBytes, describedEntries, sparsePacks);
+    }
+
+    /** Returns the handles that need a description. */
+    private List<Long> matchKnownHandles() {
+        List<Long> unknownHandles = new ArrayList<>();
+        for (Long handle : snapshot.listHandles()) {
+            Optional.ofNullable(knownHandles.get(handle))
+                    .flatMap(reuseIndex::findEntry)
+                    .ifPresentOrElse(stored -> storedEntries.put(handle, stored), () -> unknownHandles.add(handle));
+        }
+        return unknownHandles;
+    }
+
+    private void matchEntry(SourceEntry entry) {
+        Fingerprint fingerprint = entry.computeFingerprint();
+        knownHandles.put(entry.handle(), fingerprint);
+        Optional<StoredEntry> stored = reuseIndex.findEntry(fingerprint);
+        if (stored.isPresent()) {
+            storedEntries.put(entry.handle(), stored.get());
+            return;
+        }
+        changedBytes += entry.getSize();
+        if (describedEntries.size() < MAX_DESCRIBED_ENTRIES) {
+            describedEntries.put(entry.handle(), entry);
+        }
+    }
+
+    private void markChanged(Predicate<EntrySummary.PackUsage> unusable) {
+        for (Iterator<StoredEntry> entries = storedEntries.values().iterator(); entries.hasNext(); ) {
+            EntrySummary summary = entries.next().getSummary();
+            if (Iterables.any(summary.packs(), unusable::test)) {
+                entries.remove();
+                changedBytes += summary.size();
+            }
+        }
+    }
+
+    private List<RepackPolicy.Occupancy<NumberedKey>> measurePacks() {
+        Map<NumberedKey, Integer> liveBytes = new HashMap<>();
+        for (StoredEntry entry : storedEntries.values()) {
+            entry.getSummary().packs().forEach(usage -> liveBytes.merge(usage.pack(), usage.byteCount(), Integer::sum));
+        }
+        return liveBytes.entrySet().stream()
+                .map(pack -> new RepackPolicy.Occupancy<>(
+                        pack.getKey(), reuseIndex.getListing().getSize(pack.getKey()), pack.getValue()))
+                .toList();
+    }
+}

@@ -1,0 +1,24 @@
+package io.schemafence.agent.upload;
+
+import io.schemafence.agent.reuse.StoredEntry;
+import io.schemafence.agent.source.SourceEntry;
+import io.schemafence.repository.manifest.NumberedKey;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A snapshot's entries, divided by whether the repository holds them.
+ *
+ * @param unchanged the entries that the new manifest references where they are
+ * @param changedHandles the other entries, in the snapshot's order
+ * @param changedBytes the size of their files, some of which may be stored already
+ * @param describedEntries some of those entries by handle, which saves describing them again
+ * @param sparsePacks packs that the new manifest must not reference
+ */
+record ChangeSet(
+        List<StoredEntry> unchanged,
+        List<Long> changedHandles,
+        long changedBytes,
+        Map<Long, SourceEntry> describedEntries,
+        Set<NumberedKey> sparsePacks) {}

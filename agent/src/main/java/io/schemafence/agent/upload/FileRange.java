@@ -1,0 +1,33 @@
+package io.schemafence.agent.upload;
+
+import io.schemafence.agent.source.SourceFile;
+import io.schemafence.agent.source.SourceReader;
+import io.schemafence.protocol.format.DataEntry;
+import io.schemafence.repository.pack.Extents;
+
+/** The part of a source file that becomes one extent. */
+record FileRange(PendingEntry entry, int fileIndex, long offset, int length) {
+    /**
+     * Returns the range that starts at {@code offset}. An SSTable component is cut into ranges of 16 MiB, each of which
+     * fills a pack, and its remainder into ranges of 1 MiB. A memtable image is cut into ranges of 1 MiB throughout,
+     * because those are compressed. The boundaries depend only on the size, which lets a later attempt reuse extents.
+     */
+    static FileRange startAt(PendingEntry entry, int fileIndex, long offset) {
+        long remaining = entry.getSource().files().get(fileIndex).size() - offset;
+        boolean fillsPack = remaining >= Extents.MAX_LENGTH
+                && entry.getSource().description().getKind() == DataEntry.Kind.SSTABLE;
+        return new FileRange(
+                entry,
+                fileIndex,
+                offset,
+                fillsPack ? Extents.MAX_LENGTH : (int) Math.min(remaining, SourceReader.MAX_READ_BYTES));
+    }
+
+    SourceFile getFile() {
+        return entry.getSource().files().get(fileIndex);
+    }
+
+    boolean fillsPack() {
+        return length == Extents.MAX_LENGTH;
+    }
+}

@@ -1,0 +1,111 @@
+package io.schemafence.agent.upload;
+
+import com.google.protobuf.ByteString;
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.Extent;
+import io.schemafence.protocol.format.PackIndex;
+import io.schemafence.protocol.format.PackedExtent;
+import io.schemafence.repository.pack.Blobs;
+import io.schemafence.repository.pack.PackIndexes;
+import io.schemafence.repository.store.ObjectContent;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One pack while it is filled in memory. Not thread-safe. */
+final class PackBuffer {
+    private final String key;
+    private final PagePool pagePool;
+    private final List<byte[]> pages = new ArrayList<>();
+    private final List<PendingEntry.Pin> pins = new ArrayList<>();
+
+    /** Concatenated messages parse as one, so the index is kept in its compact serialized form. */
+    private final ByteArrayOutputStream serializedIndex = new ByteArrayOutputStream();
+
+    private int length;
+    private int extentOffset;
+    private int repackedBytes;
+
+    PackBuffer(String key, PagePool pagePool) {
+        this.key = key;
+        this.pagePool = pagePool;
+    }
+
+    /** Appends the first {@code count} of {@code bytes} to the current extent. */
+    void appendBytes(byte[] bytes, int count) {
+        int copied = 0;
+        while (copied < count) {
+            int pageOffset = length % PagePool.PAGE_BYTES;
+            if (pageOffset == 0) {
+                pages.add(pagePool.acquirePage());
+            }
+            int step = Math.min(count - copied, PagePool.PAGE_BYTES - pageOffset);
+            System.arraycopy(bytes, copied, pages.get(pages.size() - 1), pageOffset, step);
+            copied += step;
+            length += step;
+        }
+    }
+
+    /** Ends the current extent, which holds {@code range}, and adds it to the range's entry. */
+    void finishExtent(FileRange range, Extent.Builder extent, ByteString sha256) {
+        BlobReference.Builder blob = BlobReference.newBuilder()
+                .setOffset(extentOffset)
+                .setLength(length - extentOffset)
+                .setSha256(sha256);
+        serializedIndex.writeBytes(PackIndex.newBuilder()
+                .addExtents(PackedExtent.newBuilder()
+                        .setFingerprint(range.getFile().fingerprint().toBytes())
+                        .setFileOffset(range.offset())
+                        .setExtent(extent.setBlob(blob)))
+                .build()
+                .toByteArray());
+        PendingEntry entry = range.entry();
+        entry.addExtent(
+                range.fileIndex(),
+                range.offset(),
+                extent.setBlob(blob.setKey(key)).build());
+        entry.getPin().addReference();
+        pins.add(entry.getPin());
+        repackedBytes += entry.isRepacked() ? length - extentOffset : 0;
+        extentOffset = length;
+    }
+
+    String getKey() {
+        return key;
+    }
+
+    int getLength() {
+        return length;
+    }
+
+    /** Returns the fraction of the extents' bytes that belong to repacked entries. */
+    double getRepackedFraction() {
+        return (double) repackedBytes / length;
+    }
+
+    /** Returns one pin for each extent. */
+    List<PendingEntry.Pin> getPins() {
+        return pins;
+    }
+
+    byte[] encodeIndex() {
+        return Blobs.compress(serializedIndex.toByteArray());
+    }
+
+    /** Returns the whole object, which is valid until {@link #releasePages}. */
+    ObjectContent createContent(byte[] indexFrame) {
+        List<ByteBuffer> buffers = new ArrayList<>();
+        for (int i = 0; i < pages.size(); i++) {
+            buffers.add(
+                    ByteBuffer.wrap(pages.get(i), 0, Math.min(PagePool.PAGE_BYTES, length - i * PagePool.PAGE_BYTES)));
+        }
+        buffers.add(PackIndexes.createTrailer(indexFrame));
+        return ObjectContent.of(buffers);
+    }
+
+    void releasePages() {
+        pagePool.releasePages(pages);
+        pages.clear();
+    }
+}

@@ -1,0 +1,133 @@
+package io.schemafence.agent.upload;
+
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
+import io.schemafence.agent.source.SourceEntry;
+import io.schemafence.agent.source.SourceFile;
+import io.schemafence.protocol.format.DataEntry;
+import io.schemafence.protocol.format.Extent;
+import io.schemafence.protocol.format.StoredFile;
+import io.schemafence.repository.pack.Extents;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A changed entry whose extents are being collected. Thread-safe. */
+final class PendingEntry {
+    private static final int MAX_DIGEST_BYTES = 64;
+
+    private final SourceEntry source;
+    private final boolean repacked;
+    private final Pin pin;
+    private final List<Map<Long, Extent>> extentsByFile;
+
+    /** Starts at one, for the dispatcher, so that the entry cannot complete while reads are still being added. */
+    private final AtomicInteger pendingReadCount = new AtomicInteger(1);
+
+    /** {@code repacked} tells that the entry is uploaded only because it is in a sparse pack. */
+    PendingEntry(SourceEntry source, boolean repacked) {
+        this.source = source;
+        this.repacked = repacked;
+        this.pin = new Pin(source.handle());
+        this.extentsByFile = source.files().stream()
+                .<Map<Long, Extent>>map(file -> new TreeMap<>())
+                .toList();
+    }
+
+    /** Counts the reasons to keep an entry's files on the node: the entry is incomplete, or an extent is not stored. */
+    static final class Pin {
+        private final long handle;
+        private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+        private Pin(long handle) {
+            this.handle = handle;
+        }
+
+        void addReference() {
+            referenceCount.incrementAndGet();
+        }
+
+        /** Adds the handle to {@code releasedHandles} if this was the last reference. */
+        void removeReference(Collection<Long> releasedHandles) {
+            if (referenceCount.decrementAndGet() == 0) {
+                releasedHandles.add(handle);
+            }
+        }
+    }
+
+    SourceEntry getSource() {
+        return source;
+    }
+
+    Pin getPin() {
+        return pin;
+    }
+
+    boolean isRepacked() {
+        return repacked;
+    }
+
+    void startRead() {
+        pendingReadCount.incrementAndGet();
+    }
+
+    /** Returns whether this was the last read. */
+    boolean finishRead() {
+        return pendingReadCount.decrementAndGet() == 0;
+    }
+
+    synchronized void addExtent(int fileIndex, long fileOffset, Extent extent) {
+        extentsByFile.get(fileIndex).put(fileOffset, extent);
+    }
+
+    /** Returns the entry with those files whose extents are all present. A file that changed during a read is absent. */
+    synchronized DataEntry buildEntry() {
+        DataEntry.Builder entry = source.description().toBuilder();
+        for (int i = 0; i < extentsByFile.size(); i++) {
+            SourceFile file = source.files().get(i);
+            Collection<Extent> extents = extentsByFile.get(i).values();
+            long extentBytes = 0;
+            for (Extent extent : extents) {
+                extentBytes += Extents.getContentLength(extent);
+            }
+            if (extentBytes == file.size()) {
+                entry.addFiles(StoredFile.newBuilder()
+                        .setName(file.name())
+                        .setSize(file.size())
+                        .setFingerprint(file.fingerprint().toBytes())
+                        .addAllExtents(extents));
+            }
+        }
+        return entry.build();
+    }
+
+    /** Compares the CRC-32 of the bytes that were read from Data.db with Cassandra's digest, if the SSTable has one. */
+    synchronized Optional<String> findChecksumMismatch() throws IOException {
+        int dataIndex = Iterables.indexOf(source.files(), SourceFile::isDataComponent);
+        int digestIndex = Iterables.indexOf(source.files(), file -> file.name().endsWith("-Digest.crc32"));
+        if (dataIndex < 0 || digestIndex < 0) {
+            return Optional.empty();
+        }
+        int crc = 0;
+        for (Extent extent : extentsByFile.get(dataIndex).values()) {
+            crc = Crc32Combiner.combineChecksums(crc, extent.getCrc32(), Extents.getContentLength(extent));
+        }
+        try (InputStream digest =
+                Files.newInputStream(source.files().get(digestIndex).path())) {
+            Long expected =
+                    Longs.tryParse(new String(digest.readNBytes(MAX_DIGEST_BYTES), StandardCharsets.US_ASCII).strip());
+            return expected != null && expected == Integer.toUnsignedLong(crc)
+                    ? Optional.empty()
+                    : Optional.of(
+                            source.files().get(dataIndex).path() + " has the CRC-32 " + Integer.toUnsignedString(crc)
+                                    + ", but its Digest.crc32 holds " + (expected == null ? "no number" : expected));
+        }
+    }
+}

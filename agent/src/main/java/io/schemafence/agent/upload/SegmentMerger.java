@@ -1,0 +1,60 @@
+package io.schemafence.agent.upload;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import io.schemafence.agent.reuse.Segment;
+import io.schemafence.agent.reuse.SegmentCache;
+import io.schemafence.agent.reuse.StoredEntry;
+import io.schemafence.protocol.format.DataEntry;
+import io.schemafence.repository.manifest.ObjectListing;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Rewrites the unchanged entries of segments that are sparse, too many, or no longer in the repository. */
+final class SegmentMerger {
+    private static final int BATCH_SIZE = 1024;
+
+    private SegmentMerger() {}
+
+    /** Returns the positions that {@code entries} have afterwards. No file is uploaded again. */
+    static List<StoredEntry> mergeSegments(
+            List<StoredEntry> entries, ObjectListing listing, SegmentCache segmentCache, SegmentSink sink) {
+        Set<Segment> rewritten = selectSegments(entries, listing);
+        Map<Boolean, List<StoredEntry>> byRewritten =
+                entries.stream().collect(Collectors.partitioningBy(entry -> rewritten.contains(entry.segment())));
+        List<StoredEntry> moved = new ArrayList<>(requireNonNull(byRewritten.get(true)));
+        moved.sort(
+                Comparator.comparing(entry -> entry.getSummary().tableHeader().tableId()));
+        for (List<StoredEntry> batch : Lists.partition(moved, BATCH_SIZE)) {
+            Map<StoredEntry, DataEntry> wholeEntries = segmentCache.readEntries(batch);
+            batch.forEach(entry -> sink.addEntry(requireNonNull(wholeEntries.get(entry))));
+        }
+        sink.flush();
+        List<StoredEntry> positions = new ArrayList<>(requireNonNull(byRewritten.get(false)));
+        positions.addAll(sink.getStoredEntries());
+        return positions;
+    }
+
+    private static Set<Segment> selectSegments(List<StoredEntry> entries, ObjectListing listing) {
+        Set<Segment> selected = new HashSet<>();
+        List<RepackPolicy.Occupancy<Segment>> present = new ArrayList<>();
+        StoredEntry.groupBySegment(entries).forEach((segment, liveEntries) -> {
+            if (listing.containsBlob(segment.getIndex())) {
+                long liveBytes = segment.getSize()
+                        * liveEntries.cardinality()
+                        / segment.getEntries().size();
+                present.add(new RepackPolicy.Occupancy<>(segment, segment.getSize(), liveBytes));
+            } else {
+                selected.add(segment);
+            }
+        });
+        selected.addAll(RepackPolicy.selectSegments(present));
+        return selected;
+    }
+}

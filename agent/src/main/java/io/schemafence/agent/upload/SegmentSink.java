@@ -1,0 +1,57 @@
+package io.schemafence.agent.upload;
+
+import io.schemafence.agent.reuse.EntrySummary;
+import io.schemafence.agent.reuse.Segment;
+import io.schemafence.agent.reuse.SegmentCache;
+import io.schemafence.agent.reuse.StoredEntry;
+import io.schemafence.protocol.format.DataEntry;
+import io.schemafence.repository.manifest.SegmentWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Writes entries into new segments of bounded size. Thread-safe. */
+final class SegmentSink {
+    private static final int MAX_SEGMENT_BYTES = 4 << 20;
+
+    private final SegmentCache segmentCache;
+    private final KeySeries keys;
+    private final AtomicLong writtenBytes;
+    private final List<EntrySummary> summaries = new ArrayList<>();
+    private final List<StoredEntry> storedEntries = new ArrayList<>();
+    private @Nullable SegmentWriter writer;
+
+    SegmentSink(SegmentCache segmentCache, KeySeries keys, AtomicLong writtenBytes) {
+        this.segmentCache = segmentCache;
+        this.keys = keys;
+        this.writtenBytes = writtenBytes;
+    }
+
+    synchronized void addEntry(DataEntry entry) {
+        if (writer == null) {
+            writer = new SegmentWriter(keys.createKey());
+        }
+        writer.addEntry(entry);
+        summaries.add(EntrySummary.of(entry));
+        if (writer.getLength() >= MAX_SEGMENT_BYTES) {
+            flush();
+        }
+    }
+
+    synchronized void flush() {
+        if (writer != null) {
+            Segment segment = segmentCache.writeSegment(writer, summaries);
+            writtenBytes.addAndGet(segment.getSize());
+            IntStream.range(0, summaries.size()).forEach(index -> storedEntries.add(new StoredEntry(segment, index)));
+            summaries.clear();
+            writer = null;
+        }
+    }
+
+    /** Returns the entries that were added before the last {@link #flush}. */
+    synchronized List<StoredEntry> getStoredEntries() {
+        return List.copyOf(storedEntries);
+    }
+}

@@ -1,0 +1,177 @@
+package io.schemafence.agent.upload;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Lists;
+import io.schemafence.agent.rate.Throttle;
+import io.schemafence.agent.reuse.ReuseIndex;
+import io.schemafence.agent.reuse.ReuseScope;
+import io.schemafence.agent.reuse.StoredEntry;
+import io.schemafence.agent.source.FilePosition;
+import io.schemafence.agent.source.Fingerprint;
+import io.schemafence.agent.source.SnapshotSource;
+import io.schemafence.agent.source.SourceEntry;
+import io.schemafence.protocol.format.DataEntry;
+import io.schemafence.protocol.format.Extent;
+import io.schemafence.protocol.format.StoredFile;
+import io.schemafence.protocol.format.TableFinding;
+import io.schemafence.repository.manifest.NumberedKey;
+import io.schemafence.repository.pack.Extents;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/** Stores the changes of one snapshot, and the segments that describe them. */
+final class SnapshotUpload implements EntryUploader.Listener {
+    private static final int MAX_READ_ROUNDS = 5;
+
+    private final UploadResources resources;
+    private final ReuseScope scope;
+    private final ReuseIndex reuseIndex;
+    private final SnapshotSource snapshot;
+    private final ChangeSet changes;
+    private final UploadCounters counters;
+    private final KeySeries segmentKeys;
+    private final SegmentSink newEntries;
+    private final Queue<TableFinding> corruptSstables = new ConcurrentLinkedQueue<>();
+    private final Map<Long, DataEntry> retriedEntries = new ConcurrentHashMap<>();
+
+    SnapshotUpload(
+            UploadResources resources,
+            ReuseScope scope,
+            ReuseIndex reuseIndex,
+            SnapshotSource snapshot,
+            ChangeSet changes,
+            UploadCounters counters) {
+        this.resources = resources;
+        this.scope = scope;
+        this.reuseIndex = reuseIndex;
+        this.snapshot = snapshot;
+        this.changes = changes;
+        this.counters = counters;
+        this.segmentKeys = new KeySeries(scope, "segment");
+        this.newEntries = new SegmentSink(resources.segmentCache(), segmentKeys, counters.uploadedBytes());
+    }
+
+    UploadResult uploadChanges(Throttle throttle) throws IOException, InterruptedException {
+        try (WorkerGroup workers = new WorkerGroup(resources.encoders())) {
+            EntryUploader uploader = new EntryUploader(resources, scope, workers, throttle, counters, this);
+            readChangedEntries(uploader);
+            // The last pack and the segments are stored concurrently: only the node manifest must come after them.
+            workers.submitTask(encoder -> uploader.flushPacks());
+            workers.submitTask(encoder -> newEntries.flush());
+            List<StoredEntry> entries = new ArrayList<>(SegmentMerger.mergeSegments(
+                    changes.unchanged(),
+                    reuseIndex.getListing(),
+                    resources.segmentCache(),
+                    new SegmentSink(resources.segmentCache(), segmentKeys, counters.repackedBytes())));
+            workers.awaitTasks();
+            entries.addAll(newEntries.getStoredEntries());
+            checkState(
+                    entries.size() + corruptSstables.size()
+                            == snapshot.listHandles().size(),
+                    "the snapshot has %s entries, but %s were stored",
+                    snapshot.listHandles().size(),
+                    entries.size());
+            return UploadResult.of(entries, corruptSstables, counters);
+        }
+    }
+
+    private void readChangedEntries(EntryUploader uploader) throws IOException, InterruptedException {
+        List<Long> handles = changes.changedHandles();
+        for (int round = 0; !handles.isEmpty(); round++) {
+            if (round == MAX_READ_ROUNDS) {
+                throw new IOException("A file beside "
+                        + describeEntries(handles.subList(0, 1))
+                                .get(0)
+                                .files()
+                                .get(0)
+                                .path() + " was changed or deleted during each of " + MAX_READ_ROUNDS + " reads");
+            }
+            for (List<Long> batch : Lists.partition(handles, ChangeDetector.DESCRIBE_BATCH_SIZE)) {
+                dispatchEntries(describeEntries(batch), uploader);
+            }
+            uploader.awaitEntries();
+            handles = List.copyOf(retriedEntries.keySet());
+        }
+    }
+
+    private List<SourceEntry> describeEntries(List<Long> handles) throws IOException {
+        List<SourceEntry> entries = new ArrayList<>();
+        List<Long> undescribed = new ArrayList<>();
+        for (Long handle : handles) {
+            Optional.ofNullable(changes.describedEntries().remove(handle))
+                    .ifPresentOrElse(entries::add, () -> undescribed.add(handle));
+        }
+        if (!undescribed.isEmpty()) {
+            entries.addAll(snapshot.describeEntries(undescribed));
+        }
+        return entries;
+    }
+
+    private void dispatchEntries(List<SourceEntry> entries, EntryUploader uploader)
+            throws IOException, InterruptedException {
+        Map<Long, StoredEntry> positions = new HashMap<>();
+        entries.forEach(entry -> reuseIndex
+                .findPredecessor(entry.description())
+                .ifPresent(position -> positions.put(entry.handle(), position)));
+        Map<StoredEntry, DataEntry> predecessors = resources.segmentCache().readEntries(positions.values());
+        for (SourceEntry entry : entries) {
+            Optional<StoredEntry> position = Optional.ofNullable(positions.get(entry.handle()));
+            Map<FilePosition, Extent> extents = new HashMap<>();
+            position.map(predecessors::get).ifPresent(predecessor -> collectExtents(predecessor, extents));
+            extents.values().removeIf(extent -> !reuseIndex.getListing().containsBlob(extent.getBlob()));
+            boolean inSparsePack = extents.values()
+                    .removeIf(extent -> changes.sparsePacks()
+                            .contains(NumberedKey.parse(extent.getBlob().getKey())));
+            DataEntry earlierRound = retriedEntries.remove(entry.handle());
+            if (earlierRound != null) {
+                collectExtents(earlierRound, extents);
+                counters.pendingBytes().addAndGet(entry.getSize());
+            }
+            uploader.dispatchEntry(new PendingEntry(entry, inSparsePack), range -> findStoredExtent(range, extents));
+        }
+    }
+
+    private Optional<Extent> findStoredExtent(FileRange range, Map<FilePosition, Extent> knownExtents) {
+        FilePosition position = new FilePosition(range.getFile().fingerprint(), range.offset());
+        return Optional.ofNullable(knownExtents.get(position)).or(() -> reuseIndex.findResumableExtent(position));
+    }
+
+    private static void collectExtents(DataEntry entry, Map<FilePosition, Extent> extents) {
+        for (StoredFile file : entry.getFilesList()) {
+            Fingerprint fingerprint = Fingerprint.fromBytes(file.getFingerprint());
+            long offset = 0;
+            for (Extent extent : file.getExtentsList()) {
+                extents.put(new FilePosition(fingerprint, offset), extent);
+                offset += Extents.getContentLength(extent);
+            }
+        }
+    }
+
+    @Override
+    public void acceptEntry(DataEntry entry) {
+        newEntries.addEntry(entry);
+    }
+
+    @Override
+    public void rejectEntry(TableFinding finding) {
+        corruptSstables.add(finding);
+    }
+
+    @Override
+    public void retryEntry(long handle, DataEntry completedFiles) {
+        retriedEntries.put(handle, completedFiles);
+    }
+
+    @Override
+    public void releaseEntries(List<Long> handles) {
+        snapshot.releaseEntries(handles);
+    }
+}

@@ -1,0 +1,23 @@
+package io.schemafence.agent.upload;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The live byte counts of one upload.
+ *
+ * @param totalBytes the size of the snapshot's files
+ * @param changedBytes the size of the entries that are not stored yet
+ * @param pendingBytes file bytes that are neither read nor found to be stored
+ * @param uploadedBytes bytes stored for the backup, by earlier attempts too, except for {@code repackedBytes}
+ * @param repackedBytes bytes stored to replace sparse packs and segments
+ */
+public record UploadCounters(
+        AtomicLong totalBytes,
+        AtomicLong changedBytes,
+        AtomicLong pendingBytes,
+        AtomicLong uploadedBytes,
+        AtomicLong repackedBytes) {
+    public UploadCounters() {
+        this(new AtomicLong(), new AtomicLong(), new AtomicLong(), new AtomicLong(), new AtomicLong());
+    }
+}

@@ -1,0 +1,95 @@
+package io.schemafence.agent.upload;
+
+import io.schemafence.agent.rate.Throttle;
+import io.schemafence.agent.reuse.LocalCache;
+import io.schemafence.agent.reuse.ReuseIndex;
+import io.schemafence.agent.reuse.ReuseIndexLoader;
+import io.schemafence.agent.reuse.ReuseScope;
+import io.schemafence.agent.reuse.SegmentCache;
+import io.schemafence.agent.source.Fingerprint;
+import io.schemafence.agent.source.SnapshotSource;
+import io.schemafence.repository.manifest.ObjectListing;
+import io.schemafence.repository.store.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+
+/** Stores snapshots of one node incrementally, within fixed buffers. Thread-safe. */
+public final class Uploader {
+    /** Each worker holds at most one pack of about 16 MiB. */
+    private static final int WORKER_COUNT = 6;
+
+    private final UploadResources resources;
+    private String handleScope = "";
+    private Map<Long, Fingerprint> knownHandles = Map.of();
+
+    /** {@code cacheDirectory} may be old or empty. {@code executor} must not bound its threads. */
+    public Uploader(ObjectStore store, Path cacheDirectory, Executor executor) {
+        SegmentCache segmentCache = new SegmentCache(store, new LocalCache(cacheDirectory.resolve("segments")));
+        ReuseIndexLoader loader = new ReuseIndexLoader(
+                store, segmentCache, new LocalCache(cacheDirectory.resolve("pack-indexes")), executor);
+        List<ExtentEncoder> encoders =
+                Stream.generate(ExtentEncoder::new).limit(WORKER_COUNT).toList();
+        resources = new UploadResources(
+                store, segmentCache, loader, new PagePool(), new ArrayBlockingQueue<>(WORKER_COUNT, true, encoders));
+    }
+
+    /** Reads what the repository holds. This needs no snapshot, so it can run while one is taken. */
+    public ReuseIndex loadReuseIndex(ReuseScope scope) {
+        return resources.reuseIndexLoader().loadIndex(scope);
+    }
+
+    /**
+     * Stores every entry of {@code snapshot} that {@code reuseIndex} lacks, and releases each pin once its files are
+     * stored. After a failure or an interrupt, the packs that were stored serve a later call.
+     */
+    public UploadResult uploadSnapshot(
+            ReuseScope scope,
+            ReuseIndex reuseIndex,
+            SnapshotSource snapshot,
+            Throttle throttle,
+            UploadCounters counters)
+            throws IOException, InterruptedException {
+        ObjectListing listing = reuseIndex.getListing();
+        counters.uploadedBytes()
+                .set(listing.streamKeys(scope.getOwnPrefix())
+                        .mapToLong(listing::getSize)
+                        .sum());
+        ChangeSet changes = new ChangeDetector(snapshot, reuseIndex, retainKnownHandles(snapshot)).detectChanges();
+        counters.changedBytes().set(changes.changedBytes());
+        counters.pendingBytes().set(changes.changedBytes());
+        counters.totalBytes()
+                .set(changes.changedBytes()
+                        + changes.unchanged().stream()
+                                .mapToLong(entry -> entry.getSummary().size())
+                                .sum());
+        try {
+            return new SnapshotUpload(resources, scope, reuseIndex, snapshot, changes, counters)
+                    .uploadChanges(throttle);
+        } finally {
+            resources.pagePool().clear();
+        }
+    }
+
+    /** Forgets the handles that {@code snapshot} lacks, and returns the fingerprints of the others. */
+    private synchronized Map<Long, Fingerprint> retainKnownHandles(SnapshotSource snapshot) {
+        Map<Long, Fingerprint> retained =
+                new ConcurrentHashMap<>(snapshot.listHandles().size());
+        if (handleScope.equals(snapshot.getHandleScope())) {
+            for (Long handle : snapshot.listHandles()) {
+                Fingerprint fingerprint = knownHandles.get(handle);
+                if (fingerprint != null) {
+                    retained.put(handle, fingerprint);
+                }
+            }
+        }
+        handleScope = snapshot.getHandleScope();
+        knownHandles = retained;
+        return retained;
+    }
+}

@@ -1,0 +1,172 @@
+package io.schemafence.agent.upload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.schemafence.agent.rate.Throttle;
+import io.schemafence.agent.reuse.ReuseScope;
+import io.schemafence.agent.source.SnapshotSource;
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.repository.manifest.NodeManifestReader;
+import io.schemafence.repository.manifest.NodeManifests;
+import io.schemafence.repository.manifest.ReferencedObjects;
+import io.schemafence.repository.pack.FileDownload;
+import io.schemafence.repository.pack.PackReader;
+import io.schemafence.repository.store.ForwardingObjectStore;
+import io.schemafence.repository.store.MemoryObjectStore;
+import io.schemafence.repository.store.MeteredObjectStore;
+import io.schemafence.repository.store.ObjectContent;
+import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.repository.store.StoreException;
+import io.schemafence.repository.store.StoredObject;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A generated node, the real uploader and a store in memory. It applies the catalog's rules on what may be reused. */
+final class UploadFixture implements AutoCloseable {
+    final DirectoryNode node;
+    final MemoryObjectStore rawStore = new MemoryObjectStore();
+
+    private final Path directory = Files.createTempDirectory("upload-test");
+    private final HostId hostId = new HostId(new UUID(1, 1));
+    private final ExecutorService executor = Executors.newCachedThreadPool();
+    private final AtomicInteger remainingPutCount = new AtomicInteger(Integer.MAX_VALUE);
+    private final List<BackupId> failedBackups = new ArrayList<>();
+    private final MeteredObjectStore store = new MeteredObjectStore(new ForwardingObjectStore(rawStore) {
+        @Override
+        public synchronized void put(String key, ObjectContent content) {
+            if (!key.startsWith(writablePrefix) || remainingPutCount.decrementAndGet() < 0) {
+                throw new StoreException("injected outage");
+            }
+            super.put(key, content);
+        }
+    });
+    private volatile String writablePrefix = "";
+    private List<BlobReference> baseManifests = List.of();
+    private Uploader uploader;
+    private int cacheNumber;
+
+    /** What one backup cost. {@code uploadedBytes} includes the node manifest. */
+    record Backup(NodeManifest manifest, long readBytes, long uploadedBytes, long requestCount) {}
+
+    UploadFixture(long seed) throws IOException {
+        node = new DirectoryNode(directory.resolve("data"), seed);
+        restartAgent(false);
+    }
+
+    void restartAgent(boolean loseState) {
+        cacheNumber += loseState ? 1 : 0;
+        uploader = new Uploader(store, getCacheDirectory(), executor);
+    }
+
+    Path getCacheDirectory() {
+        return directory.resolve("cache-" + cacheNumber);
+    }
+
+    /** Makes the next backup fail once it has stored {@code putCount} objects. */
+    void failAfterPuts(int putCount) {
+        remainingPutCount.set(putCount);
+    }
+
+    @CanIgnoreReturnValue
+    Backup backUp() throws Exception {
+        return backUp(node.createSnapshot());
+    }
+
+    @CanIgnoreReturnValue
+    Backup backUp(SnapshotSource snapshot) throws Exception {
+        ReuseScope scope =
+                new ReuseScope(hostId, BackupId.generate(), baseManifests, List.copyOf(failedBackups), Set.of());
+        writablePrefix = scope.getOwnPrefix();
+        failedBackups.add(scope.backupId());
+        Throttle throttle = new Throttle();
+        long firstRequest = store.getRequestCount();
+        try {
+            NodeManifest manifest = uploader
+                    .uploadSnapshot(scope, uploader.loadReuseIndex(scope), snapshot, throttle, new UploadCounters())
+                    .manifest()
+                    .toBuilder()
+                    .setHostId(hostId.toBytes())
+                    .setBackupId(scope.backupId().value())
+                    .build();
+            baseManifests = List.of(NodeManifests.write(store, manifest));
+            failedBackups.clear();
+            return new Backup(
+                    manifest,
+                    throttle.getReadBytes(),
+                    manifest.getUploadedBytes() + baseManifests.get(0).getLength(),
+                    store.getRequestCount() - firstRequest);
+        } finally {
+            writablePrefix = "none/";
+            remainingPutCount.set(Integer.MAX_VALUE);
+        }
+    }
+
+    List<StoredObject> listObjects(String kind) {
+        return rawStore.list("")
+                .filter(object -> ObjectKeys.hasKind(object.key(), kind))
+                .toList();
+    }
+
+    /** Deletes every pack and segment that {@code backup} does not declare, as cleanup would. */
+    void cleanUp(Backup backup) {
+        ReferencedObjects referenced = ReferencedObjects.of(backup.manifest());
+        baseManifests.forEach(manifest -> referenced.add(manifest.getKey()));
+        rawStore.delete(rawStore.list("")
+                .map(StoredObject::key)
+                .filter(key -> !referenced.contains(key))
+                .toList());
+    }
+
+    /** Downloads every file of {@code backup} and returns its SHA-256 by name. */
+    Map<String, HashCode> restoreFiles(Backup backup) throws IOException {
+        Path target = Files.createDirectories(directory.resolve("restored"));
+        List<FileDownload> downloads = new NodeManifestReader(rawStore, backup.manifest())
+                .listEntries(tableId -> true).stream()
+                        .flatMap(entry -> entry.getFilesList().stream())
+                        .map(file -> new FileDownload(file, target.resolve(file.getName())))
+                        .toList();
+        new PackReader(rawStore).download(downloads);
+        Map<String, HashCode> hashes = new TreeMap<>();
+        for (FileDownload download : downloads) {
+            assertThat(hashes.put(
+                            download.file().getName(),
+                            MoreFiles.asByteSource(download.target()).hash(Hashing.sha256())))
+                    .isNull();
+        }
+        return hashes;
+    }
+
+    void assertRestoresNode(Backup backup) throws IOException {
+        assertThat(restoreFiles(backup)).isEqualTo(node.hashFiles());
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+        // The workers of a failed upload can still write to the cache for a moment.
+        await().atMost(Duration.ofMinutes(1))
+                .pollDelay(Duration.ZERO)
+                .ignoreExceptions()
+                .untilAsserted(() -> MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE));
+    }
+}

@@ -1,0 +1,206 @@
+package io.schemafence.agent.upload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.hash.HashCode;
+import io.schemafence.agent.upload.UploadFixture.Backup;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.repository.store.StoredObject;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class UploaderTest {
+    private static final int MIB = 1 << 20;
+
+    private UploadFixture fixture;
+    private DirectoryNode node;
+
+    @BeforeEach
+    void createFixture() throws IOException {
+        fixture = new UploadFixture(1);
+        node = fixture.node;
+    }
+
+    @AfterEach
+    void closeFixture() {
+        fixture.close();
+    }
+
+    @Test
+    void staysWithinTheLimitsOnBytesAndRequests() throws Exception {
+        writeSstables(300, 20_000);
+        node.writeSstable("large", 35 * MIB);
+
+        Backup backup = fixture.backUp();
+
+        long newBytes = backup.manifest().getTotalBytes();
+        assertThat(backup.readBytes()).isEqualTo(newBytes);
+        assertThat(backup.uploadedBytes())
+                .isLessThan(newBytes * 11 / 10)
+                .isEqualTo(
+                        fixture.rawStore.list("").mapToLong(StoredObject::size).sum());
+        assertThat(backup.requestCount()).isLessThanOrEqualTo(20);
+        fixture.assertRestoresNode(backup);
+    }
+
+    @Test
+    void neitherDescribesNorReadsKnownHandles() throws Exception {
+        writeSstables(300, 100);
+        fixture.backUp();
+        DirectoryNode.Snapshot snapshot = node.createSnapshot();
+
+        Backup backup = fixture.backUp(snapshot);
+
+        assertThat(snapshot.describedCount).hasValue(0);
+        assertThat(snapshot.pinnedNames).isEmpty();
+        assertThat(backup.uploadedBytes()).isLessThan(1000);
+        fixture.assertRestoresNode(backup);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsNoUnchangedFileAfterARestart(boolean loseState) throws Exception {
+        writeSstables(20, 1000);
+        fixture.backUp();
+        fixture.restartAgent(loseState);
+
+        Backup backup = fixture.backUp();
+
+        assertThat(backup.readBytes()).isZero();
+        fixture.assertRestoresNode(backup);
+    }
+
+    @Test
+    void ignoresTornCacheFiles() throws Exception {
+        writeSstables(20, 1000);
+        fixture.backUp();
+        try (Stream<Path> files = Files.walk(fixture.getCacheDirectory())) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 100));
+            }
+        }
+        fixture.restartAgent(false);
+
+        assertThat(fixture.backUp().readBytes()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resumesWithinALargeFile(boolean loseState) throws Exception {
+        node.writeSstable("large", 49 * MIB);
+        fixture.failAfterPuts(2);
+        DirectoryNode.Snapshot failed = node.createSnapshot();
+        assertThatThrownBy(() -> fixture.backUp(failed)).hasMessage("injected outage");
+        assertThat(failed.pinnedNames).hasSize(1);
+        fixture.restartAgent(loseState);
+
+        Backup backup = fixture.backUp();
+
+        assertThat(backup.readBytes()).isEqualTo(backup.manifest().getTotalBytes() - 32 * MIB);
+        fixture.cleanUp(backup);
+        fixture.assertRestoresNode(backup);
+    }
+
+    @Test
+    void storesAReusedNameOfTheSameSizeAgain() throws Exception {
+        node.writeSstable("reused", 5000);
+        Map<String, HashCode> firstFiles = node.hashFiles();
+        Backup first = fixture.backUp();
+        node.writeSstable("reused", 5000);
+
+        fixture.assertRestoresNode(fixture.backUp());
+        assertThat(fixture.restoreFiles(first)).isEqualTo(firstFiles).isNotEqualTo(node.hashFiles());
+    }
+
+    @Test
+    void readsOnlyRewrittenAndAddedComponents() throws Exception {
+        node.writeSstable("repaired", MIB);
+        fixture.backUp();
+        node.rewriteStatistics("repaired");
+        node.writeComponent("repaired", "SAI+aa+Meta.db", new byte[10]);
+
+        Backup backup = fixture.backUp();
+
+        assertThat(backup.readBytes()).isEqualTo(4096 + 10);
+        fixture.assertRestoresNode(backup);
+    }
+
+    @Test
+    void readsAComponentAgainIfItIsRewrittenDuringTheUpload() throws Exception {
+        node.writeSstable("repaired", MIB);
+        DirectoryNode.Snapshot snapshot = node.createSnapshot();
+        snapshot.runAfterDescription(() -> {
+            node.writeComponent("repaired", "Statistics.db", new byte[5000]);
+            return null;
+        });
+
+        Backup backup = fixture.backUp(snapshot);
+
+        assertThat(backup.readBytes()).isEqualTo(backup.manifest().getTotalBytes() + 4096);
+        assertThat(snapshot.pinnedNames).isEmpty();
+        fixture.assertRestoresNode(backup);
+    }
+
+    @Test
+    void reportsAndOmitsAnSstableThatFailsItsDigest() throws Exception {
+        node.writeSstable("good", 3 * MIB);
+        node.writeSstable("corrupt", 3 * MIB);
+        node.writeComponent("corrupt", "Data.db", new byte[3 * MIB]);
+
+        Backup backup = fixture.backUp();
+
+        assertThat(backup.manifest().getCorruptSstablesList()).singleElement().satisfies(finding -> {
+            assertThat(TableId.fromBytes(finding.getTableId())).isEqualTo(DirectoryNode.getTableId("corrupt"));
+            assertThat(finding.getDetail()).contains("corrupt-Data.db");
+        });
+        assertThat(fixture.backUp().manifest().getCorruptSstablesList()).hasSize(1);
+        node.removeSstable("corrupt");
+        fixture.assertRestoresNode(backup);
+    }
+
+    @Test
+    void repacksSparsePacksAndReportsThoseBytesApart() throws Exception {
+        writeSstables(100, 100_000);
+        fixture.backUp();
+        IntStream.range(0, 100).filter(index -> index % 4 != 0).forEach(index -> node.removeSstable("s" + index));
+
+        Backup backup = fixture.backUp();
+        fixture.cleanUp(backup);
+
+        assertThat(backup.uploadedBytes()).isLessThan(100_000);
+        assertThat(backup.manifest().getRepackedBytes()).isGreaterThan(MIB);
+        assertThat(fixture.rawStore.list("").mapToLong(StoredObject::size).sum())
+                .isLessThan(backup.manifest().getTotalBytes() * 13 / 10);
+        assertThat(fixture.backUp().manifest().getRepackedBytes()).isZero();
+        fixture.assertRestoresNode(backup);
+    }
+
+    @Test
+    void boundsSegmentsAndRequestsOverALongHistory() throws Exception {
+        for (int i = 0; i < 100; i++) {
+            node.writeSstable("s" + i, 100);
+            fixture.restartAgent(true);
+            Backup backup = fixture.backUp();
+            assertThat(backup.manifest().getSegmentsCount()).isLessThanOrEqualTo(RepackPolicy.MAX_SMALL_SEGMENTS + 1);
+            assertThat(backup.requestCount()).isLessThanOrEqualTo(20);
+        }
+        fixture.assertRestoresNode(fixture.backUp());
+    }
+
+    private void writeSstables(int count, int dataBytes) throws IOException {
+        for (int i = 0; i < count; i++) {
+            node.writeSstable("s" + i, dataBytes);
+        }
+    }
+}

@@ -1,0 +1,152 @@
+package io.schemafence.repository.verify;
+
+import com.google.common.collect.Lists;
+import io.schemafence.protocol.format.DataEntry;
+import io.schemafence.protocol.format.Extent;
+import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.protocol.format.NodeSchema;
+import io.schemafence.protocol.format.SegmentReference;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.repository.manifest.DataEntries;
+import io.schemafence.repository.manifest.NodeManifestReader;
+import io.schemafence.repository.manifest.NumberedKey;
+import io.schemafence.repository.manifest.ObjectListing;
+import io.schemafence.repository.manifest.ReferencedObjects;
+import io.schemafence.repository.pack.Extents;
+import io.schemafence.repository.pack.PackIndexes;
+import io.schemafence.repository.pack.PackReader;
+import io.schemafence.repository.store.CorruptObjectException;
+import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.repository.store.ObjectNotFoundException;
+import io.schemafence.repository.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Verifies one node's part of a backup. Memory depends on the number of packs, not of files. Used once. */
+final class NodeVerifier {
+    /** Extents are grouped by pack within batches of this many, so that small files share requests. */
+    private static final int BATCH_EXTENT_COUNT = 20_000;
+
+    private final ObjectStore store;
+    private final HostId hostId;
+    private final Findings findings;
+    private final Executor readExecutor;
+    private final List<TableExtent> batch = new ArrayList<>();
+
+    NodeVerifier(ObjectStore store, HostId hostId, Findings findings, Executor readExecutor) {
+        this.store = store;
+        this.hostId = hostId;
+        this.findings = findings;
+        this.readExecutor = readExecutor;
+    }
+
+    void verifyManifest(NodeManifest manifest, VerifyOptions options) {
+        ReferencedObjects referenced = ReferencedObjects.of(manifest);
+        ObjectListing listing = ObjectListing.read(store, hostId, List.of(manifest), Set.of(), Set.of());
+        referenced.streamKeys().forEach(key -> {
+            findings.objectCount.increment();
+            if (listing.getSize(NumberedKey.parse(key)) == 0) {
+                findings.addObject(key, hostId, new ObjectNotFoundException(key));
+            }
+        });
+        ReferencedObjects sampledPacks = samplePacks(referenced, options);
+        for (SegmentReference segment : manifest.getSegmentsList()) {
+            NodeManifestReader reader = new NodeManifestReader(
+                    store, NodeManifest.newBuilder().addSegments(segment).build());
+            findings.runCheck(
+                    hostId,
+                    () -> reader.forEachEntry(
+                            tableId -> true, entry -> checkEntry(entry, referenced, listing, sampledPacks)));
+        }
+        readBatch();
+        if (options.readData()) {
+            NodeSchema schema = manifest.getNodeSchema();
+            List<Extent> extents = Stream.concat(Stream.of(schema.getSchema()), schema.getRawFilesList().stream())
+                    .flatMap(file -> file.getExtentsList().stream())
+                    .toList();
+            findings.runCheck(hostId, () -> new PackReader(store).verifyExtents(extents));
+        }
+    }
+
+    private static ReferencedObjects samplePacks(ReferencedObjects referenced, VerifyOptions options) {
+        ReferencedObjects sample = new ReferencedObjects();
+        if (options.readData()) {
+            List<NumberedKey> packs = referenced
+                    .streamKeys()
+                    .filter(key -> ObjectKeys.hasKind(key, PackIndexes.PACK_KIND))
+                    .map(key -> NumberedKey.parse(key).intern())
+                    .collect(Collectors.toCollection(ArrayList::new));
+            Collections.shuffle(packs);
+            packs.subList(0, (int) Math.ceil(packs.size() * options.samplePercent() / 100))
+                    .forEach(sample::add);
+        }
+        return sample;
+    }
+
+    private void checkEntry(
+            DataEntry entry, ReferencedObjects referenced, ObjectListing listing, ReferencedObjects sampledPacks) {
+        findings.fileCount.add(entry.getFilesCount());
+        TableId tableId = TableId.fromBytes(entry.getTableId());
+        for (Extent extent : DataEntries.listExtents(entry)) {
+            String key = extent.getBlob().getKey();
+            if (!referenced.contains(key)) {
+                recordDamage(key, tableId, "the node manifest's list of objects lacks it");
+            } else if (!listing.containsBlob(extent.getBlob())) {
+                recordDamage(key, tableId, "it is shorter than " + Extents.getEndOffset(extent.getBlob()) + " bytes");
+            } else if (sampledPacks.contains(key)) {
+                batch.add(new TableExtent(tableId, extent));
+            }
+        }
+        if (batch.size() >= BATCH_EXTENT_COUNT) {
+            readBatch();
+        }
+    }
+
+    private void recordDamage(String key, TableId tableId, String reason) {
+        findings.addObject(key, hostId, new CorruptObjectException(key, reason));
+        findings.addTable(key, tableId);
+    }
+
+    private void readBatch() {
+        List<CompletableFuture<Void>> reads =
+                batch.stream().collect(Collectors.groupingBy(TableExtent::getKey)).values().stream()
+                        .map(extents -> CompletableFuture.runAsync(() -> readPack(extents), readExecutor))
+                        .toList();
+        batch.clear();
+        reads.forEach(CompletableFuture::join);
+    }
+
+    /** After a failure, bisects by table to find those that are affected. */
+    private void readPack(List<TableExtent> extents) {
+        if (findings.runCheck(
+                hostId, () -> new PackReader(store).verifyExtents(Lists.transform(extents, TableExtent::extent)))) {
+            extents.forEach(verified ->
+                    findings.readBytes.add(verified.extent().getBlob().getLength()));
+            return;
+        }
+        List<TableId> tableIds =
+                extents.stream().map(TableExtent::tableId).distinct().toList();
+        if (tableIds.size() == 1) {
+            findings.addTable(extents.get(0).getKey(), tableIds.get(0));
+        } else {
+            Set<TableId> firstHalf = Set.copyOf(tableIds.subList(0, tableIds.size() / 2));
+            extents.stream()
+                    .collect(Collectors.partitioningBy(extent -> firstHalf.contains(extent.tableId())))
+                    .values()
+                    .forEach(this::readPack);
+        }
+    }
+
+    private record TableExtent(TableId tableId, Extent extent) {
+        String getKey() {
+            return extent.getBlob().getKey();
+        }
+    }
+}
