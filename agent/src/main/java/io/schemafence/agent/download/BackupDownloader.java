@@ -1,0 +1,193 @@
+package io.schemafence.agent.download;
+
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.schemafence.agent.restore.StagingPipeline;
+import io.schemafence.agent.restore.plan.PlannedTable;
+import io.schemafence.agent.restore.plan.SourceNodes;
+import io.schemafence.agent.restore.plan.TokenSets;
+import io.schemafence.protocol.format.ClusterSchema;
+import io.schemafence.protocol.format.RootManifest;
+import io.schemafence.protocol.format.SavedNode;
+import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.Repository;
+import io.schemafence.repository.backup.RootManifests;
+import io.schemafence.repository.catalog.BackupEntry;
+import io.schemafence.repository.cql.SchemaScript;
+import io.schemafence.repository.manifest.NodeManifests;
+import io.schemafence.repository.pack.PackReader;
+import io.schemafence.repository.schema.SchemaStore;
+import io.schemafence.repository.store.ObjectStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Writes HOST_ID/KEYSPACE/TABLE directories of SSTables that {@code nodetool import} accepts, and then schema.cql, so a
+ * directory without that file is incomplete. A data-only backup has one schema.cql in each node's directory instead.
+ */
+public final class BackupDownloader {
+    private static final String SCHEMA_FILE_NAME = "schema.cql";
+
+    private final Repository repository;
+    private final ObjectStore store;
+    private final Path homeDirectory;
+
+    /** Creates a downloader that finds the plugin's and Cassandra's jars under {@code homeDirectory}. */
+    public BackupDownloader(Repository repository, Path homeDirectory) {
+        this.repository = repository;
+        this.store = repository.getStore();
+        this.homeDirectory = homeDirectory;
+    }
+
+    /**
+     * Downloads and verifies the selected files.
+     *
+     * @throws IllegalArgumentException if the directory is not empty, a glob matches nothing or the node is unknown
+     */
+    public DownloadResult downloadBackup(DownloadRequest request) throws IOException {
+        BackupEntry backup = repository.getCatalog().read().getBackup(request.backupId());
+        RootManifest root = RootManifests.read(store, backup.requireResult().rootManifest());
+        List<SavedNode> nodes = selectNodes(root, request.node());
+        ClusterSchema provenSchema = root.hasSchema()
+                ? selectTables(new SchemaStore(store).read(root.getSchema()), root, request.selection())
+                : null;
+        Function<SavedNode, ClusterSchema> schemas = node ->
+                provenSchema != null ? provenSchema : selectTables(readNodeSchema(node), root, request.selection());
+
+        Set<String> tableNames = new HashSet<>();
+        nodes.forEach(node -> schemas.apply(node)
+                .getTablesList()
+                .forEach(table -> tableNames.add(table.getKeyspace() + "." + table.getName())));
+        List<String> unmatched = request.selection().findUnmatchedIncludes(tableNames);
+        if (!unmatched.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "No table of backup " + backup.id() + " matches " + String.join(", ", unmatched));
+        }
+
+        Path output = createEmptyDirectory(request.outputDirectory());
+        List<NodeDirectory> directories = new ArrayList<>();
+        try (ConverterProcess converter = new ConverterProcess(homeDirectory)) {
+            for (SavedNode node : nodes) {
+                directories.add(downloadNode(
+                        converter, root, HostId.fromBytes(node.getNode().getHostId()), schemas.apply(node), output));
+            }
+        }
+        if (provenSchema != null) {
+            Files.writeString(output.resolve(SCHEMA_FILE_NAME), SchemaScript.render(provenSchema));
+        }
+        return new DownloadResult(
+                backup.id().value(),
+                output.toString(),
+                nodes.size(),
+                tableNames.size(),
+                directories.stream().mapToLong(NodeDirectory::getSstableCount).sum(),
+                directories.stream().mapToLong(NodeDirectory::getTotalBytes).sum(),
+                listWarnings(backup, root, request.selection()));
+    }
+
+    private NodeDirectory downloadNode(
+            ConverterProcess converter, RootManifest root, HostId hostId, ClusterSchema schema, Path output)
+            throws IOException {
+        SourceNodes sources = new SourceNodes(store, root, Runnable::run);
+        Map<String, Map<HostId, ImmutableRangeSet<Long>>> ownership = new HashMap<>();
+        List<PlannedTable> tables = new ArrayList<>();
+        for (TableDefinition table : schema.getTablesList()) {
+            tables.add(PlannedTable.create(
+                    table.toByteString(),
+                    ownership.computeIfAbsent(
+                            table.getKeyspace(),
+                            keyspace -> sources.findReplicas(keyspace, TokenSets.WHOLE_RING, Optional.of(hostId))),
+                    TokenSets.WHOLE_RING));
+        }
+        Path path = Files.createDirectory(output.resolve(hostId.toString()));
+        NodeDirectory directory = new NodeDirectory(path);
+        try (StagingPipeline pipeline = new StagingPipeline(store, converter.createClient(), path)) {
+            pipeline.stageTables(sources, tables, "", directory);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IOException("The download was interrupted", e);
+        }
+        if (!root.hasSchema()) {
+            Files.writeString(path.resolve(SCHEMA_FILE_NAME), SchemaScript.render(schema));
+        }
+        return directory;
+    }
+
+    private ClusterSchema readNodeSchema(SavedNode node) {
+        try {
+            return ClusterSchema.parseFrom(new PackReader(store)
+                    .readFile(NodeManifests.read(store, node.getManifest())
+                            .getNodeSchema()
+                            .getSchema()));
+        } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException(
+                    "The schema of node " + node.getNode().getAddress() + " is unreadable", e);
+        }
+    }
+
+    private static List<SavedNode> selectNodes(RootManifest root, Optional<HostId> hostId) {
+        List<SavedNode> nodes = root.getNodesList().stream()
+                .filter(node -> hostId.isEmpty()
+                        || hostId.get().toBytes().equals(node.getNode().getHostId()))
+                .toList();
+        if (nodes.isEmpty() && hostId.isPresent()) {
+            throw new IllegalArgumentException(
+                    "Backup " + root.getBackupId() + " holds no data of node " + hostId.get());
+        }
+        return nodes;
+    }
+
+    /** The stored schema also defines the tables that the backup has excluded, which would look empty. */
+    private static ClusterSchema selectTables(ClusterSchema schema, RootManifest root, TableSelection selection) {
+        TableSelection saved = new TableSelection(root.getIncludesList(), root.getExcludesList());
+        List<TableDefinition> tables = schema.getTablesList().stream()
+                .filter(table -> saved.matches(table.getKeyspace(), table.getName()))
+                .filter(table -> selection.matches(table.getKeyspace(), table.getName()))
+                .toList();
+        Set<String> keyspaces =
+                tables.stream().map(TableDefinition::getKeyspace).collect(Collectors.toSet());
+        return schema.toBuilder()
+                .clearTables()
+                .addAllTables(tables)
+                .clearKeyspaces()
+                .addAllKeyspaces(schema.getKeyspacesList().stream()
+                        .filter(keyspace -> selection.isWholeCluster() || keyspaces.contains(keyspace.getName()))
+                        .toList())
+                .build();
+    }
+
+    private static List<String> listWarnings(BackupEntry backup, RootManifest root, TableSelection selection) {
+        List<String> warnings = new ArrayList<>();
+        backup.findReason()
+                .ifPresent(reason -> warnings.add("The backup is " + backup.getStatus() + ": " + reason.message()));
+        root.getTableProblemsList().stream()
+                .filter(problem -> selection.matches(problem.getKeyspace(), problem.getTable()))
+                .forEach(problem ->
+                        warnings.add(problem.getKeyspace() + "." + problem.getTable() + ": " + problem.getDetail()));
+        return warnings;
+    }
+
+    private static Path createEmptyDirectory(Path directory) throws IOException {
+        if (Files.exists(directory)
+                && (!Files.isDirectory(directory)
+                        || !MoreFiles.listFiles(directory).isEmpty())) {
+            throw new IllegalArgumentException(
+                    "The output directory " + directory + " exists and is not an empty directory");
+        }
+        return Files.createDirectories(directory).toRealPath();
+    }
+}

@@ -1,0 +1,96 @@
+package io.schemafence.agent.restore;
+
+import io.schemafence.protocol.agent.AwaitRestoreRequest.Milestone;
+import io.schemafence.protocol.agent.NodeRestoreProgress;
+import io.schemafence.protocol.id.Epoch;
+import io.schemafence.protocol.id.TableId;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+
+/** Tracks each table through staging, release and import, which is due once the first two have happened. Thread-safe. */
+final class RestoreState {
+    /** The table into which staged SSTables go, and an epoch at which it exists. */
+    record Release(TableId targetId, Epoch epoch) {}
+
+    private final Set<TableId> tableIds;
+    private final BiConsumer<StagedTable, Release> importScheduler;
+    private final Map<TableId, StagedTable> unreleasedTables = new HashMap<>();
+    private final Map<TableId, Release> releases = new HashMap<>();
+    private final NodeRestoreProgress.Builder progress = NodeRestoreProgress.newBuilder();
+
+    /** Creates the state. {@code importScheduler} is called once for each table, and must not block. */
+    RestoreState(Set<TableId> tableIds, BiConsumer<StagedTable, Release> importScheduler) {
+        this.tableIds = tableIds;
+        this.importScheduler = importScheduler;
+        progress.setTableCount(tableIds.size());
+    }
+
+    synchronized void markStaged(StagedTable table) {
+        progress.setStagedTableCount(progress.getStagedTableCount() + 1);
+        Release release = releases.get(table.sourceId());
+        if (release == null) {
+            unreleasedTables.put(table.sourceId(), table);
+        } else {
+            importScheduler.accept(table, release);
+        }
+        notifyAll();
+    }
+
+    synchronized void releaseTable(TableId sourceId, Release release) {
+        if (!tableIds.contains(sourceId)) {
+            throw new IllegalArgumentException("Table " + sourceId + " is not in the staging plan");
+        }
+        Release earlier = releases.putIfAbsent(sourceId, release);
+        if (earlier != null && !earlier.targetId().equals(release.targetId())) {
+            throw new IllegalArgumentException(
+                    "Table " + sourceId + " was released for " + earlier.targetId() + ", not " + release.targetId());
+        }
+        StagedTable table = unreleasedTables.remove(sourceId);
+        if (table != null) {
+            importScheduler.accept(table, release);
+        }
+    }
+
+    synchronized void markImported(long byteCount) {
+        progress.setImportedTableCount(progress.getImportedTableCount() + 1)
+                .setImportedBytes(progress.getImportedBytes() + byteCount);
+        notifyAll();
+    }
+
+    /** Keeps the first failure. */
+    synchronized void markFailed(String message, boolean retryable) {
+        if (!hasFailed()) {
+            progress.setFailure(message).setRetryable(retryable);
+            notifyAll();
+        }
+    }
+
+    synchronized int getReleaseCount() {
+        return releases.size();
+    }
+
+    synchronized boolean hasFailed() {
+        return !progress.getFailure().isEmpty();
+    }
+
+    synchronized NodeRestoreProgress.Builder awaitMilestone(Milestone milestone, Duration timeout)
+            throws InterruptedException {
+        long deadline = System.nanoTime() + timeout.toNanos();
+        while (!hasReached(milestone) && !hasFailed() && deadline - System.nanoTime() > 0) {
+            TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
+        }
+        return progress.clone().setMilestoneReached(hasReached(milestone));
+    }
+
+    private boolean hasReached(Milestone milestone) {
+        return switch (milestone) {
+            case STAGED -> progress.getStagedTableCount() == tableIds.size();
+            case IMPORTED -> progress.getImportedTableCount() == releases.size();
+            default -> throw new IllegalArgumentException("milestone is " + milestone);
+        };
+    }
+}

@@ -1,0 +1,45 @@
+package io.schemafence.agent.restore;
+
+import io.schemafence.agent.restore.plan.BuildTask;
+import io.schemafence.agent.restore.plan.PlannedTable;
+import io.schemafence.agent.restore.plan.SourceEntry;
+import io.schemafence.agent.restore.plan.TaskPlanner;
+import io.schemafence.protocol.format.Extent;
+import io.schemafence.protocol.format.StoredFile;
+import io.schemafence.protocol.format.TableDefinition;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The tasks of one table.
+ *
+ * @param counterSalt not empty if the shards of the table's counters get new IDs
+ */
+record TableWork(PlannedTable table, TableDefinition definition, String counterSalt, List<BuildTask> tasks) {
+    private static final int MAX_PREFETCHED_FILE_BYTES = 512 << 10;
+    private static final int MAX_PREFETCHED_TABLE_BYTES = 8 << 20;
+
+    static TableWork planTable(PlannedTable table, List<SourceEntry> entries, String counterSalt) {
+        TableDefinition definition = table.parseDefinition();
+        String salt = definition.getFlagsList().contains("COUNTER") ? counterSalt : "";
+        return new TableWork(
+                table,
+                definition,
+                salt,
+                TaskPlanner.planTasks(definition, entries, table.targetRanges(), !salt.isEmpty()));
+    }
+
+    /** Returns the extents of small files, which are read together with those of other tables. */
+    Set<Extent> selectSmallExtents() {
+        Set<Extent> extents = new HashSet<>();
+        long totalBytes = 0;
+        for (StoredFile file : tasks.stream().flatMap(BuildTask::streamFiles).toList()) {
+            if (file.getSize() <= Math.min(MAX_PREFETCHED_FILE_BYTES, MAX_PREFETCHED_TABLE_BYTES - totalBytes)
+                    && extents.addAll(file.getExtentsList())) {
+                totalBytes += file.getSize();
+            }
+        }
+        return extents;
+    }
+}

@@ -1,0 +1,154 @@
+package io.schemafence.agent.restore.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.RootManifest;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.repository.manifest.NodeManifestReader;
+import io.schemafence.repository.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
+
+/** The saved nodes of a backup. Only the manifests of nodes that a table needs are read. Not thread-safe. */
+public final class SourceNodes {
+    private static final long MAX_BATCH_BYTES = 8L << 20;
+    private static final int MAX_BATCH_TABLE_COUNT = 128;
+
+    private final ObjectStore store;
+    private final RootManifest root;
+    private final Executor executor;
+    private final Map<HostId, BlobReference> manifestReferences = new TreeMap<>();
+    private final Map<HostId, NodeManifestReader> manifests = new ConcurrentHashMap<>();
+
+    /** Creates a reader that uses {@code executor} to read several nodes' manifests at once. */
+    public SourceNodes(ObjectStore store, RootManifest root, Executor executor) {
+        this.store = store;
+        this.root = root;
+        this.executor = executor;
+        root.getNodesList()
+                .forEach(node ->
+                        manifestReferences.put(HostId.fromBytes(node.getNode().getHostId()), node.getManifest()));
+    }
+
+    /**
+     * Returns the saved nodes that replicated some of {@code targetRanges}, with all the tokens that they replicated. If
+     * the backup does not know the keyspace's placement, every node counts as a replica of the whole ring.
+     */
+    public Map<HostId, ImmutableRangeSet<Long>> findReplicas(
+            String keyspace, ImmutableRangeSet<Long> targetRanges, Optional<HostId> onlyNode) {
+        if (onlyNode.isPresent() && !manifestReferences.containsKey(onlyNode.get())) {
+            throw new IllegalArgumentException(
+                    "Backup " + root.getBackupId() + " holds no data of node " + onlyNode.get());
+        }
+        Map<HostId, ImmutableRangeSet<Long>> replicas = new TreeMap<>();
+        root.getOwnershipList().stream()
+                .filter(ownership -> ownership.getKeyspacesList().contains(keyspace))
+                .findFirst()
+                .ifPresentOrElse(
+                        ownership -> ownership
+                                .getNodesList()
+                                .forEach(node -> replicas.put(
+                                        HostId.fromBytes(node.getHostId()),
+                                        TokenSets.fromRanges(node.getRangesList()))),
+                        () -> manifestReferences
+                                .keySet()
+                                .forEach(hostId -> replicas.put(hostId, TokenSets.WHOLE_RING)));
+        replicas.keySet().retainAll(onlyNode.map(Set::of).orElse(manifestReferences.keySet()));
+        replicas.values().removeIf(ranges -> ranges.intersection(targetRanges).isEmpty());
+        return replicas;
+    }
+
+    /** Returns the expected size of the tables' SSTables on the target node. */
+    public long estimateRestoredBytes(List<PlannedTable> tables) {
+        IdentityHashMap<Map<HostId, ImmutableRangeSet<Long>>, Map<HostId, Double>> shares = new IdentityHashMap<>();
+        tables.forEach(table -> shares.computeIfAbsent(
+                table.sourceRanges(), ranges -> TaskPlanner.computeShares(ranges, table.targetRanges())));
+        LongAdder total = new LongAdder();
+        visitManifests(tables, (hostId, manifest) -> {
+            Map<TableId, Long> sizes = manifest.getTableSizes();
+            for (PlannedTable table : tables) {
+                double share = requireNonNull(shares.get(table.sourceRanges())).getOrDefault(hostId, 0.0);
+                total.add(Math.round(sizes.getOrDefault(table.id(), 0L) * share));
+            }
+        });
+        return total.sum();
+    }
+
+    /** Groups the tables in the order of manifests and packs, so that a batch of small tables takes few requests. */
+    public List<List<PlannedTable>> groupIntoBatches(List<PlannedTable> tables) {
+        Map<TableId, Long> sizes = new ConcurrentHashMap<>();
+        visitManifests(
+                tables,
+                (hostId, manifest) -> manifest.getTableSizes().forEach((id, size) -> sizes.merge(id, size, Long::sum)));
+        List<List<PlannedTable>> batches = new ArrayList<>();
+        List<PlannedTable> batch = null;
+        long batchBytes = 0;
+        for (PlannedTable table :
+                tables.stream().sorted(Comparator.comparing(PlannedTable::id)).toList()) {
+            long size = sizes.getOrDefault(table.id(), 0L);
+            if (batch == null || batch.size() == MAX_BATCH_TABLE_COUNT || batchBytes + size > MAX_BATCH_BYTES) {
+                batch = new ArrayList<>();
+                batches.add(batch);
+                batchBytes = 0;
+            }
+            batch.add(table);
+            batchBytes += size;
+        }
+        return batches;
+    }
+
+    /** Returns each table's entries, in an order that is the same on every call. */
+    public ListMultimap<TableId, SourceEntry> readEntries(List<PlannedTable> tables) {
+        Map<HostId, List<SourceEntry>> entriesByNode = new ConcurrentSkipListMap<>();
+        visitManifests(tables, (hostId, manifest) -> {
+            Map<TableId, ImmutableRangeSet<Long>> ranges = new HashMap<>();
+            for (PlannedTable table : tables) {
+                ranges.computeIfAbsent(table.id(), id -> table.sourceRanges().get(hostId));
+            }
+            List<SourceEntry> entries = new ArrayList<>();
+            manifest.forEachEntry(
+                    ranges::containsKey,
+                    entry -> entries.add(new SourceEntry(
+                            hostId, entry, requireNonNull(ranges.get(TableId.fromBytes(entry.getTableId()))))));
+            entriesByNode.put(hostId, entries);
+        });
+        return Multimaps.index(
+                Iterables.concat(entriesByNode.values()),
+                source -> TableId.fromBytes(source.entry().getTableId()));
+    }
+
+    private void visitManifests(List<PlannedTable> tables, BiConsumer<HostId, NodeManifestReader> visitor) {
+        Set<HostId> hostIds = new HashSet<>();
+        tables.forEach(table -> hostIds.addAll(table.sourceRanges().keySet()));
+        CompletableFuture.allOf(hostIds.stream()
+                        .map(hostId -> CompletableFuture.runAsync(
+                                () -> visitor.accept(hostId, openManifest(hostId)), executor))
+                        .toArray(CompletableFuture<?>[]::new))
+                .join();
+    }
+
+    private NodeManifestReader openManifest(HostId hostId) {
+        return manifests.computeIfAbsent(
+                hostId, id -> NodeManifestReader.open(store, requireNonNull(manifestReferences.get(id))));
+    }
+}

@@ -1,0 +1,122 @@
+package io.schemafence.agent.restore.stream;
+
+import com.google.common.collect.Multimaps;
+import io.schemafence.protocol.format.Extent;
+import io.schemafence.repository.pack.Extents;
+import io.schemafence.repository.pack.PackReader;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Downloads extents into memory while a budget lasts, and to temporary files beyond it. Thread-safe. */
+public final class ExtentLoader {
+    private final PackReader packs;
+    private final Executor executor;
+    private final Semaphore memoryBudget;
+    private final Path spillDirectory;
+    private final AtomicLong spillCount = new AtomicLong();
+    private final LongAdder downloadedBytes = new LongAdder();
+
+    public ExtentLoader(PackReader packs, Executor executor, int memoryBytes, Path spillDirectory) {
+        this.packs = packs;
+        this.executor = executor;
+        this.memoryBudget = new Semaphore(memoryBytes);
+        this.spillDirectory = spillDirectory;
+    }
+
+    /** Returns the size, after decompression, of everything that was downloaded. */
+    public long getDownloadedBytes() {
+        return downloadedBytes.sum();
+    }
+
+    /** Reads small extents with few requests, one pack per thread. The caller accounts for their memory. */
+    public Map<Extent, byte[]> readSmallExtents(Collection<Extent> extents) {
+        Map<Extent, byte[]> contents = new ConcurrentHashMap<>();
+        CompletableFuture.allOf(Multimaps.index(
+                                extents, extent -> extent.getBlob().getKey())
+                        .asMap()
+                        .values()
+                        .stream()
+                        .map(pack -> CompletableFuture.runAsync(() -> packs.readExtents(pack, contents::put), executor))
+                        .toArray(CompletableFuture<?>[]::new))
+                .join();
+        contents.values().forEach(bytes -> downloadedBytes.add(bytes.length));
+        return contents;
+    }
+
+    /** Starts to write the extent at {@code offset} of an existing file, without holding it in memory. */
+    CompletableFuture<Void> downloadExtent(Extent extent, Path target, long offset) {
+        return CompletableFuture.runAsync(() -> writeExtent(extent, target, offset), executor);
+    }
+
+    private void writeExtent(Extent extent, Path target, long offset) {
+        packs.downloadExtent(extent, target, offset);
+        downloadedBytes.add(Extents.getContentLength(extent));
+    }
+
+    CompletableFuture<ExtentContent> loadExtent(Extent extent) {
+        return CompletableFuture.supplyAsync(
+                () -> memoryBudget.tryAcquire(Extents.getContentLength(extent))
+                        ? loadIntoMemory(extent)
+                        : loadIntoFile(extent),
+                executor);
+    }
+
+    private ExtentContent loadIntoMemory(Extent extent) {
+        byte[] bytes = packs.readExtent(extent);
+        downloadedBytes.add(bytes.length);
+        return new MemoryContent(ByteBuffer.wrap(bytes), () -> memoryBudget.release(Extents.getContentLength(extent)));
+    }
+
+    private ExtentContent loadIntoFile(Extent extent) {
+        Path path = spillDirectory.resolve("extent-" + spillCount.incrementAndGet());
+        try {
+            writeExtent(extent, Files.createFile(path), 0);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return new FileContent(path);
+    }
+
+    record MemoryContent(ByteBuffer bytes, Runnable onDiscard) implements ExtentContent {
+        @Override
+        public ByteBuffer readBytes(int offset, int length) {
+            return bytes.slice(offset, length);
+        }
+
+        @Override
+        public void discardBytes() {
+            onDiscard.run();
+        }
+    }
+
+    /** Opens the file for each read, because a merge can hold more extents than the process may have open files. */
+    private record FileContent(Path path) implements ExtentContent {
+        @Override
+        public ByteBuffer readBytes(int offset, int length) throws IOException {
+            try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+                byte[] bytes = new byte[length];
+                file.seek(offset);
+                file.readFully(bytes);
+                return ByteBuffer.wrap(bytes);
+            }
+        }
+
+        @Override
+        public void discardBytes() {
+            // A file that remains is deleted with the staging directory.
+            var unused = path.toFile().delete();
+        }
+    }
+}

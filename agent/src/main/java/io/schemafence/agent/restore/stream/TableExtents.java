@@ -1,0 +1,102 @@
+package io.schemafence.agent.restore.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.Futures;
+import io.schemafence.protocol.format.Extent;
+import io.schemafence.repository.pack.Extents;
+import io.schemafence.repository.pack.FileDownload;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** The extents that the tasks of one table currently hold. Tasks that need the same extent share it. Thread-safe. */
+public final class TableExtents implements AutoCloseable {
+    /** Keeps a large file from filling the download queue ahead of the extents for which merges wait. */
+    private static final int MAX_PENDING_DOWNLOAD_COUNT = 12;
+
+    private final ExtentLoader loader;
+    private final Map<Extent, byte[]> prefetched;
+    private final Map<Extent, CompletableFuture<ExtentContent>> loaded = new HashMap<>();
+    private final Multiset<Extent> references = HashMultiset.create();
+    private final Set<Extent> consumed = new HashSet<>();
+
+    public TableExtents(ExtentLoader loader, Map<Extent, byte[]> prefetched) {
+        this.loader = loader;
+        this.prefetched = prefetched;
+    }
+
+    /** Writes private, verified copies of the files, several extents at a time. */
+    public void writeFiles(List<FileDownload> downloads) throws IOException {
+        Queue<CompletableFuture<Void>> pending = new ArrayDeque<>();
+        for (FileDownload download : downloads) {
+            byte[] bytes = download.file().getExtentsCount() == 1
+                    ? prefetched.get(download.file().getExtents(0))
+                    : null;
+            if (bytes != null) {
+                Files.write(download.target(), bytes, StandardOpenOption.CREATE_NEW);
+                continue;
+            }
+            Files.createFile(download.target());
+            long offset = 0;
+            for (Extent extent : download.file().getExtentsList()) {
+                awaitDownloads(pending, MAX_PENDING_DOWNLOAD_COUNT - 1);
+                pending.add(loader.downloadExtent(extent, download.target(), offset));
+                offset += Extents.getContentLength(extent);
+            }
+        }
+        awaitDownloads(pending, 0);
+    }
+
+    private static void awaitDownloads(Queue<CompletableFuture<Void>> pending, int remainingCount) throws IOException {
+        while (pending.size() > remainingCount) {
+            Futures.getChecked(pending.remove(), IOException.class);
+        }
+    }
+
+    /** Starts to load the extent unless it is held already, and holds it until it is released or this is closed. */
+    synchronized CompletableFuture<ExtentContent> acquireExtent(Extent extent) {
+        references.add(extent);
+        byte[] bytes = prefetched.get(extent);
+        return loaded.computeIfAbsent(
+                extent,
+                unused -> bytes == null
+                        ? loader.loadExtent(extent)
+                        : CompletableFuture.completedFuture(
+                                new ExtentLoader.MemoryContent(ByteBuffer.wrap(bytes), () -> {})));
+    }
+
+    /** Returns whether a task has already read past the extent, so that no other task is likely to need it. */
+    synchronized boolean isConsumed(Extent extent) {
+        return consumed.contains(extent);
+    }
+
+    synchronized void releaseExtent(Extent extent) {
+        if (references.remove(extent, 1) == 1) {
+            consumed.add(extent);
+            discardContent(requireNonNull(loaded.remove(extent)));
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        loaded.values().forEach(TableExtents::discardContent);
+        loaded.clear();
+        references.clear();
+    }
+
+    private static void discardContent(CompletableFuture<ExtentContent> content) {
+        var unused = content.thenAccept(ExtentContent::discardBytes);
+    }
+}
