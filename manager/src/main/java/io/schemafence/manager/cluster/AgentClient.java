@@ -1,0 +1,37 @@
+package io.schemafence.manager.cluster;
+
+import io.schemafence.protocol.agent.AwaitProgressRequest;
+import io.schemafence.protocol.agent.EndBackupRequest;
+import io.schemafence.protocol.agent.FinishAttemptRequest;
+import io.schemafence.protocol.agent.FinishAttemptResponse;
+import io.schemafence.protocol.agent.StartAttemptRequest;
+import io.schemafence.protocol.agent.StartAttemptResponse;
+import io.schemafence.protocol.agent.UploadProgress;
+import io.schemafence.protocol.plugin.CaptureSchemaRequest;
+import io.schemafence.protocol.plugin.CaptureSchemaResponse;
+import io.schemafence.protocol.plugin.NodeState;
+import io.schemafence.protocol.plugin.NodeStateRequest;
+import io.schemafence.protocol.plugin.ReadBarrierResult;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The calls of the {@code NodeBackup} service, which agent.proto documents. None blocks. Each future completes within a
+ * bounded time, exceptionally with an {@link AgentException}.
+ */
+public interface AgentClient {
+    CompletableFuture<NodeState> getNodeState(String endpoint, NodeStateRequest request, Duration timeout);
+
+    CompletableFuture<ReadBarrierResult> readBarrier(String endpoint);
+
+    CompletableFuture<CaptureSchemaResponse> captureSchema(String endpoint, CaptureSchemaRequest request);
+
+    CompletableFuture<StartAttemptResponse> startAttempt(String endpoint, StartAttemptRequest request);
+
+    CompletableFuture<UploadProgress> awaitProgress(String endpoint, AwaitProgressRequest request);
+
+    CompletableFuture<FinishAttemptResponse> finishAttempt(String endpoint, FinishAttemptRequest request);
+
+    /** Has no result, because an agent that misses the call ends the backup by itself later. */
+    void endBackup(String endpoint, EndBackupRequest request);
+}

@@ -1,0 +1,190 @@
+package io.schemafence.manager.cluster;
+
+import com.google.common.net.HostAndPort;
+import io.schemafence.manager.eventloop.EventLoop;
+import io.schemafence.manager.eventloop.HedgedCall;
+import io.schemafence.manager.eventloop.TaskQueue;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.plugin.ClusterMember;
+import io.schemafence.protocol.plugin.NodeState;
+import io.schemafence.protocol.plugin.NodeStateRequest;
+import io.schemafence.repository.catalog.ClusterIdentity;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the cluster's members through the seed agents, and addresses each by its host ID. Thread-safe. */
+public final class Cluster {
+    private static final Duration HEDGE_DELAY = Duration.ofMillis(200);
+    private static final Duration STATE_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration DOWN_NODE_TIMEOUT = Duration.ofSeconds(1);
+
+    private final Map<HostId, String> seedEndpoints = new ConcurrentHashMap<>();
+    private final Map<HostId, NodeState> lastStates = new ConcurrentHashMap<>();
+    private final List<String> seeds;
+    private final AgentClient agents;
+    private final Supplier<TaskQueue> taskQueues;
+    /** The agent that last described the cluster, then the seeds, then the other members. */
+    private volatile List<String> contactPoints;
+
+    public Cluster(List<String> seeds, AgentClient agents, Supplier<TaskQueue> taskQueues) {
+        this.seeds = List.copyOf(seeds);
+        this.agents = agents;
+        this.taskQueues = taskQueues;
+        contactPoints = this.seeds;
+    }
+
+    /** Returns where the agent of a node listens: at the seed that reported its host ID, or else at its address. */
+    public String getEndpoint(HostId hostId, String address) {
+        return seedEndpoints.getOrDefault(hostId, address);
+    }
+
+    public String getEndpoint(ClusterMember member) {
+        return getEndpoint(HostId.fromBytes(member.getHostId()), member.getAddress());
+    }
+
+    /**
+     * Asks every member for its state.
+     *
+     * @throws ClusterUnavailableException if no agent answers
+     */
+    public ClusterView discover() throws InterruptedException {
+        NodeState contact = readMembers();
+        EventLoop loop = new EventLoop(taskQueues.get());
+        List<ClusterView.Node> nodes = new ArrayList<>();
+        for (ClusterMember member : contact.getMembersList()) {
+            String endpoint = getEndpoint(member);
+            loop.onCompletion(
+                    readNodeState(member, member.getAlive() ? STATE_TIMEOUT : DOWN_NODE_TIMEOUT),
+                    state -> nodes.add(new ClusterView.Node(member, endpoint, state, null)),
+                    failure -> nodes.add(new ClusterView.Node(member, endpoint, null, failure.getMessage())));
+        }
+        loop.runUntil(() -> nodes.size() == contact.getMembersCount());
+        nodes.sort(Comparator.comparing(ClusterView.Node::getHostId));
+        return new ClusterView(contact.getClusterName(), contact.getPartitioner(), nodes);
+    }
+
+    /**
+     * Returns the state, with the members, of the first node that answers.
+     *
+     * @throws ClusterUnavailableException if none does
+     */
+    public NodeState readMembers() throws InterruptedException {
+        EventLoop loop = new EventLoop(taskQueues.get());
+        NodeStateRequest request =
+                NodeStateRequest.newBuilder().setIncludeMembers(true).build();
+        CompletableFuture<Map.Entry<String, NodeState>> answer = HedgedCall.start(
+                loop,
+                contactPoints,
+                HEDGE_DELAY,
+                endpoint -> agents.getNodeState(endpoint, request, STATE_TIMEOUT)
+                        .thenApply(state -> Map.entry(endpoint, state)));
+        loop.runUntil(answer::isDone);
+        try {
+            NodeState contact = answer.get().getValue();
+            identifySeeds(loop, contact.getMembersList());
+            contactPoints = Stream.of(
+                            Stream.of(answer.get().getKey()),
+                            seeds.stream(),
+                            contact.getMembersList().stream().map(this::getEndpoint))
+                    .flatMap(Function.identity())
+                    .distinct()
+                    .toList();
+            return contact;
+        } catch (ExecutionException e) {
+            throw new ClusterUnavailableException(e);
+        }
+    }
+
+    /** Reads a member's state. Its truncation records cross the network only when they have changed. */
+    public CompletableFuture<NodeState> readNodeState(ClusterMember member, Duration timeout) {
+        HostId hostId = HostId.fromBytes(member.getHostId());
+        String endpoint = getEndpoint(member);
+        NodeState known = lastStates.getOrDefault(hostId, NodeState.getDefaultInstance());
+        NodeStateRequest request = NodeStateRequest.newBuilder()
+                .setKnownTruncationDigest(known.getTruncationDigest())
+                .build();
+        return agents.getNodeState(endpoint, request, timeout).thenApply(answer -> {
+            if (!answer.getHostId().equals(member.getHostId())) {
+                seedEndpoints.remove(hostId);
+                throw new AgentException(
+                        AgentException.Kind.NODE_UNAVAILABLE,
+                        "agent " + endpoint + " serves node " + HostId.fromBytes(answer.getHostId()) + ", not "
+                                + hostId);
+            }
+            NodeState state = answer.getTruncationDigest().equals(known.getTruncationDigest())
+                            && answer.getTruncationsCount() == 0
+                    ? answer.toBuilder()
+                            .addAllTruncations(known.getTruncationsList())
+                            .build()
+                    : answer;
+            lastStates.put(hostId, state);
+            return state;
+        });
+    }
+
+    /**
+     * Identifies the cluster of {@code contact} to a repository. Every node is asked only when {@code owner} does not
+     * know {@code contact}. Otherwise the identity adds the nodes that this manager has seen and {@code owner} has not.
+     */
+    public ClusterIdentity identifyCluster(NodeState contact, @Nullable ClusterIdentity owner)
+            throws InterruptedException {
+        Set<String> knownFingerprints = new HashSet<>(owner == null ? List.of() : owner.nodeFingerprints());
+        if (!knownFingerprints.contains(formatFingerprint(contact))) {
+            // The cached states may be those of another cluster that had the same addresses.
+            lastStates.clear();
+            discover();
+        }
+        Stream<NodeState> unknownNodes =
+                lastStates.values().stream().filter(state -> !knownFingerprints.contains(formatFingerprint(state)));
+        return createIdentity(
+                contact.getClusterName(),
+                Stream.concat(Stream.of(contact), unknownNodes).toList());
+    }
+
+    static ClusterIdentity createIdentity(String clusterName, List<NodeState> states) {
+        return new ClusterIdentity(
+                clusterName, states.stream().map(Cluster::formatFingerprint).toList());
+    }
+
+    private static String formatFingerprint(NodeState state) {
+        return HexFormat.of().formatHex(state.getNodeFingerprint().toByteArray());
+    }
+
+    /** Learns the host IDs behind the seeds that have their own port. */
+    private void identifySeeds(EventLoop loop, List<ClusterMember> members) throws InterruptedException {
+        seedEndpoints
+                .keySet()
+                .retainAll(members.stream()
+                        .map(member -> HostId.fromBytes(member.getHostId()))
+                        .collect(Collectors.toSet()));
+        Set<String> pendingSeeds = new LinkedHashSet<>(seeds);
+        pendingSeeds.removeIf(seed -> !HostAndPort.fromString(seed).hasPort());
+        seedEndpoints.values().forEach(pendingSeeds::remove);
+        for (String seed : List.copyOf(pendingSeeds)) {
+            loop.onCompletion(
+                    agents.getNodeState(seed, NodeStateRequest.getDefaultInstance(), STATE_TIMEOUT)
+                            .thenAccept(state -> seedEndpoints.put(HostId.fromBytes(state.getHostId()), seed)),
+                    identified -> pendingSeeds.remove(seed),
+                    failure -> pendingSeeds.remove(seed));
+        }
+        loop.runUntil(() -> pendingSeeds.isEmpty()
+                || members.stream()
+                        .allMatch(member ->
+                                !member.getAlive() || seedEndpoints.containsKey(HostId.fromBytes(member.getHostId()))));
+    }
+}
