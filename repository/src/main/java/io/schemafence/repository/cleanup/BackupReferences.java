@@ -1,0 +1,74 @@
+package io.schemafence.repository.cleanup;
+
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.protocol.format.RootManifest;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.repository.backup.RootManifests;
+import io.schemafence.repository.catalog.BackupEntry;
+import io.schemafence.repository.manifest.NodeManifests;
+import io.schemafence.repository.store.CorruptObjectException;
+import io.schemafence.repository.store.ObjectNotFoundException;
+import io.schemafence.repository.store.ObjectStore;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * The references of one backup's root manifest.
+ *
+ * @param isProtected whether a missing or corrupt manifest stops the cleanup. Those of a released backup are skipped:
+ *     another cleanup deletes them only after everything that they name.
+ */
+record BackupReferences(
+        BackupId id,
+        boolean isProtected,
+        String rootKey,
+        List<String> schemaKeys,
+        Map<HostId, BlobReference> nodeManifests) {
+    static Optional<BackupReferences> read(ObjectStore store, BackupEntry backup, boolean isProtected) {
+        BlobReference reference = backup.requireResult().rootManifest();
+        return readManifest(backup.id(), isProtected, () -> RootManifests.read(store, reference))
+                .map(root -> new BackupReferences(
+                        backup.id(),
+                        isProtected,
+                        reference.getKey(),
+                        RootManifests.getReferencedKeys(root),
+                        getNodeManifests(root)));
+    }
+
+    /** Adds the references under {@code backups/} to {@code sweep}. */
+    void markRoot(Sweep sweep) {
+        schemaKeys.forEach(sweep.markManifest(rootKey, isProtected)::add);
+    }
+
+    /** Adds the references under the prefix of one node to {@code sweep}. */
+    void markNode(ObjectStore store, HostId hostId, Sweep sweep) {
+        BlobReference reference = nodeManifests.get(hostId);
+        if (reference != null) {
+            Optional<NodeManifest> manifest = readManifest(id, isProtected, () -> NodeManifests.read(store, reference));
+            manifest.ifPresent(present ->
+                    sweep.markManifest(reference.getKey(), isProtected).addAll(present));
+        }
+    }
+
+    private static Map<HostId, BlobReference> getNodeManifests(RootManifest root) {
+        return root.getNodesList().stream()
+                .collect(Collectors.toMap(
+                        node -> HostId.fromBytes(node.getNode().getHostId()), node -> node.getManifest()));
+    }
+
+    private static <T> Optional<T> readManifest(BackupId id, boolean isProtected, Supplier<T> reader) {
+        try {
+            return Optional.of(reader.get());
+        } catch (ObjectNotFoundException | CorruptObjectException e) {
+            if (isProtected) {
+                throw new UnreadableManifestException(id, e);
+            }
+            return Optional.empty();
+        }
+    }
+}

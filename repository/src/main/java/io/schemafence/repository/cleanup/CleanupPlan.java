@@ -1,0 +1,80 @@
+package io.schemafence.repository.cleanup;
+
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.repository.catalog.BackupEntry;
+import io.schemafence.repository.catalog.CatalogState;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * What a cleanup examines, as a pure function of one catalog state.
+ *
+ * @param endedWriters the ended backups whose own objects are examined
+ * @param runningWriters the backups none of whose objects may be deleted
+ * @param releasedBackups the expired, unpinned backups whose references are examined
+ * @param protectedBackups the backups whose references are kept; no other protected backup references an examined
+ *     object unless one of these does
+ * @param protectedUploads the nodes, by writer, none of whose objects may be deleted
+ */
+record CleanupPlan(
+        CleanupOptions options,
+        Set<BackupId> endedWriters,
+        Set<BackupId> runningWriters,
+        List<BackupEntry> releasedBackups,
+        List<BackupEntry> protectedBackups,
+        Map<BackupId, Set<HostId>> protectedUploads) {
+    /** With this few backups, a full cleanup takes no more requests than an incremental one. */
+    private static final int ALWAYS_FULL_BACKUP_COUNT = 5;
+
+    static CleanupPlan create(CatalogState state, CleanupOptions requested) {
+        Set<BackupId> protectedIds = new TreeSet<>(state.getProtectedBackups());
+        // One full cleanup per N backups, with N retained, adds a constant amortized cost to each backup.
+        boolean full = requested.full()
+                || protectedIds.size() <= ALWAYS_FULL_BACKUP_COUNT
+                || state.cleanup().endedSinceFullCleanup() > protectedIds.size();
+        Set<BackupId> pendingIds = state.cleanup().pendingBackups().keySet();
+        Set<BackupId> runningIds = state.reuse().pins().keySet();
+        CleanupOptions options = new CleanupOptions(requested.dryRun(), full);
+        List<BackupEntry> released = getCommitted(state, pendingIds.stream().filter(id -> !protectedIds.contains(id)));
+        if (full) {
+            Set<BackupId> endedIds = new TreeSet<>(state.backups().keySet());
+            endedIds.addAll(state.expiredBackups().keySet());
+            endedIds.addAll(state.cleanup().removedBackups());
+            endedIds.removeAll(runningIds);
+            return new CleanupPlan(
+                    options,
+                    endedIds,
+                    runningIds,
+                    released,
+                    getCommitted(state, protectedIds.stream()),
+                    state.reuse().getProtectedUploads());
+        }
+        return new CleanupPlan(
+                options,
+                pendingIds,
+                runningIds,
+                released,
+                getCommitted(state, state.cleanup().graph().findNearestProtected(pendingIds, protectedIds).stream()),
+                state.reuse().getProtectedUploads());
+    }
+
+    /** Returns the backups under whose prefix nothing of this node may be deleted. */
+    Set<BackupId> getProtectedWriters(HostId hostId) {
+        Set<BackupId> ids = new HashSet<>(runningWriters);
+        protectedUploads.entrySet().stream()
+                .filter(upload -> upload.getValue().contains(hostId))
+                .forEach(upload -> ids.add(upload.getKey()));
+        return ids;
+    }
+
+    private static List<BackupEntry> getCommitted(CatalogState state, Stream<BackupId> ids) {
+        return ids.map(state::getBackupIncludingExpired)
+                .filter(BackupEntry::isCommitted)
+                .toList();
+    }
+}

@@ -1,0 +1,27 @@
+package io.schemafence.repository.cleanup;
+
+/**
+ * What a cleanup deleted, or would delete in a dry run.
+ *
+ * @param full whether it examined every object
+ * @param deletedBytes the size of the deleted objects, except for {@code unmeasuredObjectCount} of them
+ * @param unmeasuredObjectCount deleted objects whose sizes would have cost too many requests
+ * @param unknownObjectCount objects that were kept because the catalog does not know their writer
+ */
+public record CleanupReport(
+        boolean dryRun,
+        boolean full,
+        long deletedObjectCount,
+        long deletedBytes,
+        long unmeasuredObjectCount,
+        long unknownObjectCount) {
+    CleanupReport add(CleanupReport other) {
+        return new CleanupReport(
+                dryRun,
+                full,
+                deletedObjectCount + other.deletedObjectCount,
+                deletedBytes + other.deletedBytes,
+                unmeasuredObjectCount + other.unmeasuredObjectCount,
+                unknownObjectCount + other.unknownObjectCount);
+    }
+}

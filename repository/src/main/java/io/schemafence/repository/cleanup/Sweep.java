@@ -1,0 +1,123 @@
+package io.schemafence.repository.cleanup;
+
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.repository.manifest.ReferencedObjects;
+import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.StoredObject;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Deletes the unreferenced objects under {@code backups/} or one node's prefix, which hold one directory per writer. */
+final class Sweep {
+    /** Bounds the listings that serve only to report sizes. */
+    private static final int MAX_MEASURED_DIRECTORY_COUNT = 8;
+
+    private final ObjectStore store;
+    private final CleanupOptions options;
+    private final String prefix;
+    private final Set<String> protectedDirectories;
+    private final Set<String> endedDirectories;
+    private final ReferencedObjects protectedKeys = new ReferencedObjects();
+    private final ReferencedObjects releasedKeys = new ReferencedObjects();
+    private final Set<String> releasedManifestKeys = new HashSet<>();
+    private final Set<String> garbageKeys = new TreeSet<>();
+    private long garbageBytes;
+    private long unmeasuredCount;
+    private long unknownCount;
+
+    Sweep(ObjectStore store, CleanupPlan plan, String prefix, Set<BackupId> protectedWriters) {
+        this.store = store;
+        this.options = plan.options();
+        this.prefix = prefix;
+        this.protectedDirectories = getDirectories(prefix, protectedWriters);
+        this.endedDirectories = getDirectories(prefix, plan.endedWriters());
+        endedDirectories.removeAll(protectedDirectories);
+    }
+
+    /** Marks a manifest's key, and returns the set to which the caller adds the manifest's references. */
+    ReferencedObjects markManifest(String key, boolean isProtected) {
+        if (!isProtected) {
+            releasedManifestKeys.add(key);
+        }
+        ReferencedObjects keys = isProtected ? protectedKeys : releasedKeys;
+        keys.add(key);
+        return keys;
+    }
+
+    CleanupReport deleteGarbage() {
+        Stream<String> listedPrefixes = options.full() ? Stream.of(prefix) : endedDirectories.stream();
+        listedPrefixes.flatMap(store::list).forEach(this::examineObject);
+        examineReleasedKeys();
+        if (!options.dryRun()) {
+            // Manifests go last, so that the next cleanup can still find what an interrupted one left.
+            store.delete(garbageKeys.stream()
+                    .filter(key -> !releasedManifestKeys.contains(key))
+                    .toList());
+            store.delete(
+                    garbageKeys.stream().filter(releasedManifestKeys::contains).toList());
+            Stream.concat(endedDirectories.stream(), garbageKeys.stream().map(this::getDirectory))
+                    .distinct()
+                    .forEach(store::abortIncompleteUploads);
+        }
+        return new CleanupReport(
+                options.dryRun(), options.full(), garbageKeys.size(), garbageBytes, unmeasuredCount, unknownCount);
+    }
+
+    private void examineObject(StoredObject object) {
+        String directory = getDirectory(object.key());
+        if (protectedKeys.contains(object.key()) || protectedDirectories.contains(directory)) {
+            return;
+        }
+        if (endedDirectories.contains(directory) || releasedKeys.contains(object.key())) {
+            garbageKeys.add(object.key());
+            garbageBytes += object.size();
+        } else {
+            unknownCount++;
+        }
+    }
+
+    /** Finds what the released backups had reused from writers whose directories were not listed. */
+    private void examineReleasedKeys() {
+        if (options.full()) {
+            return;
+        }
+        // A manifest written by one node must not be able to cause the deletion of objects outside that node's prefix.
+        Map<String, Set<String>> keysByDirectory = releasedKeys
+                .streamKeys()
+                .filter(key -> !protectedKeys.contains(key) && key.startsWith(prefix) && ObjectKeys.isValidKey(key))
+                .collect(Collectors.groupingBy(this::getDirectory, TreeMap::new, Collectors.toSet()));
+        keysByDirectory.keySet().removeAll(protectedDirectories);
+        keysByDirectory.keySet().removeAll(endedDirectories);
+        List<Map.Entry<String, Set<String>>> largestFirst = new ArrayList<>(keysByDirectory.entrySet());
+        largestFirst.sort(Comparator.comparingInt(entry -> -entry.getValue().size()));
+        for (int index = 0; index < largestFirst.size(); index++) {
+            Set<String> keys = largestFirst.get(index).getValue();
+            garbageKeys.addAll(keys);
+            if (index < MAX_MEASURED_DIRECTORY_COUNT) {
+                garbageBytes += store.list(largestFirst.get(index).getKey())
+                        .filter(object -> keys.contains(object.key()))
+                        .mapToLong(StoredObject::size)
+                        .sum();
+            } else {
+                unmeasuredCount += keys.size();
+            }
+        }
+    }
+
+    private String getDirectory(String key) {
+        return key.substring(0, Math.max(prefix.length(), key.indexOf('/', prefix.length()) + 1));
+    }
+
+    private static Set<String> getDirectories(String prefix, Set<BackupId> writers) {
+        return writers.stream().map(id -> prefix + id.value() + "/").collect(Collectors.toCollection(TreeSet::new));
+    }
+}

@@ -1,0 +1,20 @@
+package io.schemafence.repository.cleanup;
+
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.repository.store.StoreException;
+
+/** Cleanup cannot tell what a retained backup references. */
+final class UnreadableManifestException extends StoreException {
+    private final transient BackupId backupId;
+
+    UnreadableManifestException(BackupId backupId, StoreException cause) {
+        super(
+                "Cleanup stopped at a manifest of backup " + backupId + "; recover the object or expire that backup",
+                cause);
+        this.backupId = backupId;
+    }
+
+    BackupId getBackupId() {
+        return backupId;
+    }
+}

@@ -1,0 +1,169 @@
+package io.schemafence.repository.cleanup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.repository.catalog.CatalogFixture;
+import io.schemafence.repository.store.ForwardingObjectStore;
+import io.schemafence.repository.store.MeteredObjectStore;
+import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.StoreException;
+import io.schemafence.repository.store.StoredObject;
+import java.io.InputStream;
+import java.util.Collection;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
+
+class CleanupTest {
+    private CatalogFixture fixture = new CatalogFixture();
+    private RandomHistory history = new RandomHistory(fixture, new Random(1));
+
+    @Property(seed = "7", tries = 80, shrinking = ShrinkingMode.OFF)
+    void deletesExactlyTheUnreferencedObjectsDespitePausesAndCrashes(@ForAll long seed) {
+        Random random = new Random(seed);
+        fixture = new CatalogFixture();
+        history = new RandomHistory(fixture, random);
+        IntStream.range(0, 8).forEach(index -> history.takeBackup());
+        for (int round = 0; round < 15; round++) {
+            IntStream.range(0, 1 + random.nextInt(5)).forEach(index -> history.takeRandomStep());
+            runFaultyCleanup(random);
+            assertThat(history.getNeededKeys()).allMatch(listStoredKeys()::contains);
+            if (random.nextBoolean()) {
+                runCleanup(fixture.getStore(), CleanupOptions.DEFAULT);
+                assertThat(listStoredKeys()).isEqualTo(history.getRetainedKeys());
+            }
+        }
+        assertThat(CatalogFixture.openCatalog(fixture.getStore()).read())
+                .isEqualTo(fixture.getCatalog().read());
+    }
+
+    @Test
+    void requestCountAfterOneExpiryDoesNotDependOnTheRetainedBackups() {
+        List<BackupId> ids =
+                IntStream.range(0, 200).mapToObj(index -> history.takeBackup()).toList();
+        runCleanup(fixture.getStore(), new CleanupOptions(false, true));
+        history.expireBackup(ids.get(100));
+
+        MeteredObjectStore metered = new MeteredObjectStore(fixture.getStore());
+        assertThat(runCleanup(metered, CleanupOptions.DEFAULT).full()).isFalse();
+        // For each node and for the root: 3 manifests, at most 9 listings and 2 deletions.
+        assertThat(metered.getRequestCount()).isLessThanOrEqualTo(1 + 4 * 14);
+        assertThat(listStoredKeys()).isEqualTo(history.getRetainedKeys());
+    }
+
+    @Test
+    void dryRunChangesNothingAndPredictsTheResult() {
+        history.expireBackup(history.takeBackup());
+        List<StoredObject> before = fixture.getStore().list("").toList();
+        CleanupReport planned = runCleanup(fixture.getStore(), new CleanupOptions(true, false));
+        assertThat(fixture.getStore().list("")).containsExactlyElementsOf(before);
+        assertThat(planned.deletedObjectCount()).isEqualTo(listStoredKeys().size());
+        assertThat(runCleanup(fixture.getStore(), CleanupOptions.DEFAULT).deletedBytes())
+                .isPositive()
+                .isEqualTo(planned.deletedBytes());
+        assertThat(listStoredKeys()).isEmpty();
+    }
+
+    @Test
+    void lateWriteIsDeletedAndAnUnknownWritersObjectIsKept() {
+        BackupId removed = history.takeBackup();
+        history.expireBackup(removed);
+        runCleanup(fixture.getStore(), CleanupOptions.DEFAULT);
+        String unknownKey = ObjectKeys.createNodeKey(CatalogFixture.HOSTS.get(0), BackupId.generate(), "pack");
+        fixture.getStore().put(unknownKey, new byte[1]);
+        fixture.getStore().put(ObjectKeys.createNodeKey(CatalogFixture.HOSTS.get(0), removed, "pack"), new byte[1]);
+
+        assertThat(runCleanup(fixture.getStore(), CleanupOptions.DEFAULT).unknownObjectCount())
+                .isEqualTo(1);
+        assertThat(listStoredKeys()).containsExactly(unknownKey);
+    }
+
+    @Test
+    void unreadableManifestOfARetainedBackupStopsTheCleanup() {
+        BackupId expired = history.takeBackup();
+        BackupId damaged = history.takeBackup();
+        history.expireBackup(expired);
+        fixture.getStore()
+                .put(
+                        fixture.getCatalog()
+                                .read()
+                                .getBackup(damaged)
+                                .requireResult()
+                                .rootManifest()
+                                .getKey(),
+                        new byte[1]);
+        Set<String> before = listStoredKeys();
+
+        assertThatThrownBy(() -> runCleanup(fixture.getStore(), CleanupOptions.DEFAULT))
+                .hasMessageContainingAll(damaged.value(), "corrupt");
+        assertThat(listStoredKeys()).isEqualTo(before);
+        history.expireBackup(damaged);
+        runCleanup(fixture.getStore(), CleanupOptions.DEFAULT);
+        assertThat(listStoredKeys()).isEmpty();
+    }
+
+    /** Before each request, the cleanup may crash, or pause while other operations and another cleanup run. */
+    private void runFaultyCleanup(Random random) {
+        StoreException crash = new StoreException("Injected crash");
+        Runnable injectFault = () -> {
+            int choice = random.nextInt(100);
+            if (choice == 0) {
+                throw crash;
+            } else if (choice < 5) {
+                history.takeRandomStep();
+            } else if (choice == 5) {
+                runCleanup(fixture.getStore(), CleanupOptions.DEFAULT);
+            }
+        };
+        try {
+            runCleanup(createFaultyStore(injectFault), CleanupOptions.DEFAULT);
+        } catch (StoreException e) {
+            assertThat(e).isSameAs(crash);
+        }
+    }
+
+    private ObjectStore createFaultyStore(Runnable injectFault) {
+        return new ForwardingObjectStore(fixture.getStore()) {
+            @Override
+            public InputStream openRange(String key, long offset, long length) {
+                injectFault.run();
+                return super.openRange(key, offset, length);
+            }
+
+            @Override
+            public Stream<StoredObject> list(String prefix) {
+                injectFault.run();
+                return super.list(prefix);
+            }
+
+            @Override
+            public void delete(Collection<String> keys) {
+                for (String key : keys) {
+                    injectFault.run();
+                    super.delete(List.of(key));
+                }
+            }
+        };
+    }
+
+    private CleanupReport runCleanup(ObjectStore store, CleanupOptions options) {
+        return new Cleanup(store, fixture.getCatalog(), Runnable::run).run("tester", options);
+    }
+
+    private Set<String> listStoredKeys() {
+        return Stream.of(ObjectKeys.NODES_PREFIX, ObjectKeys.BACKUPS_PREFIX)
+                .flatMap(fixture.getStore()::list)
+                .map(StoredObject::key)
+                .collect(Collectors.toSet());
+    }
+}

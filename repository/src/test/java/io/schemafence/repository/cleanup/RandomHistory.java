@@ -1,0 +1,198 @@
+package io.schemafence.repository.cleanup;
+
+import static io.schemafence.repository.catalog.CatalogFixture.HOSTS;
+
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.protocol.format.RingNode;
+import io.schemafence.protocol.format.RootManifest;
+import io.schemafence.protocol.format.SavedNode;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.backup.RootManifests;
+import io.schemafence.repository.catalog.BackupEntry;
+import io.schemafence.repository.catalog.BackupStatus;
+import io.schemafence.repository.catalog.CatalogEvent;
+import io.schemafence.repository.catalog.CatalogFixture;
+import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.Pins;
+import io.schemafence.repository.catalog.RestoreEntry;
+import io.schemafence.repository.catalog.ReuseState;
+import io.schemafence.repository.manifest.NodeManifests;
+import io.schemafence.repository.manifest.ReferencedObjects;
+import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.repository.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Overlapping backups, restores and expiries, with real manifests over one-byte objects. Each backup reuses a random
+ * part of all that it pinned, and the history keeps its own record of what each one needs.
+ */
+final class RandomHistory {
+    private static final TableSelection ONE_TABLE = new TableSelection(List.of("shop.orders"), List.of());
+
+    private final CatalogFixture fixture;
+    private final ObjectStore store;
+    private final Random random;
+    private final Map<BackupId, List<String>> dataKeys = new HashMap<>();
+    private final Map<BackupId, List<String>> manifestKeys = new HashMap<>();
+
+    RandomHistory(CatalogFixture fixture, Random random) {
+        this.fixture = fixture;
+        this.store = fixture.getStore();
+        this.random = random;
+    }
+
+    void takeRandomStep() {
+        CatalogState state = fixture.getCatalog().read();
+        List<BackupEntry> backups = state.listBackups();
+        Optional<BackupId> running =
+                selectAny(backups.stream().filter(BackupEntry::isRunning).map(BackupEntry::id));
+        switch (random.nextInt(10)) {
+            case 0 -> startBackup(random.nextBoolean() ? ONE_TABLE : TableSelection.ALL);
+            case 1 ->
+                running.ifPresent(id -> fixture.append(
+                        new CatalogEvent.BackupAborted(id, null, CatalogFixture.REASON, selectHosts(2))));
+            case 2, 3 ->
+                selectAny(backups.stream().filter(backup -> !backup.isRunning()))
+                        .ifPresent(backup -> expireBackup(backup.id()));
+            case 4 ->
+                selectAny(state.restores().values().stream().filter(RestoreEntry::isRunning))
+                        .ifPresentOrElse(
+                                restore -> fixture.append(
+                                        new CatalogEvent.RestoreEnded(restore.id(), null, null, Map.of())),
+                                () -> selectAny(backups.stream().filter(BackupEntry::isCommitted))
+                                        .ifPresent(backup -> fixture.startRestore(backup.id())));
+            default -> commitBackup(running.orElseGet(() -> startBackup(TableSelection.ALL)), selectHosts(8));
+        }
+    }
+
+    BackupId takeBackup() {
+        BackupId id = startBackup(TableSelection.ALL);
+        commitBackup(id, List.of());
+        return id;
+    }
+
+    void expireBackup(BackupId id) {
+        fixture.append(new CatalogEvent.BackupsExpired(List.of(id)));
+    }
+
+    BackupId startBackup(TableSelection selection) {
+        BackupId id = fixture.startBackup(selection);
+        Pins pins = fixture.getCatalog().read().reuse().pins().get(id);
+        Set<String> keys = new TreeSet<>();
+        pins.backups().forEach(base -> keys.addAll(dataKeys.get(base)));
+        pins.partialUploads()
+                .forEach(upload -> upload.hostIds().stream()
+                        .flatMap(hostId -> store.list(ObjectKeys.getNodePrefix(hostId, upload.backupId())))
+                        .forEach(object -> keys.add(object.key())));
+        streamOwnKeys(id).forEach(key -> {
+            store.put(key, new byte[1]);
+            keys.add(key);
+        });
+        dataKeys.put(
+                id,
+                keys.stream().filter(key -> random.nextInt(5) > 0).collect(Collectors.toCollection(ArrayList::new)));
+        manifestKeys.put(id, new ArrayList<>());
+        return id;
+    }
+
+    /** Returns what the running and listed backups and the running restores need. */
+    Set<String> getNeededKeys() {
+        CatalogState state = fixture.getCatalog().read();
+        return Stream.concat(
+                        state.listBackups().stream()
+                                .filter(backup -> backup.getStatus() != BackupStatus.FAILED)
+                                .map(BackupEntry::id),
+                        state.restores().values().stream()
+                                .filter(RestoreEntry::isRunning)
+                                .map(RestoreEntry::backupId))
+                .flatMap(this::streamKeys)
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns the needed keys, and those that a running or future backup could choose to reuse. */
+    Set<String> getRetainedKeys() {
+        ReuseState reuse = fixture.getCatalog().read().reuse();
+        Set<String> keys = new HashSet<>(getNeededKeys());
+        reuse.pins().values().stream()
+                .flatMap(pins -> pins.backups().stream())
+                .flatMap(this::streamKeys)
+                .forEach(keys::add);
+        reuse.pins().keySet().stream().flatMap(RandomHistory::streamOwnKeys).forEach(keys::add);
+        reuse.getProtectedUploads()
+                .forEach((id, hostIds) -> hostIds.stream()
+                        .map(hostId -> ObjectKeys.getNodePrefix(hostId, id))
+                        .forEach(prefix -> keys.addAll(List.of(prefix + "pack-a-0", prefix + "pack-a-1"))));
+        return keys;
+    }
+
+    private static Stream<String> streamOwnKeys(BackupId id) {
+        return Stream.concat(
+                        HOSTS.stream().map(hostId -> ObjectKeys.getNodePrefix(hostId, id)),
+                        Stream.of(ObjectKeys.getBackupPrefix(id)))
+                .flatMap(prefix -> Stream.of(prefix + "pack-a-0", prefix + "pack-a-1"));
+    }
+
+    private Stream<String> streamKeys(BackupId id) {
+        return Stream.concat(dataKeys.get(id).stream(), manifestKeys.get(id).stream());
+    }
+
+    private void commitBackup(BackupId id, List<HostId> missingHosts) {
+        missingHosts.forEach(
+                hostId -> dataKeys.get(id).removeIf(key -> key.startsWith(ObjectKeys.getNodePrefix(hostId))));
+        RootManifest.Builder root = RootManifest.newBuilder().setBackupId(id.value());
+        HOSTS.stream()
+                .filter(hostId -> !missingHosts.contains(hostId))
+                .forEach(hostId -> root.addNodes(writeNode(id, hostId)));
+        dataKeys.get(id).stream()
+                .filter(key -> key.startsWith(ObjectKeys.BACKUPS_PREFIX))
+                .map(key -> BlobReference.newBuilder().setKey(key))
+                .forEach(layer -> root.getSchemaBuilder()
+                        .addLayersBuilder()
+                        .setDefinitions(layer)
+                        .setCql(layer));
+        BlobReference reference = RootManifests.write(store, root.build());
+        manifestKeys.get(id).add(reference.getKey());
+        fixture.append(CatalogFixture.createCommit(id, BackupStatus.RESTORABLE, missingHosts, reference));
+    }
+
+    private SavedNode writeNode(BackupId id, HostId hostId) {
+        ReferencedObjects objects = new ReferencedObjects();
+        dataKeys.get(id).stream()
+                .filter(key -> key.startsWith(ObjectKeys.getNodePrefix(hostId)))
+                .forEach(objects::add);
+        BlobReference reference = NodeManifests.write(
+                store,
+                NodeManifest.newBuilder()
+                        .setBackupId(id.value())
+                        .setHostId(hostId.toBytes())
+                        .addAllObjects(objects.toSeries())
+                        .build());
+        manifestKeys.get(id).add(reference.getKey());
+        return SavedNode.newBuilder()
+                .setNode(RingNode.newBuilder().setHostId(hostId.toBytes()))
+                .setManifest(reference)
+                .build();
+    }
+
+    private List<HostId> selectHosts(int oneIn) {
+        return HOSTS.stream().filter(hostId -> random.nextInt(oneIn) == 0).toList();
+    }
+
+    private <T> Optional<T> selectAny(Stream<T> stream) {
+        List<T> items = stream.toList();
+        return items.isEmpty() ? Optional.empty() : Optional.of(items.get(random.nextInt(items.size())));
+    }
+}
