@@ -23,7 +23,7 @@ public record Dataset(int tableCount, long seed) {
         checkArgument(tableCount > 0, "tableCount must be positive, but is %s", tableCount);
     }
 
-    public int getPopulatedTableCount() {
+    public int countPopulatedTables() {
         return Math.min(tableCount, MAX_POPULATED_TABLE_COUNT);
     }
 

@@ -27,7 +27,7 @@ public final class RowStream {
         this.payloadBytes = payloadBytes;
         // Weighted sampling without replacement: the tables with the earliest exponential arrival times.
         SplittableRandom random = createRandom(-1, 0);
-        double[] arrivalTimes = IntStream.range(0, dataset.getPopulatedTableCount())
+        double[] arrivalTimes = IntStream.range(0, dataset.countPopulatedTables())
                 .mapToDouble(index -> random.nextExponential() * (index + 1))
                 .toArray();
         tableIndexes = IntStream.range(0, arrivalTimes.length)
