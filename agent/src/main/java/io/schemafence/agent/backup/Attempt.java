@@ -1,7 +1,5 @@
 package io.schemafence.agent.backup;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.google.common.base.Stopwatch;
 import io.grpc.Status;
 import io.schemafence.agent.rate.RequiredRate;
@@ -46,10 +44,7 @@ final class Attempt {
     private final FutureTask<Boolean> task = new FutureTask<>(this::runToEnd, true);
 
     Attempt(AttemptContext context, StartAttemptRequest request) {
-        checkArgument(
-                request.getTimeoutMillis() > 0,
-                "timeout_millis must be positive, but is %s",
-                request.getTimeoutMillis());
+
         this.context = context;
         this.request = request;
         this.id = new AttemptId(request.getAttemptId());
@@ -73,6 +68,10 @@ final class Attempt {
 
     ReuseScope getScope() {
         return scope;
+    }
+
+    boolean isPinning() {
+        return !pinned.isDone();
     }
 
     boolean isRunning() {
@@ -113,13 +112,9 @@ final class Attempt {
                 .build();
     }
 
-    /** Renews the snapshot's lease. Fails a running upload whose deadline has passed or whose snapshot has ended. */
+    /** Renews the snapshot's lease. Fails a running upload whose snapshot has ended. */
     void superviseSnapshot() {
-        if (isRunning() && getRemainingTime().isNegative()) {
-            end(Status.DEADLINE_EXCEEDED
-                    .withDescription("the backup's deadline has passed")
-                    .asRuntimeException());
-        } else if (pinned.isDone() && !uploaded.isCompletedExceptionally()) {
+        if (pinned.isDone() && !uploaded.isCompletedExceptionally()) {
             try {
                 context.snapshots().renewSnapshot(id);
             } catch (PluginException e) {

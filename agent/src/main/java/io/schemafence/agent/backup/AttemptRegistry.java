@@ -1,5 +1,6 @@
 package io.schemafence.agent.backup;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.EvictingQueue;
 import io.grpc.Status;
 import io.schemafence.protocol.agent.StartAttemptRequest;
@@ -19,8 +20,8 @@ final class AttemptRegistry {
     /** Each running attempt holds one partly filled pack and one index of the stored entries. */
     private static final int MAX_RUNNING_ATTEMPTS = 3;
 
-    /** How long after its deadline an attempt can still be finished. It holds no pins by then. */
-    private static final Duration FINISH_PERIOD = Duration.ofMinutes(10);
+    /** An attempt that no manager has named for this long is ended, which releases its pins. */
+    private static final Duration ABANDONMENT_TIMEOUT = Duration.ofMinutes(5);
 
     private static final int MAX_ENDED_IDS = 256;
 
@@ -69,7 +70,7 @@ final class AttemptRegistry {
                             .withDescription("attempt " + attempt.getId() + " superseded it")
                             .asRuntimeException());
         }
-        attempts.put(backupId, new CurrentAttempt(attempt, request.getGeneration()));
+        attempts.put(backupId, new CurrentAttempt(attempt, request.getGeneration(), Stopwatch.createStarted()));
         attempt.start();
         return attempt;
     }
@@ -81,6 +82,7 @@ final class AttemptRegistry {
                     .withDescription("the agent has no attempt " + attemptId + " of backup " + backupId)
                     .asRuntimeException();
         }
+        current.sinceLastCall().reset().start();
         return current.attempt();
     }
 
@@ -93,13 +95,23 @@ final class AttemptRegistry {
         }
     }
 
-    /** Enforces deadlines and renews leases. It must be called every few seconds. */
+    /** Ends abandoned attempts and renews the others' leases. It must be called every few seconds. */
     void superviseAttempts() {
-        for (Attempt attempt : listAttempts()) {
-            if (attempt.getRemainingTime().plus(FINISH_PERIOD).isNegative()) {
-                endBackup(attempt.getScope().backupId());
-            } else {
-                attempt.superviseSnapshot();
+        endAbandonedAttempts();
+        listAttempts().forEach(Attempt::superviseSnapshot);
+    }
+
+    private synchronized void endAbandonedAttempts() {
+        for (CurrentAttempt current : List.copyOf(attempts.values())) {
+            if (current.attempt().isPinning()) { // The manager is still waiting for StartAttempt.
+                current.sinceLastCall().reset().start();
+            } else if (current.sinceLastCall().elapsed().compareTo(ABANDONMENT_TIMEOUT) > 0) {
+                attempts.remove(current.attempt().getScope().backupId());
+                current.attempt()
+                        .end(Status.ABORTED
+                                .withDescription(
+                                        "no manager has called for " + ABANDONMENT_TIMEOUT.toMinutes() + " minutes")
+                                .asRuntimeException());
             }
         }
     }
@@ -108,5 +120,5 @@ final class AttemptRegistry {
         return attempts.values().stream().map(CurrentAttempt::attempt).toList();
     }
 
-    private record CurrentAttempt(Attempt attempt, long generation) {}
+    private record CurrentAttempt(Attempt attempt, long generation, Stopwatch sinceLastCall) {}
 }

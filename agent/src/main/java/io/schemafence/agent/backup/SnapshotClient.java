@@ -28,6 +28,7 @@ final class SnapshotClient {
     /** If the agent dies or is paused, the node releases the pins after this long. */
     private static final Duration LEASE = Duration.ofSeconds(60);
 
+    private static final Duration SNAPSHOT_TIMEOUT = Duration.ofHours(1);
     private static final double DEFAULT_FREE_FRACTION = 0.02;
     private static final long MAX_DEFAULT_FREE_BYTES = 20L << 30;
 
@@ -58,7 +59,7 @@ final class SnapshotClient {
                         .setMinimumFreeBytes(
                                 minFreeBytes.isPresent() ? minFreeBytes.getAsLong() : computeDefaultFloor(node))
                         .build(),
-                Duration.ofMillis(request.getTimeoutMillis()));
+                SNAPSHOT_TIMEOUT);
         return new NodeSnapshot(pinned, node.getCassandraVersion());
     }
 

@@ -76,8 +76,9 @@ public final class RateGovernor {
     }
 
     private void applyRate() {
-        double requiredRate =
-                requiredRates.stream().mapToDouble(DoubleSupplier::getAsDouble).sum();
+        double requiredRate = Math.min(
+                RequiredRate.MAX_BYTES_PER_SECOND,
+                requiredRates.stream().mapToDouble(DoubleSupplier::getAsDouble).sum());
         throttle.setRate(Math.min(capBytesPerSecond, Math.max(requiredRate, controller.getRate())));
     }
 }

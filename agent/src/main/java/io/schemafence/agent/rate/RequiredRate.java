@@ -7,6 +7,12 @@ public final class RequiredRate {
     /** The rest of the time is slack for the commit and for faults. */
     private static final double USABLE_TIME_FRACTION = 0.7;
 
+    /**
+     * Stores 3.3 TB in seven hours, or 3% of it in 13 minutes. Without this bound, a first backup, which cannot meet an
+     * hourly deadline at any rate, would ignore client latency for hours.
+     */
+    static final double MAX_BYTES_PER_SECOND = 128 << 20;
+
     private RequiredRate() {}
 
     /** Returns the bytes per second that store {@code pendingBytes} well before the deadline. */
