@@ -1,0 +1,126 @@
+package io.schemafence.manager.backup;
+
+import com.google.protobuf.ByteString;
+import io.schemafence.manager.eventloop.EventLoop;
+import io.schemafence.protocol.agent.StartAttemptRequest;
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.RootManifest;
+import io.schemafence.protocol.format.SavedNode;
+import io.schemafence.protocol.format.SchemaReference;
+import io.schemafence.protocol.id.AttemptId;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.repository.catalog.BackupEntry;
+import io.schemafence.repository.catalog.BackupParameters;
+import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.ReuseSources;
+import io.schemafence.repository.store.CorruptObjectException;
+import io.schemafence.repository.store.ObjectNotFoundException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One manager's run of one backup: its parameters, its event loop and what its pins let it reuse. */
+final class BackupContext {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BackupContext.class);
+
+    final BackupDependencies dependencies;
+    final BackupId id;
+    final BackupParameters parameters;
+    final EventLoop loop;
+    private final CatalogState state;
+    private final Duration remainingTime;
+    private final Map<BackupId, Map<ByteString, BlobReference>> pinnedNodeManifests = new HashMap<>();
+    private final List<SchemaReference> pinnedSchemas = new ArrayList<>();
+
+    /**
+     * Reads the root manifests of the pinned backups.
+     *
+     * @param state a state in which this manager holds the backup's lease
+     * @param remainingTime the time from now until the backup's deadline
+     */
+    BackupContext(BackupDependencies dependencies, BackupId id, CatalogState state, Duration remainingTime) {
+        this.dependencies = dependencies;
+        this.id = id;
+        this.state = state;
+        this.remainingTime = remainingTime;
+        parameters = state.getBackup(id).parameters();
+        loop = new EventLoop(dependencies.taskQueues().get());
+        state.getPinnedBackups(id).forEach(this::readPinnedBackup);
+    }
+
+    boolean isPastDeadline() {
+        return loop.hasElapsed(remainingTime, Duration.ZERO);
+    }
+
+    /** Returns the nodes without which the previous backup ended. */
+    Set<HostId> getPreviouslyMissingNodes() {
+        return state.getPinnedBackups(id).stream()
+                .limit(1)
+                .flatMap(backup -> backup.requireResult().getMissingHostIds().stream())
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns the newest pinned schema if it is still stored intact, after loading it. Any thread may call this. */
+    Optional<SchemaReference> findReusableSchema() {
+        Optional<SchemaReference> reference =
+                pinnedSchemas.stream().findFirst().filter(dependencies.schemas()::isIntact);
+        reference.ifPresent(dependencies.schemas()::read);
+        return reference;
+    }
+
+    /** Returns the operator's current cap on each node's upload rate, or 0 for none. */
+    long getRateLimit() {
+        return Objects.requireNonNullElse(
+                dependencies.catalog().getCachedState().rateLimitBytesPerSecond(), 0L);
+    }
+
+    StartAttemptRequest createStartRequest(HostId hostId, AttemptId attemptId) {
+        ReuseSources sources = state.getReuseSources(id, hostId);
+        return StartAttemptRequest.newBuilder()
+                .setBackupId(id.value())
+                .setAttemptId(attemptId.value())
+                .setGeneration(state.findLease(id).orElseThrow().generation())
+                .setHostId(hostId.toBytes())
+                .addAllIncludes(parameters.selection().includes())
+                .addAllExcludes(parameters.selection().excludes())
+                .addAllBaseManifests(sources.baseBackups().stream()
+                        .map(base -> pinnedNodeManifests
+                                .getOrDefault(base.id(), Map.of())
+                                .get(hostId.toBytes()))
+                        .filter(Objects::nonNull)
+                        .toList())
+                .addAllResumableBackupIds(
+                        sources.partialUploads().stream().map(BackupId::value).toList())
+                .addAllDamagedKeys(sources.damagedKeys())
+                .setTimeoutMillis(
+                        Math.max(1, remainingTime.minus(loop.getTime()).toMillis()))
+                .setMaxBytesPerSecond(getRateLimit())
+                .build();
+    }
+
+    private void readPinnedBackup(BackupEntry pinned) {
+        try {
+            RootManifest manifest = dependencies
+                    .rootManifests()
+                    .readManifest(pinned.requireResult().rootManifest());
+            pinnedNodeManifests.put(
+                    pinned.id(),
+                    manifest.getNodesList().stream()
+                            .collect(Collectors.toMap(node -> node.getNode().getHostId(), SavedNode::getManifest)));
+            if (manifest.hasSchema()) {
+                pinnedSchemas.add(manifest.getSchema());
+            }
+        } catch (ObjectNotFoundException | CorruptObjectException e) {
+            LOGGER.warn("Backup {} reuses nothing of backup {}: {}", id, pinned.id(), e.getMessage());
+        }
+    }
+}

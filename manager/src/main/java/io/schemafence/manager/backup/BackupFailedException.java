@@ -1,0 +1,19 @@
+package io.schemafence.manager.backup;
+
+import io.schemafence.repository.catalog.Reason;
+
+/** A backup has nothing to commit. */
+final class BackupFailedException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    private final String reasonCode;
+
+    BackupFailedException(String reasonCode, String message) {
+        super(message);
+        this.reasonCode = reasonCode;
+    }
+
+    Reason getReason() {
+        return new Reason(reasonCode, String.valueOf(getMessage()));
+    }
+}

@@ -1,0 +1,204 @@
+package io.schemafence.manager.backup;
+
+import io.schemafence.manager.cluster.ClusterUnavailableException;
+import io.schemafence.protocol.agent.EndBackupRequest;
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.Epoch;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.plugin.ClusterMember;
+import io.schemafence.protocol.plugin.NodeState;
+import io.schemafence.repository.catalog.BackupEntry;
+import io.schemafence.repository.catalog.BackupParameters;
+import io.schemafence.repository.catalog.Catalog;
+import io.schemafence.repository.catalog.CatalogEvent;
+import io.schemafence.repository.catalog.CatalogRefusalException;
+import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.ClusterIdentity;
+import io.schemafence.repository.catalog.Reason;
+import io.schemafence.repository.store.StoreException;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Steps 1 and 7 of a backup: the catalog records that start and end it. It uses only its caller's thread. */
+public final class BackupLifecycle {
+    /** The reason code of a cancelled backup. */
+    public static final String CANCELLED = "cancelled";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(BackupLifecycle.class);
+    /** A run that the store interrupts is resumed, until this many have been. */
+    private static final int MAX_STORE_FAILURE_COUNT = 3;
+
+    /**
+     * A backup whose start record exists.
+     *
+     * @param members the cluster's members at the request
+     */
+    public record StartedBackup(CatalogState state, List<ClusterMember> members) {}
+
+    private final Map<BackupId, Integer> storeFailureCounts = new ConcurrentHashMap<>();
+    private final BackupDependencies dependencies;
+    private final Catalog catalog;
+    private final String managerId;
+    private final Clock clock;
+
+    public BackupLifecycle(BackupDependencies dependencies, String managerId, Clock clock) {
+        this.dependencies = dependencies;
+        this.managerId = managerId;
+        this.clock = clock;
+        catalog = dependencies.catalog();
+    }
+
+    /**
+     * Appends the start record, which pins what the backup may reuse, unless the request's ID has one already.
+     *
+     * @throws ClusterUnavailableException if no agent answers
+     * @throws CatalogRefusalException if another cluster owns the repository, or the request's slot is taken
+     */
+    public StartedBackup startBackup(BackupRequest request) throws InterruptedException {
+        NodeState contact = dependencies.cluster().readMembers();
+        CatalogState known = catalog.getCachedState().owner() == null ? catalog.read() : catalog.getCachedState();
+        ClusterIdentity identity = dependencies.cluster().identifyCluster(contact, known.owner());
+        BackupSettings settings = dependencies.settings();
+        BackupParameters parameters = new BackupParameters(
+                request.selection(),
+                request.requireAllReplicas() || settings.requireAllReplicas(),
+                settings.deadline(),
+                request.slot(),
+                new Epoch(contact.getEpoch()));
+        CatalogState started = catalog.appendIfPresent(
+                request.actor(),
+                state -> state.findBackup(request.id()).isPresent()
+                        ? Optional.empty()
+                        : Optional.of(new CatalogEvent.BackupStarted(
+                                request.id(), parameters, identity, managerId, state.selectPins(request.selection()))));
+        return new StartedBackup(started, contact.getMembersList());
+    }
+
+    /** Returns the members with which to resume a backup, or empty if another cluster owns the repository. */
+    public Optional<List<ClusterMember>> findMembersForTakeover(CatalogState state) throws InterruptedException {
+        NodeState contact = dependencies.cluster().readMembers();
+        return state.acceptsCluster(dependencies.cluster().identifyCluster(contact, state.owner()))
+                ? Optional.of(contact.getMembersList())
+                : Optional.empty();
+    }
+
+    /**
+     * Runs a backup whose lease this manager holds, and commits or aborts it. Does nothing more once the lease is lost.
+     *
+     * @throws StoreException if the backup is left running, to be resumed
+     */
+    public void runBackup(BackupId id, List<ClusterMember> members, BackupProgress progress)
+            throws InterruptedException {
+        CatalogState state = catalog.getCachedState();
+        if (state.findLease(id)
+                .filter(lease -> lease.managerId().equals(managerId))
+                .isEmpty()) {
+            return;
+        }
+        Supplier<List<ClusterMember>> participants = () -> members;
+        try {
+            BackupContext context =
+                    new BackupContext(dependencies, id, state, computeRemainingTime(state.getBackup(id)));
+            NodeGroup nodes = new NodeGroup(context);
+            participants = nodes::getMembers;
+            progress.trackNodes(context.loop, nodes);
+            commitBackup(new BackupProcedure(context, nodes, progress).runBackup(members), progress);
+        } catch (CatalogRefusalException e) {
+            LOGGER.info("Backup {} is no longer this manager's: {}", id, e.getMessage());
+        } catch (RuntimeException e) {
+            abortAfterFailure(id, e, participants.get());
+        } finally {
+            // After a takeover the attempts belong to the other manager.
+            if (catalog.getCachedState().findLease(id).isEmpty()) {
+                storeFailureCounts.remove(id);
+                releaseNodes(id, participants.get());
+            }
+        }
+    }
+
+    /**
+     * Ends a running backup as failed, whichever manager runs it. What the nodes have stored serves the next backup.
+     *
+     * @throws CatalogRefusalException if the backup is not running
+     */
+    public CatalogState cancelBackup(BackupId id, String actor) throws InterruptedException {
+        List<ClusterMember> members = readMembersIfReachable();
+        CatalogState cancelled = catalog.append(
+                actor,
+                state -> new CatalogEvent.BackupAborted(
+                        state.getBackup(id).id(),
+                        null,
+                        new Reason(CANCELLED, "Cancelled by " + actor),
+                        members.isEmpty()
+                                ? List.copyOf(state.reuse().memberSince().keySet())
+                                : getHostIds(members)));
+        releaseNodes(id, members);
+        return cancelled;
+    }
+
+    private void commitBackup(BackupOutcome outcome, BackupProgress progress) {
+        progress.beginStep("commit");
+        BlobReference rootManifest = dependencies.rootManifests().writeManifest(outcome.manifest());
+        catalog.append(managerId, outcome.createCommit(managerId, rootManifest));
+        progress.beginStep("done");
+        LOGGER.info(
+                "Backup {} is {} ({})",
+                outcome.manifest().getBackupId(),
+                outcome.status(),
+                progress.formatStepDurations());
+    }
+
+    private void abortAfterFailure(BackupId id, RuntimeException failure, List<ClusterMember> members)
+            throws InterruptedException {
+        if (Thread.interrupted()) {
+            throw new InterruptedException(failure.toString());
+        }
+        boolean storeFailed = failure instanceof StoreException;
+        if (storeFailed && storeFailureCounts.merge(id, 1, Integer::sum) < MAX_STORE_FAILURE_COUNT) {
+            throw failure;
+        }
+        LOGGER.error("Backup {} failed", id, failure);
+        Reason reason = failure instanceof BackupFailedException e
+                ? e.getReason()
+                : new Reason(storeFailed ? "repository_error" : "internal_error", failure.toString());
+        catalog.append(managerId, new CatalogEvent.BackupAborted(id, managerId, reason, getHostIds(members)));
+    }
+
+    /** A resumed run gets at least a quarter of the timeout, so a late takeover or a skewed clock drops no healthy node. */
+    private Duration computeRemainingTime(BackupEntry backup) {
+        Duration timeout = backup.parameters().timeout();
+        Duration remainingTime = timeout.minus(
+                Duration.between(backup.start().time(), clock.instant()).abs());
+        return Collections.max(List.of(remainingTime, timeout.dividedBy(4)));
+    }
+
+    private List<ClusterMember> readMembersIfReachable() throws InterruptedException {
+        try {
+            return dependencies.cluster().readMembers().getMembersList();
+        } catch (ClusterUnavailableException e) {
+            return List.of();
+        }
+    }
+
+    private void releaseNodes(BackupId id, List<ClusterMember> members) {
+        EndBackupRequest request =
+                EndBackupRequest.newBuilder().setBackupId(id.value()).build();
+        members.forEach(
+                member -> dependencies.agents().endBackup(dependencies.cluster().getEndpoint(member), request));
+    }
+
+    private static List<HostId> getHostIds(List<ClusterMember> members) {
+        return members.stream()
+                .map(member -> HostId.fromBytes(member.getHostId()))
+                .toList();
+    }
+}

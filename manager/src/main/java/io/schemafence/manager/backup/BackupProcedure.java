@@ -1,0 +1,170 @@
+package io.schemafence.manager.backup;
+
+import io.schemafence.manager.eventloop.EventLoop;
+import io.schemafence.protocol.format.SchemaReference;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.plugin.ClusterMember;
+import io.schemafence.repository.catalog.BackupStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Steps 2 to 6 of a backup, in the order of docs/design.md: snapshot, upload, barrier, capture and check. It writes
+ * nothing to the catalog, so any manager can repeat it from the start.
+ */
+final class BackupProcedure {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BackupProcedure.class);
+    private static final int MAX_TRUNCATION_RETRY_COUNT = 10;
+    private static final Duration TRUNCATION_POLL_INTERVAL = Duration.ofMillis(100);
+
+    private final BackupContext context;
+    private final EventLoop loop;
+    private final NodeGroup nodes;
+    private final BackupProgress progress;
+    private CompletableFuture<Optional<SchemaReference>> reusableSchema;
+    private Optional<Duration> barrierStartTime = Optional.empty();
+
+    BackupProcedure(BackupContext context, NodeGroup nodes, BackupProgress progress) {
+        this.context = context;
+        this.nodes = nodes;
+        this.progress = progress;
+        loop = context.loop;
+        reusableSchema = CompletableFuture.supplyAsync(
+                        context::findReusableSchema, context.dependencies.storeExecutor())
+                .exceptionally(failure -> Optional.empty());
+    }
+
+    /** Returns what to commit. Every object that its manifest references is stored. */
+    BackupOutcome runBackup(List<ClusterMember> members) throws InterruptedException {
+        // Each node uploads from the end of its own snapshot, in parallel with all that follows.
+        nodes.addMembers(members);
+        int truncationRetryCount = 0;
+        while (true) {
+            progress.beginStep("snapshot");
+            List<NodeSnapshot> snapshots = nodes.awaitSnapshots();
+            nodes.requestTruncations(snapshots);
+
+            progress.beginStep("barrier");
+            SchemaFence fence = awaitBarrier(snapshots);
+            Optional<ProvenSchema> proven = fence.getProvenSchema();
+            CapturedMetadata metadata = proven.isPresent()
+                    ? proven.get().metadata()
+                    : fence.captureWithoutProof().orElseGet(() -> CapturedMetadata.createUnknown(nodes.getMembers()));
+            nodes.addMembers(metadata.response().getMembersList());
+
+            progress.beginStep("check");
+            Set<TableId> truncatedTables = awaitTruncatedTables(snapshots, metadata);
+            if (!truncatedTables.isEmpty() && truncationRetryCount++ < MAX_TRUNCATION_RETRY_COUNT) {
+                LOGGER.info(
+                        "Backup {} repeats its snapshots, because tables {} were truncated",
+                        context.id,
+                        truncatedTables);
+                nodes.repeatSnapshots();
+                continue;
+            }
+
+            progress.beginStep("schema");
+            Optional<FencedSnapshots.Proof> proof =
+                    proven.isPresent() ? Optional.of(storeSchema(proven.get())) : Optional.empty();
+
+            progress.beginStep("upload");
+            Optional<BackupOutcome> outcome = collectManifests(new FencedSnapshots(
+                    snapshots, metadata, proof, fence.getLastFailure().orElse(""), truncatedTables));
+            if (outcome.isPresent()) {
+                return outcome.get();
+            }
+        }
+    }
+
+    private SchemaFence awaitBarrier(List<NodeSnapshot> snapshots) throws InterruptedException {
+        Duration startTime = barrierStartTime.orElse(loop.getTime());
+        SchemaFence fence = SchemaFence.start(context, snapshots);
+        loop.runUntil(() -> fence.getProvenSchema().isPresent()
+                || (loop.hasElapsed(context.dependencies.settings().barrierTimeout(), startTime)
+                        && fence.getLastFailure().isPresent()
+                        && nodes.haveUploadsSettled()));
+        // Consecutive failed barriers share one timeout.
+        barrierStartTime = fence.getProvenSchema().isPresent() ? Optional.empty() : Optional.of(startTime);
+        return fence;
+    }
+
+    /** Waits for any {@code TRUNCATE} that only some nodes have applied, which makes it visible on the others. */
+    private Set<TableId> awaitTruncatedTables(List<NodeSnapshot> snapshots, CapturedMetadata metadata)
+            throws InterruptedException {
+        while (true) {
+            List<TruncationCheck.NodeStates> states = nodes.awaitTruncations(snapshots);
+            Set<TableId> truncatedTables = retainSelectedTables(TruncationCheck.findTruncatedTables(states), metadata);
+            if (!truncatedTables.isEmpty()
+                    || retainSelectedTables(TruncationCheck.findPendingTruncations(states), metadata)
+                            .isEmpty()) {
+                return truncatedTables;
+            }
+            Duration pollTime = loop.getTime();
+            loop.runUntil(() -> loop.hasElapsed(TRUNCATION_POLL_INTERVAL, pollTime));
+            nodes.requestTruncations(snapshots);
+        }
+    }
+
+    private Set<TableId> retainSelectedTables(Set<TableId> tableIds, CapturedMetadata metadata) {
+        return tableIds.isEmpty() || metadata.schema().getTablesCount() == 0
+                ? tableIds
+                : metadata.streamTables(context.parameters.selection())
+                        .map(table -> TableId.fromBytes(table.getId()))
+                        .filter(tableIds::contains)
+                        .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private FencedSnapshots.Proof storeSchema(ProvenSchema proven) throws InterruptedException {
+        try {
+            proven.metadata().checkSelection(context.parameters.selection());
+        } catch (IllegalArgumentException e) {
+            throw new BackupFailedException("no_matching_tables", String.valueOf(e.getMessage()));
+        }
+        loop.runUntil(reusableSchema::isDone);
+        SchemaReference reference = context.dependencies
+                .schemas()
+                .write(
+                        context.id,
+                        proven.metadata().schema(),
+                        reusableSchema.join().orElse(null));
+        reusableSchema = CompletableFuture.completedFuture(Optional.of(reference));
+        return new FencedSnapshots.Proof(proven.barrier(), reference);
+    }
+
+    /** Returns empty if a node has taken a snapshot after the barrier began, which needs a new barrier. */
+    private Optional<BackupOutcome> collectManifests(FencedSnapshots fenced) throws InterruptedException {
+        RootManifestAssembler assembler = new RootManifestAssembler(context.id, context.parameters.selection(), fenced);
+        boolean requireAllReplicas = context.parameters.requireAllReplicas();
+        boolean saveNodeSchemas = fenced.proof().isEmpty();
+        while (true) {
+            List<StoredNode> stored = nodes.awaitManifests(
+                    fenced.snapshots(), fenced.proof().map(FencedSnapshots.Proof::schema), saveNodeSchemas);
+            if (nodes.hasSnapshotOutside(fenced.snapshots())) {
+                return Optional.empty();
+            }
+            BackupOutcome outcome = BackupOutcome.decideOutcome(
+                    assembler.assembleManifest(stored, nodes.explainMissingNodes()),
+                    requireAllReplicas,
+                    fenced.barrierFailure());
+            if (outcome.status() == BackupStatus.DATA_ONLY && !saveNodeSchemas) {
+                saveNodeSchemas = true;
+                continue;
+            }
+            if ((stored.isEmpty() || outcome.lacksCoverage(requireAllReplicas))
+                    && nodes.awaitStraggler(stored.size())) {
+                continue;
+            }
+            if (stored.isEmpty()) {
+                throw nodes.createNoNodeFailure();
+            }
+            return Optional.of(outcome);
+        }
+    }
+}

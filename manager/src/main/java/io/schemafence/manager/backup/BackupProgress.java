@@ -1,0 +1,46 @@
+package io.schemafence.manager.backup;
+
+import io.schemafence.manager.eventloop.EventLoop;
+import io.schemafence.repository.backup.BackupView;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/** The progress of a running backup, written by its thread and read by any other. */
+public final class BackupProgress {
+    private static final Duration PUBLISH_INTERVAL = Duration.ofMillis(200);
+
+    private final Map<String, Long> stepNanos = new LinkedHashMap<>();
+    private long stepStartNanos = System.nanoTime();
+    private volatile String step = "start";
+    private volatile List<BackupView.NodeView> nodeViews = List.of();
+
+    void beginStep(String nextStep) {
+        long nowNanos = System.nanoTime();
+        stepNanos.merge(step, nowNanos - stepStartNanos, Long::sum);
+        stepStartNanos = nowNanos;
+        step = nextStep;
+    }
+
+    /** Publishes the progress of {@code nodes} for as long as {@code loop} runs. */
+    void trackNodes(EventLoop loop, NodeGroup nodes) {
+        loop.schedule(PUBLISH_INTERVAL, () -> {
+            nodeViews = nodes.describeProgress();
+            trackNodes(loop, nodes);
+        });
+    }
+
+    BackupView addToView(BackupView view) {
+        return view.withProgress(step, nodeViews);
+    }
+
+    /** Returns the time that each finished step took, for the log. */
+    String formatStepDurations() {
+        return stepNanos.entrySet().stream()
+                .map(entry -> entry.getKey() + " " + TimeUnit.NANOSECONDS.toMillis(entry.getValue()) + " ms")
+                .collect(Collectors.joining(", "));
+    }
+}

@@ -1,0 +1,165 @@
+package io.schemafence.manager.backup;
+
+import io.schemafence.manager.cluster.ClusterUnavailableException;
+import io.schemafence.manager.cluster.ClusterView;
+import io.schemafence.manager.coverage.CoverageCheck;
+import io.schemafence.manager.eventloop.EventLoop;
+import io.schemafence.manager.operation.Operation;
+import io.schemafence.manager.operation.OperationRunner;
+import io.schemafence.protocol.format.KeyspaceCoverage;
+import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.Epoch;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.OperationId;
+import io.schemafence.protocol.plugin.ClusterMember;
+import io.schemafence.protocol.plugin.NodeState;
+import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.backup.BackupView;
+import io.schemafence.repository.backup.BackupViews;
+import io.schemafence.repository.catalog.BackupStatus;
+import io.schemafence.repository.catalog.CatalogRefusalException;
+import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.Refusal;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Plans, starts, shows and cancels backups, and resumes those that the {@link OperationRunner} takes over. Thread-safe. */
+public final class BackupService {
+    private final Map<BackupId, BackupProgress> progressById = new ConcurrentHashMap<>();
+    private final BackupDependencies dependencies;
+    private final OperationRunner runner;
+    private final BackupLifecycle lifecycle;
+
+    public BackupService(BackupDependencies dependencies, OperationRunner runner, Clock clock) {
+        this.dependencies = dependencies;
+        this.runner = runner;
+        lifecycle = new BackupLifecycle(dependencies, runner.getManagerId(), clock);
+        runner.addResumer(this::prepareTakeover);
+    }
+
+    /** Returns once the backup is in the catalog. Idempotent by the request's ID: see {@link BackupLifecycle#startBackup}. */
+    public BackupId start(BackupRequest request) throws InterruptedException {
+        BackupLifecycle.StartedBackup started = lifecycle.startBackup(request);
+        started.state()
+                .findLease(request.id())
+                .filter(lease -> lease.managerId().equals(runner.getManagerId()))
+                .ifPresent(lease ->
+                        runner.startOperation(request.id(), lease, createOperation(request.id(), started.members())));
+        return request.id();
+    }
+
+    /** Returns the backup once it has ended, or with its progress after {@code timeout}, which may be zero. */
+    public BackupView await(BackupId id, Duration timeout) throws InterruptedException {
+        return showBackup(runner.awaitEnd(id, timeout), id);
+    }
+
+    public List<BackupView> list() {
+        return BackupViews.listBackups(dependencies.catalog().read());
+    }
+
+    /** See {@link BackupLifecycle#cancelBackup}. */
+    public BackupView cancel(BackupId id, String actor) throws InterruptedException {
+        CatalogState state = lifecycle.cancelBackup(id, actor);
+        runner.interruptOperation(id);
+        return showBackup(state, id);
+    }
+
+    /**
+     * Returns what a backup would save now, and changes nothing.
+     *
+     * @throws IllegalArgumentException if an include glob matches no table
+     */
+    public BackupPlan plan(TableSelection selection) throws InterruptedException {
+        ClusterView view = dependencies.cluster().discover();
+        if (!dependencies.catalog().read().acceptsCluster(view.getIdentity())) {
+            throw new CatalogRefusalException(
+                    Refusal.FOREIGN_CLUSTER,
+                    "The repository belongs to another cluster; see `schemafence repository adopt`");
+        }
+        CapturedMetadata metadata = captureMetadata(view);
+        metadata.checkSelection(selection);
+        List<TableDefinition> tables = metadata.streamTables(selection).toList();
+        List<KeyspaceCoverage> coverage = new CoverageCheck(metadata.response().getPlacementHistory())
+                .computeCoverage(
+                        tables.stream()
+                                .map(TableDefinition::getKeyspace)
+                                .distinct()
+                                .toList(),
+                        view.getStates().stream()
+                                .filter(NodeState::getReady)
+                                .collect(Collectors.toMap(
+                                        state -> HostId.fromBytes(state.getHostId()),
+                                        state -> new Epoch(state.getEpoch()))));
+        Predicate<ClusterView.Node> isReady =
+                node -> node.state() != null && node.state().getReady();
+        return new BackupPlan(
+                tables.stream()
+                        .map(table -> table.getKeyspace() + "." + table.getName())
+                        .toList(),
+                view.nodes().stream()
+                        .filter(isReady)
+                        .map(node -> node.member().getAddress())
+                        .toList(),
+                view.nodes().stream()
+                        .filter(isReady.negate())
+                        .map(node -> node.member().getAddress())
+                        .toList(),
+                BackupViews.toCoverage(CoverageCheck.getLowestLevel(coverage)));
+    }
+
+    private CapturedMetadata captureMetadata(ClusterView view) throws InterruptedException {
+        EventLoop loop = new EventLoop(dependencies.taskQueues().get());
+        List<String> endpoints = view.nodes().stream()
+                .sorted(Comparator.comparing(node -> node.state() == null))
+                .map(ClusterView.Node::endpoint)
+                .toList();
+        CompletableFuture<CapturedMetadata> capture =
+                dependencies.capturer().captureMetadata(loop, endpoints, new Epoch(0), new Epoch(0));
+        loop.runUntil(capture::isDone);
+        try {
+            return capture.get();
+        } catch (ExecutionException e) {
+            throw new ClusterUnavailableException(e);
+        }
+    }
+
+    private BackupView showBackup(CatalogState state, BackupId id) {
+        BackupView view =
+                BackupViews.showBackup(dependencies.rootManifests()::readManifest, state, state.getBackup(id));
+        BackupProgress progress = progressById.get(id);
+        return progress != null && view.status() == BackupStatus.RUNNING ? progress.addToView(view) : view;
+    }
+
+    private Optional<Operation> prepareTakeover(OperationId id, CatalogState state) {
+        try {
+            return id instanceof BackupId backupId
+                    ? lifecycle.findMembersForTakeover(state).map(members -> createOperation(backupId, members))
+                    : Optional.empty();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return Optional.empty();
+        }
+    }
+
+    private Operation createOperation(BackupId id, List<ClusterMember> members) {
+        return lease -> {
+            BackupProgress progress = new BackupProgress();
+            progressById.put(id, progress);
+            try {
+                lifecycle.runBackup(id, members, progress);
+            } finally {
+                progressById.remove(id);
+            }
+        };
+    }
+}

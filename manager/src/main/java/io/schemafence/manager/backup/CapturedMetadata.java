@@ -1,0 +1,44 @@
+package io.schemafence.manager.backup;
+
+import io.schemafence.protocol.format.ClusterSchema;
+import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.plugin.CaptureSchemaResponse;
+import io.schemafence.protocol.plugin.ClusterMember;
+import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.cql.SystemKeyspaces;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * One immutable cluster metadata. By itself it proves nothing about freshness: see {@link ProvenSchema}.
+ *
+ * @param schema the whole schema, of which {@code response} may hold only a delta
+ */
+record CapturedMetadata(ClusterSchema schema, CaptureSchemaResponse response) {
+    /** Stands in when no node could provide its metadata. Its placement history is incomplete. */
+    static CapturedMetadata createUnknown(List<ClusterMember> members) {
+        return new CapturedMetadata(
+                ClusterSchema.getDefaultInstance(),
+                CaptureSchemaResponse.newBuilder().addAllMembers(members).build());
+    }
+
+    /** Returns the tables that a backup of {@code selection} holds. Roles and grants are always among them. */
+    Stream<TableDefinition> streamTables(TableSelection selection) {
+        return schema.getTablesList().stream()
+                .filter(table -> selection.matches(table.getKeyspace(), table.getName())
+                        || table.getKeyspace().equals(SystemKeyspaces.AUTH));
+    }
+
+    /** Throws {@link IllegalArgumentException} if an include glob of {@code selection} matches no table. */
+    void checkSelection(TableSelection selection) {
+        if (selection.includes().isEmpty()) {
+            return;
+        }
+        List<String> unmatched = selection.findUnmatchedIncludes(schema.getTablesList().stream()
+                .map(table -> table.getKeyspace() + "." + table.getName())
+                .toList());
+        if (!unmatched.isEmpty()) {
+            throw new IllegalArgumentException("No table matches the include glob " + String.join(", ", unmatched));
+        }
+    }
+}

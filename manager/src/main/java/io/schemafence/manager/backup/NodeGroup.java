@@ -1,0 +1,221 @@
+package io.schemafence.manager.backup;
+
+import io.schemafence.manager.backup.NodeDriver.Phase;
+import io.schemafence.protocol.format.SchemaReference;
+import io.schemafence.protocol.id.AttemptId;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.plugin.ClusterMember;
+import io.schemafence.repository.backup.BackupView;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** All nodes of one backup, and the rules for how long each step waits for them. Runs on the event loop. */
+final class NodeGroup {
+    private final SortedMap<HostId, NodeDriver> drivers = new TreeMap<>();
+    private final BackupContext context;
+
+    NodeGroup(BackupContext context) {
+        this.context = context;
+    }
+
+    /** Starts a snapshot on each member that is not part of the backup yet. */
+    void addMembers(List<ClusterMember> members) {
+        Set<HostId> previouslyMissing = context.getPreviouslyMissingNodes();
+        for (ClusterMember member : members) {
+            HostId hostId = HostId.fromBytes(member.getHostId());
+            if (!member.getState().equals("REGISTERED") && !drivers.containsKey(hostId)) {
+                NodeDriver driver = new NodeDriver(
+                        context,
+                        member,
+                        new NodeLiveness(
+                                context.loop,
+                                context.dependencies.settings().unreachableNodeTimeout(),
+                                !member.getAlive(),
+                                previouslyMissing.contains(hostId)));
+                drivers.put(hostId, driver);
+                driver.startAttempt();
+            }
+        }
+    }
+
+    List<ClusterMember> getMembers() {
+        return drivers.values().stream().map(NodeDriver::getMember).toList();
+    }
+
+    /**
+     * Waits for the snapshots of the nodes that answer.
+     *
+     * @throws BackupFailedException if no node takes one
+     */
+    List<NodeSnapshot> awaitSnapshots() throws InterruptedException {
+        context.loop.runUntil(() -> hasSettled(Phase.UPLOADING));
+        List<NodeSnapshot> snapshots = getSnapshots();
+        if (snapshots.isEmpty()) {
+            throw createNoNodeFailure();
+        }
+        return snapshots;
+    }
+
+    boolean hasSnapshotOutside(List<NodeSnapshot> snapshots) {
+        return streamDrivers(snapshots).count() < getSnapshots().size();
+    }
+
+    /** Returns the snapshots of the nodes' current attempts. */
+    private List<NodeSnapshot> getSnapshots() {
+        return drivers.values().stream()
+                .flatMap(driver -> driver.getSnapshot().stream())
+                .toList();
+    }
+
+    void repeatSnapshots() {
+        drivers.values().stream()
+                .filter(driver -> hasReached(driver, Phase.SNAPSHOTTING))
+                .forEach(NodeDriver::startAttempt);
+    }
+
+    /** Asks the nodes of {@code snapshots} for their truncation records. */
+    void requestTruncations(List<NodeSnapshot> snapshots) {
+        streamDrivers(snapshots).forEach(NodeDriver::requestStateAfter);
+    }
+
+    /** Waits for {@link #requestTruncations}. A node that does not answer loses its snapshot, which cannot be checked. */
+    List<TruncationCheck.NodeStates> awaitTruncations(List<NodeSnapshot> snapshots) throws InterruptedException {
+        context.loop.runUntil(() -> streamDrivers(snapshots)
+                .noneMatch(driver ->
+                        driver.getStateAfter().isEmpty() && driver.getLiveness().isAwaited()));
+        streamDrivers(snapshots)
+                .filter(driver -> driver.getStateAfter().isEmpty())
+                .forEach(NodeDriver::abandonAttempt);
+        return streamDrivers(snapshots)
+                .map(driver -> new TruncationCheck.NodeStates(
+                        driver.getSnapshot().orElseThrow().stateBefore(),
+                        driver.getStateAfter().orElseThrow()))
+                .toList();
+    }
+
+    boolean haveUploadsSettled() {
+        return hasSettled(Phase.UPLOADED);
+    }
+
+    /**
+     * Has each node of {@code snapshots} write its manifest as soon as its upload is done, and waits for the nodes that
+     * answer.
+     */
+    List<StoredNode> awaitManifests(
+            List<NodeSnapshot> snapshots, Optional<SchemaReference> schema, boolean saveNodeSchemas)
+            throws InterruptedException {
+        streamDrivers(snapshots).forEach(driver -> driver.finishAttempt(schema, saveNodeSchemas));
+        context.loop.runUntil(() -> haveUploadsSettled()
+                && drivers.values().stream()
+                        .noneMatch(driver -> driver.getPhase() == Phase.FINISHING
+                                && driver.getLiveness().isAwaited()));
+        return streamDrivers(snapshots)
+                .flatMap(driver -> driver.getStored().stream())
+                .toList();
+    }
+
+    /** Waits, past the deadline too, for one more node's upload. Returns false once no further one can be expected. */
+    boolean awaitStraggler(int savedNodeCount) throws InterruptedException {
+        BooleanSupplier hasArrived =
+                () -> countDrivers(Phase.SAVED) > savedNodeCount || countDrivers(Phase.UPLOADED) > 0;
+        context.loop.runUntil(
+                () -> hasArrived.getAsBoolean() || !isAnyPending(Phase.SAVED, NodeLiveness::isAwaitedIfRequired));
+        return hasArrived.getAsBoolean();
+    }
+
+    /** Returns why each node that has no manifest is missing. */
+    Map<HostId, String> explainMissingNodes() {
+        Map<HostId, String> reasons = new TreeMap<>();
+        drivers.forEach((hostId, driver) -> {
+            if (driver.getPhase() != Phase.SAVED) {
+                reasons.put(
+                        hostId,
+                        driver.getLiveness()
+                                .getFailure()
+                                .orElseGet(() -> driver.getLiveness().isAwaited()
+                                        ? "the node was still " + describePhase(driver) + " at the backup's deadline"
+                                        : "the node does not answer"));
+            }
+        });
+        return reasons;
+    }
+
+    BackupFailedException createNoNodeFailure() {
+        return new BackupFailedException(
+                "no_node_saved",
+                "No node could be saved: "
+                        + explainMissingNodes().values().stream()
+                                .distinct()
+                                .limit(3)
+                                .collect(Collectors.joining("; ")));
+    }
+
+    List<BackupView.NodeView> describeProgress() {
+        List<BackupView.NodeView> views = new ArrayList<>();
+        drivers.forEach((hostId, driver) -> views.add(new BackupView.NodeView(
+                hostId.toString(),
+                driver.getMember().getAddress(),
+                driver.getMember().getDatacenter(),
+                driver.getMember().getRack(),
+                describePhase(driver),
+                driver.getSnapshot().map(snapshot -> snapshot.epoch().value()).orElse(null),
+                driver.getProgress().getTotalBytes(),
+                driver.getProgress().getUploadedBytes(),
+                driver.getProgress().getPendingBytes(),
+                driver.getSnapshot()
+                        .map(snapshot -> snapshot.stateBefore().getCassandraVersion())
+                        .orElse(null))));
+        return views;
+    }
+
+    /** A step waits for the nodes that answer until the deadline, and in any case for its first node. */
+    private boolean hasSettled(Phase phase) {
+        return drivers.values().stream().anyMatch(driver -> hasReached(driver, phase))
+                ? context.isPastDeadline() || !isAnyPending(phase, NodeLiveness::isAwaited)
+                : !isAnyPending(phase, liveness -> liveness.isAwaited() || liveness.isAwaitedIfRequired());
+    }
+
+    private boolean isAnyPending(Phase phase, Predicate<NodeLiveness> isAwaited) {
+        return drivers.values().stream()
+                .anyMatch(driver -> driver.getPhase() != Phase.FAILED
+                        && !hasReached(driver, phase)
+                        && isAwaited.test(driver.getLiveness()));
+    }
+
+    private long countDrivers(Phase phase) {
+        return drivers.values().stream()
+                .filter(driver -> driver.getPhase() == phase)
+                .count();
+    }
+
+    /** Returns the drivers whose current attempt is among {@code snapshots}. */
+    private Stream<NodeDriver> streamDrivers(List<NodeSnapshot> snapshots) {
+        Set<AttemptId> attemptIds =
+                snapshots.stream().map(NodeSnapshot::attemptId).collect(Collectors.toSet());
+        return drivers.values().stream()
+                .filter(driver -> driver.getSnapshot()
+                        .filter(snapshot -> attemptIds.contains(snapshot.attemptId()))
+                        .isPresent());
+    }
+
+    private static boolean hasReached(NodeDriver driver, Phase phase) {
+        return driver.getPhase().compareTo(phase) >= 0;
+    }
+
+    private static String describePhase(NodeDriver driver) {
+        return driver.getPhase() == Phase.CONNECTING
+                        && driver.getLiveness().getFailure().isPresent()
+                ? "unreachable"
+                : driver.getPhase().name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,75 @@
+package io.schemafence.manager.backup;
+
+import io.schemafence.manager.eventloop.EventLoop;
+import java.time.Duration;
+import java.util.Optional;
+
+/** Decides from one node's answers whether a backup still waits for it. */
+final class NodeLiveness {
+    /** Lets a node answer that has restarted since the failure detector marked it down. */
+    private static final Duration MARKED_DOWN_TIMEOUT = Duration.ofSeconds(1);
+
+    private static final int REQUIRED_NODE_TIMEOUT_FACTOR = 3;
+
+    private final EventLoop loop;
+    private final Duration timeout;
+    private Duration lastAnswerTime;
+    private boolean markedDown;
+    private boolean previouslyMissing;
+    private boolean knownDown;
+    private Optional<String> failure = Optional.empty();
+
+    /**
+     * Starts the wait for a node.
+     *
+     * @param markedDown whether Cassandra's failure detector considers the node down
+     * @param previouslyMissing whether the previous backup has already waited for the node in vain
+     */
+    NodeLiveness(EventLoop loop, Duration timeout, boolean markedDown, boolean previouslyMissing) {
+        this.loop = loop;
+        this.timeout = timeout;
+        this.markedDown = markedDown;
+        this.previouslyMissing = previouslyMissing;
+        lastAnswerTime = loop.getTime();
+    }
+
+    void recordAnswer() {
+        lastAnswerTime = loop.getTime();
+        markedDown = false;
+        previouslyMissing = false;
+        knownDown = false;
+        failure = Optional.empty();
+    }
+
+    /** Restarts the timeout of a node that was silent only because it was not being asked. */
+    void expectAnswer() {
+        if (failure.isEmpty()) {
+            lastAnswerTime = loop.getTime();
+        }
+    }
+
+    /** Records a failed call. {@code nodeDown} is whether the agent said that Cassandra is not serving. */
+    void recordFailure(String message, boolean nodeDown) {
+        failure = Optional.of(message);
+        knownDown = nodeDown || markedDown || previouslyMissing;
+    }
+
+    /** Returns the failure of the last call. */
+    Optional<String> getFailure() {
+        return failure;
+    }
+
+    Duration getReconnectDelay() {
+        return isAwaitedIfRequired() ? Duration.ofMillis(250) : Duration.ofSeconds(2);
+    }
+
+    /** Returns whether to wait for the node although coverage may hold without it. */
+    boolean isAwaited() {
+        return !knownDown && !loop.hasElapsed(markedDown ? MARKED_DOWN_TIMEOUT : timeout, lastAnswerTime);
+    }
+
+    /** Returns whether to wait for the node when coverage does not hold. */
+    boolean isAwaitedIfRequired() {
+        return !markedDown && !loop.hasElapsed(timeout.multipliedBy(REQUIRED_NODE_TIMEOUT_FACTOR), lastAnswerTime);
+    }
+}

@@ -1,0 +1,13 @@
+package io.schemafence.manager.backup;
+
+import io.schemafence.protocol.id.AttemptId;
+import io.schemafence.protocol.id.Epoch;
+import io.schemafence.protocol.plugin.NodeState;
+
+/**
+ * A snapshot attempt that has ended.
+ *
+ * @param epoch the node's epoch after its last file was pinned
+ * @param stateBefore the node's state before the attempt began
+ */
+record NodeSnapshot(String endpoint, AttemptId attemptId, Epoch epoch, NodeState stateBefore) {}

@@ -1,0 +1,186 @@
+package io.schemafence.manager.backup;
+
+import com.google.protobuf.ByteString;
+import io.schemafence.manager.coverage.CoverageCheck;
+import io.schemafence.protocol.format.CoverageLevel;
+import io.schemafence.protocol.format.KeyspaceCoverage;
+import io.schemafence.protocol.format.MissingNode;
+import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.protocol.format.RingNode;
+import io.schemafence.protocol.format.RootManifest;
+import io.schemafence.protocol.format.SavedNode;
+import io.schemafence.protocol.format.StandaloneTable;
+import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.format.TableProblem;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.Epoch;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.plugin.ClusterMember;
+import io.schemafence.protocol.plugin.NodeState;
+import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.backup.RootManifests;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Derives a root manifest, with its epochs, check results and coverage, from the node manifests that it names. */
+final class RootManifestAssembler {
+    private final BackupId id;
+    private final TableSelection selection;
+    private final FencedSnapshots fenced;
+    private final List<TableDefinition> liveTables;
+    private final List<String> keyspaces;
+    private final CoverageCheck coverageCheck;
+    private final SortedMap<HostId, ClusterMember> members = new TreeMap<>();
+
+    RootManifestAssembler(BackupId id, TableSelection selection, FencedSnapshots fenced) {
+        this.id = id;
+        this.selection = selection;
+        this.fenced = fenced;
+        liveTables = fenced.metadata().streamTables(selection).toList();
+        keyspaces =
+                liveTables.stream().map(TableDefinition::getKeyspace).distinct().toList();
+        coverageCheck = new CoverageCheck(fenced.metadata().response().getPlacementHistory());
+        fenced.metadata()
+                .response()
+                .getMembersList()
+                .forEach(member -> members.put(HostId.fromBytes(member.getHostId()), member));
+    }
+
+    /**
+     * Returns the root manifest that names {@code nodes}.
+     *
+     * @param missingReasons why the other members were not saved
+     * @throws BackupFailedException if a node manifest is not covered by the barrier and the schema
+     */
+    RootManifest assembleManifest(List<StoredNode> nodes, Map<HostId, String> missingReasons) {
+        NodeState anyNode = fenced.snapshots().get(0).stateBefore();
+        RootManifest.Builder root = RootManifest.newBuilder()
+                .setFormatVersion(RootManifests.FORMAT_VERSION)
+                .setBackupId(id.value())
+                .setClusterName(anyNode.getClusterName())
+                .setPartitioner(anyNode.getPartitioner())
+                .addAllIncludes(selection.includes())
+                .addAllExcludes(selection.excludes());
+        fenced.proof().ifPresent(proof -> root.setBarrier(proof.barrier()).setSchema(proof.schema()));
+        addNodes(root, nodes, missingReasons);
+        Collection<StandaloneTable> droppedTables = collectDroppedTables(nodes);
+        List<TableDefinition> tables = Stream.concat(
+                        liveTables.stream(), droppedTables.stream().map(StandaloneTable::getTable))
+                .toList();
+        root.addAllDroppedTables(droppedTables).addAllTableProblems(TableProblems.findProblems(tables, fenced, nodes));
+        addCoverage(
+                root,
+                nodes,
+                tables.stream().map(TableDefinition::getKeyspace).distinct().toList());
+        return root.build();
+    }
+
+    private void addNodes(RootManifest.Builder root, List<StoredNode> nodes, Map<HostId, String> missingReasons) {
+        Map<String, NodeState> statesByAttemptId = fenced.snapshots().stream()
+                .collect(Collectors.toMap(snapshot -> snapshot.attemptId().value(), NodeSnapshot::stateBefore));
+        SortedMap<HostId, ClusterMember> missingMembers = new TreeMap<>(members);
+        for (StoredNode node : nodes) {
+            NodeManifest manifest = node.manifest();
+            NodeState state = statesByAttemptId.get(manifest.getAttemptId());
+            if (state == null || !state.getHostId().equals(manifest.getHostId()) || !isCheckedAgainstSchema(manifest)) {
+                throw new BackupFailedException(
+                        "invalid_node_manifest",
+                        "Node manifest " + node.reference().getKey()
+                                + " is not covered by the backup's barrier and schema");
+            }
+            ClusterMember member = missingMembers.remove(node.getHostId());
+            root.addNodes(SavedNode.newBuilder()
+                    .setNode(member == null ? describeFormerMember(state) : describeMember(member))
+                    .setManifest(node.reference())
+                    .setCassandraVersion(manifest.getCassandraVersion())
+                    .setAttemptId(manifest.getAttemptId())
+                    .setStartEpoch(manifest.getStartEpoch())
+                    .setSnapshotEpoch(manifest.getSnapshotEpoch())
+                    .setTotalBytes(manifest.getTotalBytes())
+                    .setUploadedBytes(manifest.getUploadedBytes())
+                    .setRepackedBytes(manifest.getRepackedBytes()));
+        }
+        missingMembers.forEach((hostId, member) -> root.addMissingNodes(MissingNode.newBuilder()
+                .setNode(describeMember(member))
+                .setReason(missingReasons.getOrDefault(hostId, "the node had not joined the ring"))));
+    }
+
+    private boolean isCheckedAgainstSchema(NodeManifest manifest) {
+        return manifest.getBackupId().equals(id.value())
+                && fenced.proof().stream()
+                        .map(FencedSnapshots.Proof::schema)
+                        .allMatch(schema -> schema.equals(manifest.getCheckedSchema())
+                                && schema.getEpoch() >= manifest.getSnapshotEpoch());
+    }
+
+    /** The definition from the newest snapshot also describes the files of the older ones. */
+    private static Collection<StandaloneTable> collectDroppedTables(List<StoredNode> nodes) {
+        Map<ByteString, StandaloneTable> tablesById = new LinkedHashMap<>();
+        nodes.stream()
+                .map(StoredNode::manifest)
+                .sorted(Comparator.comparingLong(NodeManifest::getSnapshotEpoch)
+                        .thenComparingLong(NodeManifest::getStartEpoch))
+                .flatMap(manifest -> manifest.getDroppedTablesList().stream())
+                .forEach(table -> tablesById.put(table.getTable().getId(), table));
+        return tablesById.values();
+    }
+
+    /** {@code allKeyspaces} adds those that were dropped during the backup, which do not decide its coverage. */
+    private void addCoverage(RootManifest.Builder root, List<StoredNode> nodes, List<String> allKeyspaces) {
+        Map<HostId, Epoch> snapshotEpochs = nodes.stream()
+                .filter(node -> node.manifest().getNodeReady())
+                .collect(Collectors.toMap(
+                        StoredNode::getHostId, node -> new Epoch(node.manifest().getSnapshotEpoch())));
+        root.addAllKeyspaceCoverage(coverageCheck.computeCoverage(keyspaces, snapshotEpochs));
+        Set<CoverageLevel> levels = EnumSet.of(
+                fenced.metadata().response().getPlacementHistory().getComplete()
+                        ? CoverageCheck.getLowestLevel(root.getKeyspaceCoverageList())
+                        : CoverageLevel.COVERAGE_LEVEL_INSUFFICIENT);
+        root.getTableProblemsBuilderList().stream()
+                .filter(problem -> problem.getKind() == TableProblem.Kind.CORRUPT_SOURCE_FILE)
+                .collect(Collectors.groupingBy(TableProblem.Builder::getTableId))
+                .forEach((tableId, problems) -> {
+                    Map<HostId, Epoch> intactNodes = new HashMap<>(snapshotEpochs);
+                    problems.forEach(problem -> intactNodes.remove(HostId.fromBytes(problem.getHostId())));
+                    List<KeyspaceCoverage> coverage = coverageCheck.computeCoverage(
+                            List.of(problems.get(0).getKeyspace()), intactNodes);
+                    problems.forEach(problem -> problem.setPreventsRestore(
+                            coverage.get(0).getLevel() == CoverageLevel.COVERAGE_LEVEL_INSUFFICIENT));
+                    if (liveTables.stream().anyMatch(table -> table.getId().equals(tableId))) {
+                        levels.add(CoverageCheck.getLowestLevel(coverage));
+                    }
+                });
+        root.setCoverage(Collections.min(levels))
+                .addAllKeyspaceCoverage(coverageCheck.computeCoverage(
+                        allKeyspaces.subList(keyspaces.size(), allKeyspaces.size()), snapshotEpochs))
+                .addAllOwnership(coverageCheck.computeOwnership(allKeyspaces));
+    }
+
+    private static RingNode.Builder describeMember(ClusterMember member) {
+        return RingNode.newBuilder()
+                .setHostId(member.getHostId())
+                .setAddress(member.getAddress())
+                .setDatacenter(member.getDatacenter())
+                .setRack(member.getRack())
+                .addAllTokens(member.getTokensList());
+    }
+
+    private static RingNode.Builder describeFormerMember(NodeState state) {
+        return RingNode.newBuilder()
+                .setHostId(state.getHostId())
+                .setAddress(state.getAddress())
+                .setDatacenter(state.getDatacenter())
+                .setRack(state.getRack());
+    }
+}

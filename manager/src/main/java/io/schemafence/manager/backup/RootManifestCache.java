@@ -1,0 +1,34 @@
+package io.schemafence.manager.backup;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.RootManifest;
+import io.schemafence.repository.backup.RootManifests;
+import io.schemafence.repository.store.ObjectStore;
+
+/** Keeps the newest root manifests, which are immutable, so that a backup starts and is shown without reading one. */
+public final class RootManifestCache {
+    private final Cache<BlobReference, RootManifest> manifests =
+            CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(4).build();
+    private final ObjectStore store;
+
+    RootManifestCache(ObjectStore store) {
+        this.store = store;
+    }
+
+    RootManifest readManifest(BlobReference reference) {
+        RootManifest manifest = manifests.getIfPresent(reference);
+        if (manifest == null) {
+            manifest = RootManifests.read(store, reference);
+            manifests.put(reference, manifest);
+        }
+        return manifest;
+    }
+
+    BlobReference writeManifest(RootManifest manifest) {
+        BlobReference reference = RootManifests.write(store, manifest);
+        manifests.put(reference, manifest);
+        return reference;
+    }
+}

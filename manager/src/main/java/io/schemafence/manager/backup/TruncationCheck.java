@@ -1,0 +1,71 @@
+package io.schemafence.manager.backup;
+
+import com.google.protobuf.ByteString;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.plugin.NodeState;
+import io.schemafence.protocol.plugin.TruncationRecord;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Finds the tables whose snapshots may be from before a {@code TRUNCATE} on one node and from after it on another. The
+ * statement is not in the metadata log; each node only records when it last applied one to each table.
+ */
+final class TruncationCheck {
+    /** Cassandra's default {@code truncate_request_timeout}. A statement that is unfinished after it has failed. */
+    private static final long TRUNCATE_TIMEOUT_MILLIS = 60_000;
+
+    /** One node's state before its own snapshot, and after the last snapshot of any node. */
+    record NodeStates(NodeState before, NodeState after) {}
+
+    private TruncationCheck() {}
+
+    /** Returns the tables that some node truncated between its two states. */
+    static Set<TableId> findTruncatedTables(List<NodeStates> nodes) {
+        Set<TableId> tableIds = new TreeSet<>();
+        for (NodeStates node : nodes) {
+            if (!node.before().getTruncationsList().equals(node.after().getTruncationsList())) {
+                Set<TruncationRecord> earlierRecords =
+                        new HashSet<>(node.before().getTruncationsList());
+                node.after().getTruncationsList().stream()
+                        .filter(truncation -> !earlierRecords.contains(truncation))
+                        .forEach(truncation -> tableIds.add(TableId.fromBytes(truncation.getTableId())));
+            }
+        }
+        return tableIds;
+    }
+
+    /**
+     * Returns the tables that one node has recently truncated while another may not have done so yet, which no node's
+     * own records reveal. Another node's record is taken for an earlier statement's as long as it precedes the newest
+     * record by more than that record's age. Ages come from each node's own clock, so skew does not matter.
+     */
+    static Set<TableId> findPendingTruncations(List<NodeStates> nodes) {
+        Map<ByteString, List<Long>> recentAges = new HashMap<>();
+        for (NodeStates node : nodes) {
+            for (TruncationRecord truncation : node.after().getTruncationsList()) {
+                long ageMillis = Math.abs(node.after().getClockMillis() - truncation.getTruncatedAtMillis());
+                if (ageMillis < 2 * TRUNCATE_TIMEOUT_MILLIS) {
+                    recentAges
+                            .computeIfAbsent(truncation.getTableId(), tableId -> new ArrayList<>())
+                            .add(ageMillis);
+                }
+            }
+        }
+        Set<TableId> tableIds = new TreeSet<>();
+        recentAges.forEach((tableId, ages) -> {
+            long newestAge = Collections.min(ages);
+            if (newestAge < TRUNCATE_TIMEOUT_MILLIS
+                    && (ages.size() < nodes.size() || Collections.max(ages) > 2 * newestAge)) {
+                tableIds.add(TableId.fromBytes(tableId));
+            }
+        });
+        return tableIds;
+    }
+}
