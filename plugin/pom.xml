@@ -46,6 +46,12 @@
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
           <outputDirectory>${schemafence.home}/plugin</outputDirectory>
+          <archive>
+            <manifestEntries>
+              <Premain-Class>io.schemafence.plugin.loader.PluginLoader</Premain-Class>
+              <Agent-Class>io.schemafence.plugin.loader.PluginLoader</Agent-Class>
+            </manifestEntries>
+          </archive>
         </configuration>
       </plugin>
     </plugins>

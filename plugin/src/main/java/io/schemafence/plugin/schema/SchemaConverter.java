@@ -78,7 +78,7 @@ public final class SchemaConverter {
                 .build();
     }
 
-    static ByteString convertId(org.apache.cassandra.schema.TableId id) {
+    public static ByteString convertId(org.apache.cassandra.schema.TableId id) {
         return new TableId(id.asUUID()).toBytes();
     }
 

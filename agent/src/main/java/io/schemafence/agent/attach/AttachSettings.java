@@ -1,0 +1,21 @@
+package io.schemafence.agent.attach;
+
+import java.nio.file.Path;
+
+/**
+ * Which node gets the plugin, and from where.
+ *
+ * @param nodeAddress the node's {@code listen_address}
+ * @param storagePort the node's {@code storage_port}
+ * @param pluginDirectory the directory of the plugin's jars
+ */
+public record AttachSettings(String nodeAddress, int storagePort, Path socketPath, Path pluginDirectory) {
+    public AttachSettings {
+        if (nodeAddress.isBlank()) {
+            throw new IllegalArgumentException("nodeAddress must not be blank");
+        }
+        if (storagePort < 1 || storagePort > 65535) {
+            throw new IllegalArgumentException("storagePort must be from 1 to 65535, but is " + storagePort);
+        }
+    }
+}

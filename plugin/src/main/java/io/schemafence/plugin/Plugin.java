@@ -1,0 +1,105 @@
+package io.schemafence.plugin;
+
+import io.schemafence.plugin.metadata.PlacementLog;
+import io.schemafence.plugin.metadata.SchemaBarrier;
+import io.schemafence.plugin.metadata.SchemaCapture;
+import io.schemafence.plugin.node.ClientLatency;
+import io.schemafence.plugin.node.NodeStateReader;
+import io.schemafence.plugin.node.NodeSupport;
+import io.schemafence.plugin.node.PluginDirectory;
+import io.schemafence.plugin.node.PluginThreads;
+import io.schemafence.plugin.schema.SchemaConverter;
+import io.schemafence.plugin.snapshot.Snapshots;
+import io.schemafence.protocol.plugin.CallStatus;
+import io.schemafence.protocol.plugin.MethodTable;
+import io.schemafence.protocol.plugin.PluginBuild;
+import io.schemafence.protocol.plugin.PluginException;
+import io.schemafence.protocol.plugin.PluginInfo;
+import io.schemafence.protocol.plugin.PluginMethods;
+import io.schemafence.protocol.plugin.PluginServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.UUID;
+
+/** The composition root of the plugin. It listens at once, and serves calls when Cassandra has started. */
+public final class Plugin implements AutoCloseable {
+    private static final long START_POLL_MILLIS = 100;
+
+    private final String instanceId = UUID.randomUUID().toString();
+    private final MethodTable methods = new MethodTable();
+    private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+    private volatile boolean closed;
+
+    private Plugin() {}
+
+    /** Called by the loader, possibly before Cassandra's main method. */
+    public static Plugin start(Path socketPath, Path jarDirectory) throws IOException {
+        Plugin plugin = new Plugin();
+        PluginInfo info = PluginInfo.newBuilder()
+                .setBuildId(PluginBuild.computeId(jarDirectory))
+                .setInstanceId(plugin.instanceId)
+                .setProcessId(ProcessHandle.current().pid())
+                .build();
+        plugin.methods.register(PluginMethods.GET_INFO, request -> info);
+        plugin.refuseCalls(CallStatus.Code.UNAVAILABLE, "Cassandra is still starting");
+        plugin.resources.push(PluginServer.start(
+                socketPath, plugin.methods, PluginThreads.createFactory("call"), PluginThreads::logFailure));
+        PluginThreads.createFactory("start")
+                .newThread(plugin::activateWhenNodeStarts)
+                .start();
+        return plugin;
+    }
+
+    private void activateWhenNodeStarts() {
+        try {
+            NodeSupport.checkVersion();
+            while (!closed && !NodeSupport.hasStarted()) {
+                Thread.sleep(START_POLL_MILLIS);
+            }
+            activate();
+        } catch (PluginException e) {
+            refuseCalls(e.getCode(), String.valueOf(e.getMessage()));
+        } catch (Exception | LinkageError e) {
+            refuseCalls(CallStatus.Code.FAILED_PRECONDITION, "The plugin could not start: " + e);
+            PluginThreads.logFailure("The schemafence plugin could not start", e);
+        }
+    }
+
+    private synchronized void activate() throws IOException {
+        if (!closed) {
+            NodeSupport.checkPartitioner();
+            registerHandlers();
+            methods.setRefusal(MethodTable::createUnimplementedError);
+        }
+    }
+
+    private void registerHandlers() throws IOException {
+        SchemaConverter converter = new SchemaConverter();
+        PluginDirectory directory = PluginDirectory.open();
+        PlacementLog placements = PlacementLog.start();
+        resources.push(placements);
+        Snapshots snapshots = Snapshots.start(instanceId, directory.resetSpoolDirectory(), converter);
+        resources.push(snapshots);
+
+        snapshots.register(methods);
+        methods.register(PluginMethods.GET_NODE_STATE, new NodeStateReader(directory.loadFingerprint())::readState);
+        methods.register(PluginMethods.READ_BARRIER, request -> SchemaBarrier.readBarrier());
+        methods.register(PluginMethods.CAPTURE_SCHEMA, new SchemaCapture(converter, placements)::captureSchema);
+        methods.register(PluginMethods.SAMPLE_CLIENT_LATENCY, request -> ClientLatency.readSample());
+    }
+
+    private void refuseCalls(CallStatus.Code code, String message) {
+        methods.setRefusal(methodName -> new PluginException(code, message));
+    }
+
+    /** Releases every pin and stops every thread, so that another version can take over. */
+    @Override
+    public synchronized void close() throws Exception {
+        closed = true;
+        while (!resources.isEmpty()) {
+            resources.pop().close();
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package io.schemafence.plugin.node;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import io.schemafence.plugin.schema.SchemaConverter;
+import io.schemafence.protocol.plugin.ClusterMember;
+import io.schemafence.protocol.plugin.NodeState;
+import io.schemafence.protocol.plugin.NodeStateRequest;
+import io.schemafence.protocol.plugin.TruncationRecord;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.cassandra.config.DatabaseDescriptor;
+import org.apache.cassandra.db.SystemKeyspace;
+import org.apache.cassandra.schema.KeyspaceMetadata;
+import org.apache.cassandra.schema.TableMetadata;
+import org.apache.cassandra.service.Rebuild;
+import org.apache.cassandra.service.StorageService;
+import org.apache.cassandra.tcm.ClusterMetadata;
+import org.apache.cassandra.utils.FBUtilities;
+
+/** Describes the local node. */
+public final class NodeStateReader {
+    private static final Set<String> SERVING_STATES = Set.of("JOINED", "LEAVING", "MOVING");
+    private static final AtomicBoolean REBUILDING = findRebuildFlag();
+
+    private final ByteString fingerprint;
+
+    public NodeStateReader(ByteString fingerprint) {
+        this.fingerprint = fingerprint;
+    }
+
+    /**
+     * Returns whether the node has finished starting and streaming. A replacement at the same address is JOINED while
+     * it streams, but its setup completes only afterwards.
+     */
+    public static boolean isReady() {
+        return StorageService.instance.isDaemonSetupCompleted()
+                && SERVING_STATES.contains(
+                        String.valueOf(ClusterMetadata.current().myNodeState()))
+                && !REBUILDING.get();
+    }
+
+    public NodeState readState(NodeStateRequest request) {
+        ClusterMetadata metadata = ClusterMetadata.current();
+        ClusterMember self =
+                ClusterMembers.describeMember(metadata, metadata.myNodeId()).build();
+        List<TruncationRecord> truncations = readTruncations(metadata);
+        Hasher digest = Hashing.sha256().newHasher();
+        truncations.forEach(truncation -> digest.putBytes(truncation.toByteArray()));
+        NodeState.Builder state = NodeState.newBuilder()
+                .setHostId(self.getHostId())
+                .setAddress(self.getAddress())
+                .setStoragePort(self.getStoragePort())
+                .setDatacenter(self.getDatacenter())
+                .setRack(self.getRack())
+                .setCassandraVersion(FBUtilities.getReleaseVersionString())
+                .setClusterName(DatabaseDescriptor.getClusterName())
+                .setPartitioner(metadata.partitioner.getClass().getName())
+                .setEpoch(metadata.epoch.getEpoch())
+                .setReady(isReady())
+                .setClockMillis(System.currentTimeMillis())
+                .setNodeFingerprint(fingerprint)
+                .setTruncationDigest(ByteString.copyFrom(digest.hash().asBytes()));
+        PluginDirectory.getDataDirectories().forEach(directory -> state.addDataDirectories(directory.toString()));
+        if (!state.getTruncationDigest().equals(request.getKnownTruncationDigest())) {
+            state.addAllTruncations(truncations);
+        }
+        if (request.getIncludeMembers()) {
+            state.addAllMembers(ClusterMembers.listMembers(metadata));
+        }
+        return state.build();
+    }
+
+    private static List<TruncationRecord> readTruncations(ClusterMetadata metadata) {
+        Map<UUID, TruncationRecord> truncations = new TreeMap<>();
+        for (KeyspaceMetadata keyspace : metadata.schema.getKeyspaces()) {
+            for (TableMetadata table : keyspace.tablesAndViews()) {
+                long truncatedAt = SystemKeyspace.getTruncatedAt(table.id);
+                if (truncatedAt != Long.MIN_VALUE) {
+                    truncations.put(
+                            table.id.asUUID(),
+                            TruncationRecord.newBuilder()
+                                    .setTableId(SchemaConverter.convertId(table.id))
+                                    .setTruncatedAtMillis(truncatedAt)
+                                    .build());
+                }
+            }
+        }
+        return List.copyOf(truncations.values());
+    }
+
+    /** Cassandra has no accessor for whether {@code nodetool rebuild} is streaming to this node. */
+    private static AtomicBoolean findRebuildFlag() {
+        try {
+            return (AtomicBoolean)
+                    FBUtilities.getProtectedField(Rebuild.class, "isRebuilding").get(null);
+        } catch (IllegalAccessException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package io.schemafence.plugin.snapshot;
+
+import io.schemafence.protocol.plugin.CallStatus;
+import io.schemafence.protocol.plugin.CreateSnapshotRequest;
+import io.schemafence.protocol.plugin.PinnedEntry;
+import io.schemafence.protocol.plugin.PinnedSnapshot;
+import io.schemafence.protocol.plugin.PluginException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.cassandra.schema.KeyspaceMetadata;
+import org.apache.cassandra.schema.TableMetadata;
+import org.jspecify.annotations.Nullable;
+
+/** The pins, table definitions and lease of one snapshot attempt. Thread-safe. */
+final class Snapshot {
+    private final CreateSnapshotRequest request;
+    private final CompletableFuture<PinnedSnapshot> result = new CompletableFuture<>();
+    private final Map<Long, Pin> pins = new LinkedHashMap<>();
+    private final Map<UUID, PinnedDefinition> definitions = new HashMap<>();
+    private final List<Runnable> endActions = new ArrayList<>();
+    private volatile long renewedAtNanos = System.nanoTime();
+    private volatile @Nullable PluginException endReason;
+
+    record PinnedDefinition(KeyspaceMetadata keyspace, TableMetadata table) {}
+
+    Snapshot(CreateSnapshotRequest request) {
+        this.request = request;
+    }
+
+    CreateSnapshotRequest getRequest() {
+        return request;
+    }
+
+    CompletableFuture<PinnedSnapshot> getResult() {
+        return result;
+    }
+
+    void renewLease() {
+        renewedAtNanos = System.nanoTime();
+    }
+
+    /** The lease does not run while the snapshot is being created. */
+    boolean isLeaseExpired() {
+        return result.isDone()
+                && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - renewedAtNanos) > request.getLeaseMillis();
+    }
+
+    /** Throws the reason for which the snapshot has ended, if it has. */
+    void checkActive() {
+        PluginException reason = endReason;
+        if (reason != null) {
+            throw reason;
+        }
+    }
+
+    /** Takes over the pins and empties {@code tablePins}, unless it throws. */
+    synchronized void addTable(PinnedDefinition definition, List<Pin> tablePins) {
+        checkActive();
+        definitions.put(definition.table().id.asUUID(), definition);
+        tablePins.forEach(pin -> pins.put(pin.handle(), pin));
+        tablePins.clear();
+    }
+
+    /** Runs {@code action} when the snapshot ends, or now if it has ended. */
+    synchronized void runAtEnd(Runnable action) {
+        if (endReason == null) {
+            endActions.add(action);
+        } else {
+            action.run();
+        }
+    }
+
+    synchronized List<Long> getHandles() {
+        checkActive();
+        return List.copyOf(pins.keySet());
+    }
+
+    synchronized List<PinnedDefinition> getDefinitions() {
+        checkActive();
+        return List.copyOf(definitions.values());
+    }
+
+    synchronized PinnedDefinition getDefinition(UUID tableId) {
+        return requireFound(definitions.get(tableId), "table", tableId);
+    }
+
+    synchronized PinnedEntry describeEntry(long handle) {
+        return requireFound(pins.get(handle), "pinned entry", handle).describeEntry();
+    }
+
+    synchronized void releaseEntry(long handle) {
+        Pin pin = pins.remove(handle);
+        if (pin != null) {
+            pin.release();
+        }
+    }
+
+    /** Releases everything. Later calls fail with the first {@code reason}. */
+    synchronized void end(PluginException reason) {
+        if (endReason == null) {
+            endReason = reason;
+            pins.values().forEach(Pin::release);
+            pins.clear();
+            definitions.clear();
+            endActions.forEach(Runnable::run);
+            endActions.clear();
+        }
+    }
+
+    private <T> T requireFound(@Nullable T value, String kind, Object key) {
+        checkActive();
+        if (value == null) {
+            throw new PluginException(
+                    CallStatus.Code.NOT_FOUND, "Snapshot %s has no %s %s".formatted(request.getAttemptId(), kind, key));
+        }
+        return value;
+    }
+}

@@ -1,0 +1,92 @@
+package io.schemafence.plugin.snapshot;
+
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import com.google.common.collect.MapMaker;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+import org.apache.cassandra.db.ColumnFamilyStore;
+import org.apache.cassandra.db.lifecycle.SSTableSet;
+import org.apache.cassandra.index.SecondaryIndexManager;
+import org.apache.cassandra.io.sstable.Component;
+import org.apache.cassandra.io.sstable.format.SSTableReader;
+import org.apache.cassandra.io.sstable.metadata.StatsMetadata;
+import org.apache.cassandra.schema.TableId;
+import org.apache.cassandra.utils.concurrent.Ref;
+
+/** Pins SSTables, and gives each the same handle for as long as none of its files changes. Thread-safe. */
+final class SstablePinner {
+    private static final Duration REFERENCE_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(1);
+    private static final String SAI_COMPONENT_PREFIX = "SAI";
+
+    /** By identity. Cassandra replaces the reader when it rewrites Summary.db. */
+    private final Map<SSTableReader, Revision> revisions =
+            new MapMaker().weakKeys().makeMap();
+
+    private final Interner<Set<Component>> componentSets = Interners.newWeakInterner();
+    private final LongSupplier handles;
+
+    /** Cassandra replaces {@code statistics} when it rewrites Statistics.db. */
+    private record Revision(long handle, StatsMetadata statistics, Set<Component> components) {}
+
+    SstablePinner(LongSupplier handles) {
+        this.handles = handles;
+    }
+
+    /** Adds to {@code pins} the complete SSTables of a table and its legacy indexes, each set as of one instant. */
+    void pinTable(ColumnFamilyStore table, List<Pin> pins) throws TimeoutException {
+        for (ColumnFamilyStore store : table.concatWithIndexes()) {
+            long deadlineNanos = System.nanoTime() + REFERENCE_TIMEOUT.toNanos();
+            while (!tryPinStore(table.metadata.id, store, pins)) {
+                if (System.nanoTime() - deadlineNanos > 0) {
+                    throw new TimeoutException(
+                            "A live SSTable stayed unavailable for " + REFERENCE_TIMEOUT.toSeconds() + " s");
+                }
+                LockSupport.parkNanos(RETRY_DELAY.toNanos());
+            }
+        }
+    }
+
+    /** Fails if a compaction has released an SSTable since the view was read. */
+    private boolean tryPinStore(TableId tableId, ColumnFamilyStore store, List<Pin> pins) {
+        String indexName = store.isIndex() ? SecondaryIndexManager.getIndexName(store) : "";
+        List<Pin> storePins = pins.subList(pins.size(), pins.size());
+        for (SSTableReader sstable : store.getTracker().getView().select(SSTableSet.CANONICAL)) {
+            long handle = getHandle(sstable);
+            Ref<SSTableReader> reference = sstable.tryRef();
+            if (reference == null) {
+                storePins.forEach(Pin::release);
+                storePins.clear();
+                return false;
+            }
+            storePins.add(new SstablePin(handle, tableId, indexName, reference));
+        }
+        return true;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private long getHandle(SSTableReader sstable) {
+        StatsMetadata statistics = sstable.getSSTableMetadata();
+        Set<Component> components = sstable.getComponents();
+        Revision known = revisions.get(sstable);
+        if (known != null
+                && known.statistics() == statistics
+                && known.components().equals(components)) {
+            return known.handle();
+        }
+        long handle = handles.getAsLong();
+        // Rebuilding an SAI index writes new files under the same names and leaves no trace in the reader.
+        if (components.stream().anyMatch(component -> component.name().startsWith(SAI_COMPONENT_PREFIX))) {
+            revisions.remove(sstable);
+        } else {
+            revisions.put(sstable, new Revision(handle, statistics, componentSets.intern(components)));
+        }
+        return handle;
+    }
+}
