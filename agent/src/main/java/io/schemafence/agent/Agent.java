@@ -5,6 +5,7 @@ import com.google.common.io.Closer;
 import io.grpc.Server;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.schemafence.agent.backup.NodeBackupService;
+import io.schemafence.agent.restore.NodeRestoreService;
 import io.schemafence.protocol.plugin.PluginClient;
 import io.schemafence.protocol.tls.MutualTls;
 import io.schemafence.repository.Repository;
@@ -79,6 +80,8 @@ public final class Agent implements AutoCloseable {
                 settings.minFreeBytes(),
                 settings.adaptiveRate());
         resources.register(backupService::close);
+        NodeRestoreService restoreService = new NodeRestoreService(store, plugin, pluginSocket);
+        resources.register(restoreService);
 
         InetSocketAddress address =
                 new InetSocketAddress(settings.listenAddress().orElse(null), settings.port());
@@ -87,6 +90,7 @@ public final class Agent implements AutoCloseable {
                 .permitKeepAliveTime(1, TimeUnit.SECONDS)
                 .permitKeepAliveWithoutCalls(true)
                 .addService(backupService)
+                .addService(restoreService)
                 .build();
         resources.register(server::shutdownNow);
         try {

@@ -17,6 +17,7 @@ import java.util.OptionalLong;
  * @param pluginSocket the socket of a plugin that was loaded with {@code -javaagent}; empty to find the node and attach
  * @param minFreeBytes the free space on a data volume below which a backup fails; empty for 2% of the volume, at most 20 GiB
  * @param adaptiveRate whether client latency controls the upload rate; if not, only the operator's cap does
+ * @param storagePort the node's {@code storage_port}, by which the agent finds the process to attach to
  */
 public record AgentSettings(
         Optional<InetAddress> listenAddress,
@@ -26,12 +27,36 @@ public record AgentSettings(
         Path stateDirectory,
         Optional<Path> pluginSocket,
         OptionalLong minFreeBytes,
-        boolean adaptiveRate) {
+        boolean adaptiveRate,
+        int storagePort) {
     public static final int DEFAULT_PORT = 8481;
+    public static final int DEFAULT_STORAGE_PORT = 7000;
 
     public AgentSettings {
         checkArgument(port >= 1 && port <= 65535, "port must be from 1 to 65535, but is %s", port);
         checkArgument(
                 minFreeBytes.orElse(0) >= 0, "minFreeBytes must not be negative, but is %s", minFreeBytes.orElse(0));
+    }
+
+    /** For a node with the default storage port. */
+    public AgentSettings(
+            Optional<InetAddress> listenAddress,
+            int port,
+            TlsFiles tls,
+            RepositorySettings repository,
+            Path stateDirectory,
+            Optional<Path> pluginSocket,
+            OptionalLong minFreeBytes,
+            boolean adaptiveRate) {
+        this(
+                listenAddress,
+                port,
+                tls,
+                repository,
+                stateDirectory,
+                pluginSocket,
+                minFreeBytes,
+                adaptiveRate,
+                DEFAULT_STORAGE_PORT);
     }
 }
