@@ -38,7 +38,7 @@ public final class SchemaConverter {
             new MapMaker().weakKeys().makeMap();
     private final Interner<TableOptions> options = Interners.newWeakInterner();
 
-    private record ConvertedKeyspace(KeyspaceDefinition definition, List<TableDefinition> tables) {}
+    record ConvertedKeyspace(KeyspaceDefinition definition, List<TableDefinition> tables) {}
 
     public ClusterSchema convertSchema(ClusterMetadata metadata) {
         return convertSchema(metadata, keyspace -> true);
@@ -82,7 +82,7 @@ public final class SchemaConverter {
         return new TableId(id.asUUID()).toBytes();
     }
 
-    private ConvertedKeyspace convertKeyspace(KeyspaceMetadata keyspace) {
+    ConvertedKeyspace convertKeyspace(KeyspaceMetadata keyspace) {
         return new ConvertedKeyspace(
                 KeyspaceConverter.convertKeyspace(keyspace),
                 Streams.stream(keyspace.tablesAndViews())

@@ -2,6 +2,7 @@ package io.schemafence.protocol.schema;
 
 import io.schemafence.protocol.format.Annotations;
 import io.schemafence.protocol.format.TableDefinition;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -32,6 +33,12 @@ public final class FillMark {
                                 table.getAnnotations().getComment()));
         encoded.getOptionsBuilder().putCompaction(ENABLED, "false");
         return encoded.build();
+    }
+
+    /** Returns the restore that a table's comment, as Cassandra stores it, names. */
+    public static Optional<String> findRestoreId(String comment) {
+        Matcher prefix = PREFIX.matcher(comment);
+        return prefix.lookingAt() ? Optional.of(prefix.group(1)) : Optional.empty();
     }
 
     /** The inverse of {@link #encode}. */

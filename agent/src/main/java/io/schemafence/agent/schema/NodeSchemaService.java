@@ -1,0 +1,73 @@
+package io.schemafence.agent.schema;
+
+import com.google.protobuf.Empty;
+import com.google.protobuf.MessageLite;
+import io.grpc.stub.StreamObserver;
+import io.schemafence.agent.backup.CallErrors;
+import io.schemafence.protocol.plugin.PluginClient;
+import io.schemafence.protocol.plugin.PluginMethod;
+import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
+import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
+import io.schemafence.protocol.schema.DescribeSchemaRequest;
+import io.schemafence.protocol.schema.Grants;
+import io.schemafence.protocol.schema.InspectTablesRequest;
+import io.schemafence.protocol.schema.NodeSchemaChangesGrpc;
+import io.schemafence.protocol.schema.ReadGrantsRequest;
+import io.schemafence.protocol.schema.RebuildViewsRequest;
+import io.schemafence.protocol.schema.ReserveTableCapacityRequest;
+import io.schemafence.protocol.schema.SchemaDescription;
+import io.schemafence.protocol.schema.SchemaMethods;
+import io.schemafence.protocol.schema.TableInspection;
+import java.time.Duration;
+
+/** Passes the calls of schema_change.proto to the plugin. */
+public final class NodeSchemaService extends NodeSchemaChangesGrpc.NodeSchemaChangesImplBase {
+    private static final Duration PLUGIN_TIMEOUT = Duration.ofMinutes(10);
+
+    private final PluginClient plugin;
+
+    public NodeSchemaService(PluginClient plugin) {
+        this.plugin = plugin;
+    }
+
+    @Override
+    public void describeSchema(DescribeSchemaRequest request, StreamObserver<SchemaDescription> observer) {
+        forwardCall(SchemaMethods.DESCRIBE_SCHEMA, request, observer);
+    }
+
+    @Override
+    public void applySchemaChanges(
+            ApplySchemaChangesRequest request, StreamObserver<ApplySchemaChangesResponse> observer) {
+        forwardCall(SchemaMethods.APPLY_SCHEMA_CHANGES, request, observer);
+    }
+
+    @Override
+    public void reserveTableCapacity(ReserveTableCapacityRequest request, StreamObserver<Empty> observer) {
+        forwardCall(SchemaMethods.RESERVE_TABLE_CAPACITY, request, observer);
+    }
+
+    @Override
+    public void inspectTables(InspectTablesRequest request, StreamObserver<TableInspection> observer) {
+        forwardCall(SchemaMethods.INSPECT_TABLES, request, observer);
+    }
+
+    @Override
+    public void rebuildViews(RebuildViewsRequest request, StreamObserver<Empty> observer) {
+        forwardCall(SchemaMethods.REBUILD_VIEWS, request, observer);
+    }
+
+    @Override
+    public void readGrants(ReadGrantsRequest request, StreamObserver<Grants> observer) {
+        forwardCall(SchemaMethods.READ_GRANTS, request, observer);
+    }
+
+    @Override
+    public void writeGrants(Grants request, StreamObserver<Empty> observer) {
+        forwardCall(SchemaMethods.WRITE_GRANTS, request, observer);
+    }
+
+    private <Q extends MessageLite, R extends MessageLite> void forwardCall(
+            PluginMethod<Q, R> method, Q request, StreamObserver<R> observer) {
+        CallErrors.answerCall(observer, () -> plugin.call(method, request, PLUGIN_TIMEOUT));
+    }
+}

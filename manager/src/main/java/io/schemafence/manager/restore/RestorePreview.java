@@ -1,0 +1,63 @@
+package io.schemafence.manager.restore;
+
+import io.schemafence.manager.restore.plan.Findings;
+import io.schemafence.manager.restore.plan.TableName;
+import io.schemafence.protocol.format.RestorePlan;
+import io.schemafence.protocol.format.RootManifest;
+import io.schemafence.protocol.format.TablePlan;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.HostId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What a restore would do.
+ *
+ * @param problems why it would be refused; empty if it can start
+ * @param sourceTokens by source host ID, the {@code initial_token} values that an own-files restore needs
+ */
+public record RestorePreview(
+        BackupId backupId,
+        List<Table> tables,
+        List<Node> nodes,
+        List<String> problems,
+        List<String> warnings,
+        Map<String, List<String>> sourceTokens) {
+
+    /** A table or view. Its action is {@code create}, {@code fill}, {@code replace}, {@code merge} or {@code build}. */
+    public record Table(String source, String target, String action) {}
+
+    /** A target node, with the estimated size of the data that it receives. */
+    public record Node(HostId hostId, String address, long downloadBytes, long freeBytes) {}
+
+    static RestorePreview describePlan(RootManifest root, RestorePlan plan, List<Node> nodes, Findings findings) {
+        List<Table> tables = new ArrayList<>();
+        for (TablePlan table : plan.getTablesList()) {
+            String source = new TableName(table.getSourceKeyspace(), table.getSourceName()).toString();
+            tables.add(new Table(
+                    source,
+                    TableName.of(table.getTarget()).toString(),
+                    table.getAction().name().toLowerCase(Locale.ROOT)));
+            table.getViewsList()
+                    .forEach(view ->
+                            tables.add(new Table(source, TableName.of(view).toString(), "build")));
+        }
+        Map<String, List<String>> tokens = new TreeMap<>();
+        root.getNodesList()
+                .forEach(saved -> tokens.put(
+                        HostId.fromBytes(saved.getNode().getHostId()).toString(),
+                        saved.getNode().getTokensList().stream()
+                                .map(String::valueOf)
+                                .toList()));
+        return new RestorePreview(
+                BackupId.parse(root.getBackupId()),
+                tables,
+                nodes,
+                findings.getProblems(),
+                findings.getWarnings(),
+                tokens);
+    }
+}

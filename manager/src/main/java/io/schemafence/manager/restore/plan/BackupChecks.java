@@ -1,0 +1,112 @@
+package io.schemafence.manager.restore.plan;
+
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.base.Splitter;
+import com.google.protobuf.ByteString;
+import io.schemafence.protocol.format.CoverageLevel;
+import io.schemafence.protocol.format.KeyspaceCoverage;
+import io.schemafence.protocol.format.SavedNode;
+import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.format.TableProblem;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.repository.catalog.Damage;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+
+/** Checks that the backup holds the selected tables whole, and in a form that the target reads. */
+final class BackupChecks {
+    private final RestoreSource source;
+    private final RestoreRequest request;
+    private final Findings findings;
+
+    BackupChecks(RestoreSource source, RestoreRequest request, Findings findings) {
+        this.source = source;
+        this.request = request;
+        this.findings = findings;
+    }
+
+    void checkCompatibility(RestoreTarget target) {
+        if (!source.root().getPartitioner().equals(target.schema().getPartitioner())) {
+            findings.addProblem("The backup's partitioner is " + source.root().getPartitioner()
+                    + ", but the target's is " + target.schema().getPartitioner());
+        }
+        for (SavedNode node : source.root().getNodesList()) {
+            target.cassandraVersions().stream()
+                    .filter(version ->
+                            Arrays.compare(parseRelease(version), parseRelease(node.getCassandraVersion())) < 0)
+                    .forEach(version -> findings.addProblem("The backup was written by Cassandra "
+                            + node.getCassandraVersion() + ", but the target runs the older " + version));
+        }
+    }
+
+    void checkTables(List<TableDefinition> tables) {
+        checkCoverage(tables.stream().map(TableDefinition::getKeyspace).collect(toSet()));
+        Set<ByteString> tableIds = tables.stream().map(TableDefinition::getId).collect(toSet());
+        source.root().getTableProblemsList().stream()
+                .filter(problem -> tableIds.contains(problem.getTableId()))
+                .forEach(this::checkProblem);
+        Damage damage = source.damage();
+        if (damage != null) {
+            Set<TableId> damagedIds = Set.copyOf(damage.tableIds());
+            findings.addWarning(
+                    "Backup " + source.id() + " is damaged; the restore fails if it needs a damaged object");
+            tables.stream()
+                    .filter(table -> damagedIds.contains(TableId.fromBytes(table.getId())))
+                    .forEach(table -> findings.addProblem("Table " + TableName.of(table)
+                            + " is damaged in this backup, whose damaged objects include "
+                            + damage.keys().get(0) + "; use another backup or --exclude it"));
+        }
+    }
+
+    private void checkCoverage(Set<String> keyspaces) {
+        for (KeyspaceCoverage coverage : source.root().getKeyspaceCoverageList()) {
+            List<String> affected = coverage.getKeyspacesList().stream()
+                    .filter(keyspaces::contains)
+                    .toList();
+            if (coverage.getLevel() == CoverageLevel.COVERAGE_LEVEL_INSUFFICIENT && !affected.isEmpty()) {
+                reportIncomplete(
+                        "The backup lacks a quorum of replicas of the keyspaces " + affected + " in the token ranges "
+                                + coverage.getRangesAtRiskList().stream()
+                                        .map(range -> "(" + range.getStart() + ", " + range.getEnd() + "]")
+                                        .collect(joining(", ")));
+            }
+        }
+    }
+
+    private void checkProblem(TableProblem problem) {
+        String description =
+                "Table " + new TableName(problem.getKeyspace(), problem.getTable()) + ": " + problem.getDetail();
+        if (problem.getKind() == TableProblem.Kind.HEADER_MISMATCH) {
+            // With a chosen schema, every header is checked again.
+            if (request.schemaFrom() == null) {
+                findings.addProblem(description);
+            }
+        } else if (problem.getPreventsRestore()) {
+            reportIncomplete(description);
+        } else if (request.hasOption(RestoreOption.OWN_FILES)) {
+            findings.addProblem(description + "; restore it without --own-files");
+        } else {
+            findings.addWarning(description);
+        }
+    }
+
+    private void reportIncomplete(String description) {
+        if (request.hasOption(RestoreOption.ALLOW_INCOMPLETE)) {
+            findings.addWarning(description);
+        } else {
+            findings.addProblem(description + "; --allow-incomplete restores what was saved");
+        }
+    }
+
+    /** Returns the major and minor version, which decide the SSTable format. */
+    private static int[] parseRelease(String version) {
+        return Splitter.onPattern("\\D+")
+                .splitToStream(version)
+                .limit(2)
+                .mapToInt(Integer::parseInt)
+                .toArray();
+    }
+}

@@ -1,0 +1,29 @@
+package io.schemafence.manager.restore.plan;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+
+/** The explicit choices of a restore. The string form is the name in the API. */
+public enum RestoreOption {
+    /** Drops existing target tables, after backing them up and staging their replacements. */
+    REPLACE,
+    /** Replaces without that backup, as a cluster must that cannot back up to the repository. */
+    SKIP_SAFETY_BACKUP,
+    /** Writes nothing to the repository, so the backup is not pinned and no other manager can resume. */
+    READ_ONLY,
+    SCHEMA_ONLY,
+    /** Also restores tables that were dropped during the backup, in place of newer tables with their names. */
+    DROPPED,
+    /** Merges the saved roles and grants into the target's. */
+    ROLES,
+    /** Restores tables that may lack acknowledged writes. */
+    ALLOW_INCOMPLETE,
+    /** Gives each node only the files of the source node with its tokens, without reconciling replicas. */
+    OWN_FILES;
+
+    @JsonValue
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,165 @@
+package io.schemafence.manager.restore.plan;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import io.schemafence.manager.restore.plan.SourceSelection.SelectedTable;
+import io.schemafence.protocol.format.ColumnDefinition;
+import io.schemafence.protocol.format.KeyspaceDefinition;
+import io.schemafence.protocol.format.RestorePlan;
+import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.format.TablePlan;
+import io.schemafence.protocol.format.TablePlan.Action;
+import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.repository.cql.SystemKeyspaces;
+import io.schemafence.repository.schema.TypeCompatibility;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.IntStream;
+
+/** Decides what happens to each selected keyspace and table on the target. */
+public final class RestorePlanner {
+    private final RestoreId id;
+    private final RestoreRequest request;
+    private final RestoreTarget target;
+    private final SchemaIndex targetSchema;
+    private final Findings findings;
+
+    public RestorePlanner(RestoreId id, RestoreRequest request, RestoreTarget target, Findings findings) {
+        this.id = id;
+        this.request = request;
+        this.target = target;
+        this.findings = findings;
+        targetSchema = new SchemaIndex(target.schema());
+    }
+
+    /** Returns the plan, which must not run if a problem was found. */
+    public RestorePlan planRestore(RestoreSource source, SourceSelection selection) {
+        RestorePlan.Builder plan = RestorePlan.newBuilder()
+                .setRootManifest(source.rootReference())
+                .addAllNodes(target.nodes())
+                .setSchemaOnly(request.hasOption(RestoreOption.SCHEMA_ONLY))
+                .setSafetyBackup(!request.hasOption(RestoreOption.SKIP_SAFETY_BACKUP));
+        selection.getKeyspaces().forEach(keyspace -> plan.addKeyspaces(planKeyspace(keyspace)));
+        selection.getTables().forEach(table -> plan.addTables(planTable(table)));
+        if (!plan.getSchemaOnly()) {
+            BackupChecks checks = new BackupChecks(source, request, findings);
+            checks.checkCompatibility(target);
+            checks.checkTables(selection.getSourceTables());
+        }
+        if (request.hasOption(RestoreOption.OWN_FILES)) {
+            plan.putAllOnlySources(
+                    OwnFilesMatching.matchNodes(source.root(), target.nodes(), request.datacenters(), findings));
+            checkReplicationIsUnchanged(new SchemaIndex(source.schema()), plan.build());
+        }
+        return plan.build();
+    }
+
+    private KeyspaceDefinition planKeyspace(KeyspaceDefinition saved) {
+        KeyspaceDefinition planned = saved.toBuilder()
+                .clearReplication()
+                .putAllReplication(ReplicationMapping.mapReplication(saved, request))
+                .build();
+        Optional<KeyspaceDefinition> existing = targetSchema.findKeyspace(saved.getName());
+        if (existing.isEmpty()) {
+            ReplicationMapping.checkDatacenters(planned, target.nodes(), findings);
+            return planned;
+        }
+        Map<String, String> replication = existing.get().getReplicationMap();
+        KeyspaceMembers.checkCompatibility(saved, existing.get(), findings);
+        if (!replication.equals(planned.getReplicationMap())) {
+            findings.addWarning("Keyspace " + saved.getName() + " exists, and keeps its replication " + replication);
+        }
+        return saved.toBuilder()
+                .clearReplication()
+                .putAllReplication(replication)
+                .build();
+    }
+
+    private void checkReplicationIsUnchanged(SchemaIndex sourceSchema, RestorePlan plan) {
+        Map<String, KeyspaceDefinition> keyspaces =
+                Maps.uniqueIndex(plan.getKeyspacesList(), KeyspaceDefinition::getName);
+        for (TablePlan table : plan.getTablesList()) {
+            Map<String, String> expected = ReplicationMapping.renameDatacenters(
+                    sourceSchema.findKeyspace(table.getSourceKeyspace()).orElseThrow(), request.datacenters());
+            String keyspace = table.getTarget().getKeyspace();
+            if (!keyspaces
+                    .getOrDefault(keyspace, KeyspaceDefinition.getDefaultInstance())
+                    .getReplicationMap()
+                    .equals(expected)) {
+                findings.addProblem(
+                        "--own-files needs keyspace " + keyspace + " to have the source's replication " + expected);
+            }
+        }
+    }
+
+    private TablePlan planTable(SelectedTable selected) {
+        TableDefinition saved = selected.target();
+        TablePlan.Builder plan = TablePlan.newBuilder()
+                .setSourceId(saved.getId())
+                .setSourceKeyspace(selected.source().getKeyspace())
+                .setSourceName(selected.source().getName())
+                .setTarget(assignTargetId(saved));
+        selected.views().forEach(view -> plan.addViews(assignTargetId(view)));
+        targetSchema.findTable(TableName.of(saved)).ifPresent(existing -> {
+            if (existing.hasView()) {
+                findings.addProblem(
+                        TableName.of(existing) + " is a materialized view on the target; drop it, or use --rename");
+            } else if (target.runningRestoreIds().contains(existing.getFillingRestoreId())) {
+                findings.addProblem(
+                        "Table " + TableName.of(existing) + " is being filled by " + existing.getFillingRestoreId());
+            } else if (SystemKeyspaces.contains(existing.getKeyspace())) {
+                plan.setAction(Action.MERGE).getTargetBuilder().setId(existing.getId());
+            } else if (request.hasOption(RestoreOption.REPLACE)) {
+                plan.setAction(Action.REPLACE).setReplacedId(existing.getId());
+                warnOfLostViews(existing, selected.views());
+            } else {
+                plan.setAction(Action.FILL).getTargetBuilder().setId(existing.getId());
+                checkSameColumns(saved, existing);
+            }
+        });
+        return plan.build();
+    }
+
+    /** Source IDs derive from an epoch and repeat across clusters, so each restore derives its own. */
+    private TableDefinition assignTargetId(TableDefinition table) {
+        ByteString targetId =
+                new TableId(UUID.nameUUIDFromBytes((id + "/" + TableName.of(table)).getBytes(UTF_8))).toBytes();
+        return table.toBuilder().setId(targetId).clearFillingRestoreId().build();
+    }
+
+    private void warnOfLostViews(TableDefinition replaced, List<TableDefinition> restoredViews) {
+        List<TableName> restoredNames =
+                restoredViews.stream().map(TableName::of).toList();
+        targetSchema.getViews(TableName.of(replaced)).stream()
+                .map(TableName::of)
+                .filter(name -> !restoredNames.contains(name))
+                .forEach(name ->
+                        findings.addWarning("View " + name + " is dropped with its base table, and is not restored"));
+    }
+
+    /** Column drops must be equal too: a later one would hide restored values. */
+    private void checkSameColumns(TableDefinition saved, TableDefinition existing) {
+        boolean isSame = saved.getFlagsList().equals(existing.getFlagsList())
+                && saved.getDroppedColumnsList().equals(existing.getDroppedColumnsList())
+                && saved.getColumnsCount() == existing.getColumnsCount()
+                && IntStream.range(0, saved.getColumnsCount())
+                        .allMatch(index -> canHold(existing.getColumns(index), saved.getColumns(index)));
+        if (!isSame) {
+            findings.addProblem("Table " + TableName.of(existing)
+                    + " exists with a conflicting definition: its columns, masks or dropped columns"
+                    + " differ from the backup's; use --replace or --rename");
+        }
+    }
+
+    private static boolean canHold(ColumnDefinition existing, ColumnDefinition saved) {
+        return existing.getName().equals(saved.getName())
+                && existing.getKind() == saved.getKind()
+                && (existing.hasMask() || !saved.hasMask())
+                && TypeCompatibility.describesKey(existing.getType(), saved.getType());
+    }
+}

@@ -1,0 +1,82 @@
+package io.schemafence.manager.restore.plan;
+
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.selection.TableSelection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an operator asks a restore to do.
+ *
+ * @param backup a backup ID, or {@code latest}
+ * @param renames from {@code keyspace} to {@code keyspace}, or from {@code keyspace.table} to {@code keyspace.table}
+ * @param datacenters from the source's datacenter names to the target's, for the keyspaces that are created
+ * @param replication if not empty, the replication factor per target datacenter of every keyspace that is created
+ * @param schemaFrom for a data-only backup: {@code newest}, {@code target} or a host ID
+ */
+public record RestoreRequest(
+        String backup,
+        List<String> includes,
+        List<String> excludes,
+        Map<String, String> renames,
+        Map<String, String> datacenters,
+        Map<String, Integer> replication,
+        @Nullable String schemaFrom,
+        Set<RestoreOption> options) {
+    public static final String LATEST_BACKUP = "latest";
+    public static final String NEWEST_SCHEMA = "newest";
+    public static final String TARGET_SCHEMA = "target";
+
+    private static final Pattern SCHEMA_CHOICE = Pattern.compile(
+            NEWEST_SCHEMA + "|" + TARGET_SCHEMA + "|\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+    private static final Pattern RENAME = Pattern.compile("\\w+=\\w+|\\w+\\.\\w+=\\w+\\.\\w+");
+
+    public RestoreRequest {
+        if (!backup.equals(LATEST_BACKUP)) {
+            backup = BackupId.parse(backup).value();
+        }
+        TableSelection selection = new TableSelection(includes, excludes);
+        includes = selection.includes();
+        excludes = selection.excludes();
+        renames = Map.copyOf(renames);
+        datacenters = Map.copyOf(datacenters);
+        replication = Map.copyOf(replication);
+        options = Set.copyOf(options);
+        renames.forEach(
+                (from, to) -> requireArgument(
+                        RENAME.matcher(from + "=" + to).matches(),
+                        "rename " + from + "=" + to
+                                + " must be KEYSPACE=KEYSPACE or KEYSPACE.TABLE=KEYSPACE.TABLE, in letters, digits and underscores"));
+        replication.forEach((datacenter, factor) -> requireArgument(
+                factor > 0, "replication of datacenter " + datacenter + " must be positive, but is " + factor));
+        requireArgument(
+                Set.copyOf(datacenters.values()).size() == datacenters.size(),
+                "datacenters " + datacenters + " maps two datacenters to one; set the replication instead");
+        requireArgument(
+                schemaFrom == null || SCHEMA_CHOICE.matcher(schemaFrom).matches(),
+                "schema-from must be newest, target or a host ID, but is '" + schemaFrom + "'");
+        requireArgument(
+                !options.contains(RestoreOption.SKIP_SAFETY_BACKUP) || options.contains(RestoreOption.REPLACE),
+                "skip-safety-backup applies only to replace");
+        requireArgument(
+                !options.containsAll(Set.of(RestoreOption.SCHEMA_ONLY, RestoreOption.ROLES)),
+                "roles are rows of system_auth, which schema-only does not restore");
+    }
+
+    public boolean hasOption(RestoreOption option) {
+        return options.contains(option);
+    }
+
+    public TableSelection toSelection() {
+        return new TableSelection(includes, excludes);
+    }
+
+    private static void requireArgument(boolean condition, String message) {
+        if (!condition) {
+            throw new IllegalArgumentException(message);
+        }
+    }
+}

@@ -1,0 +1,155 @@
+package io.schemafence.manager.restore.plan;
+
+import io.schemafence.protocol.format.IndexDefinition;
+import io.schemafence.protocol.format.KeyspaceDefinition;
+import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.format.TablePlan;
+import io.schemafence.protocol.format.TablePlan.Action;
+import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.protocol.schema.FillMark;
+import io.schemafence.protocol.schema.SchemaChange;
+import io.schemafence.protocol.schema.SchemaChange.Precondition;
+import io.schemafence.repository.cql.KeyspaceStatements;
+import io.schemafence.repository.cql.TableStatements;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Computes the schema change that each step of a restore still needs, given the target's schema. A step that is done
+ * needs none, which is what makes a restore resumable. Every change of a table carries a precondition, so one that
+ * arrives late is skipped.
+ */
+public final class SchemaSteps {
+    private final RestoreId id;
+    private final SchemaIndex current;
+
+    public SchemaSteps(RestoreId id, SchemaIndex current) {
+        this.id = id;
+        this.current = current;
+    }
+
+    public Optional<SchemaChange> createKeyspace(KeyspaceDefinition keyspace) {
+        Optional<KeyspaceDefinition> existing = current.findKeyspace(keyspace.getName());
+        List<String> statements =
+                new ArrayList<>(existing.isPresent() ? List.of() : KeyspaceStatements.renderCreation(keyspace));
+        statements.addAll(KeyspaceStatements.renderMembers(
+                KeyspaceMembers.subtractPresent(keyspace, existing.orElse(KeyspaceDefinition.getDefaultInstance()))));
+        return withStatements(SchemaChange.newBuilder().setKeyspace(keyspace.getName()), statements);
+    }
+
+    /** Drops the planned table ID with its views, and never another table of that name. */
+    public Optional<SchemaChange> dropReplacedTable(TablePlan plan) {
+        TableName name = TableName.of(plan.getTarget());
+        return current.findTable(name)
+                .filter(table -> table.getId().equals(plan.getReplacedId()))
+                .flatMap(table -> {
+                    List<String> statements = new ArrayList<>();
+                    current.getViews(name).forEach(view -> statements.add(TableStatements.renderDrop(view)));
+                    statements.add(TableStatements.renderDrop(table));
+                    return withStatements(guardTable(table, Precondition.SAME_TABLE_ID), statements);
+                });
+    }
+
+    /** Creates the table, or completes its creation, or takes an existing one; in each case marked as being filled. */
+    public Optional<SchemaChange> createTable(TablePlan plan) {
+        if (plan.getAction() != Action.FILL
+                && current.findTable(TableName.of(plan.getTarget())).isEmpty()) {
+            return createAbsentTable(plan);
+        }
+        TableDefinition table = getPlannedTable(plan);
+        List<String> statements = new ArrayList<>();
+        if (!table.getFillingRestoreId().equals(id.value())) {
+            statements.add(TableStatements.renderCommentAndCompaction(markTable(table)));
+        }
+        if (plan.getAction() != Action.FILL) {
+            statements.addAll(TableStatements.renderRemainingCreation(table, plan.getTarget()));
+        }
+        return withStatements(guardTable(table, Precondition.SAME_DEFINITION), statements);
+    }
+
+    public Optional<SchemaChange> createIndexesAndViews(TablePlan plan) {
+        TableDefinition table = getPlannedTable(plan);
+        TableDefinition.Builder missing = plan.getTarget().toBuilder().clearIndexes();
+        plan.getTarget().getIndexesList().stream()
+                .filter(index -> !hasEquivalentIndex(table, index))
+                .forEach(missing::addIndexes);
+        table.getTriggersMap().keySet().forEach(missing::removeTriggers);
+        List<TableName> existingViews = current.getViews(TableName.of(table)).stream()
+                .map(TableName::of)
+                .toList();
+        return createDependents(
+                missing.build(),
+                plan.getViewsList().stream()
+                        .filter(view -> !existingViews.contains(TableName.of(view)))
+                        .toList());
+    }
+
+    /** Removes the mark, which turns compaction on. */
+    public Optional<SchemaChange> unmarkTable(TablePlan plan) {
+        TableDefinition table = getPlannedTable(plan);
+        return table.getFillingRestoreId().equals(id.value())
+                ? withStatements(
+                        guardTable(table, Precondition.SAME_DEFINITION),
+                        List.of(TableStatements.renderCommentAndCompaction(table)))
+                : Optional.empty();
+    }
+
+    /** Returns the changes of all steps for a restore that has not started, for validation by the target. */
+    public List<SchemaChange> listAllChanges(TablePlan plan) {
+        List<Optional<SchemaChange>> changes = switch (plan.getAction()) {
+            case CREATE, REPLACE ->
+                List.of(
+                        dropReplacedTable(plan),
+                        createAbsentTable(plan),
+                        createDependents(plan.getTarget(), plan.getViewsList()));
+            case FILL -> List.of(createIndexesAndViews(plan));
+            case MERGE, UNRECOGNIZED -> List.of();
+        };
+        return changes.stream().flatMap(Optional::stream).toList();
+    }
+
+    private Optional<SchemaChange> createAbsentTable(TablePlan plan) {
+        return withStatements(
+                guardTable(plan.getTarget(), Precondition.TABLE_ABSENT),
+                TableStatements.renderCreation(markTable(plan.getTarget())));
+    }
+
+    private static Optional<SchemaChange> createDependents(TableDefinition table, List<TableDefinition> views) {
+        List<String> statements = new ArrayList<>(TableStatements.renderIndexesAndTriggers(table));
+        views.forEach(view -> statements.addAll(TableStatements.renderCreation(view)));
+        return withStatements(guardTable(table, Precondition.SAME_TABLE_ID), statements);
+    }
+
+    private TableDefinition getPlannedTable(TablePlan plan) {
+        TableName name = TableName.of(plan.getTarget());
+        return current.findTable(name)
+                .filter(table -> table.getId().equals(plan.getTarget().getId()))
+                .orElseThrow(() -> new TargetChangedException(
+                        "Another client dropped or created table " + name + " during the restore"));
+    }
+
+    private TableDefinition markTable(TableDefinition table) {
+        return FillMark.encode(table.toBuilder().setFillingRestoreId(id.value()).build());
+    }
+
+    private static boolean hasEquivalentIndex(TableDefinition table, IndexDefinition index) {
+        return table.getIndexesList().stream()
+                .anyMatch(existing -> existing.getOptionsMap().equals(index.getOptionsMap()));
+    }
+
+    private static SchemaChange.Builder guardTable(TableDefinition table, Precondition precondition) {
+        SchemaChange.Builder change = SchemaChange.newBuilder()
+                .setKeyspace(table.getKeyspace())
+                .setTableName(table.getName())
+                .setTableId(table.getId())
+                .setPrecondition(precondition);
+        return precondition == Precondition.SAME_DEFINITION ? change.setExpectedDefinition(table) : change;
+    }
+
+    private static Optional<SchemaChange> withStatements(SchemaChange.Builder change, List<String> statements) {
+        return statements.isEmpty()
+                ? Optional.empty()
+                : Optional.of(change.addAllStatements(statements).build());
+    }
+}

@@ -1,0 +1,168 @@
+package io.schemafence.manager.restore.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.ClusterSchema;
+import io.schemafence.protocol.format.CoverageLevel;
+import io.schemafence.protocol.format.KeyspaceDefinition;
+import io.schemafence.protocol.format.RestorePlan;
+import io.schemafence.protocol.format.RingNode;
+import io.schemafence.protocol.format.RootManifest;
+import io.schemafence.protocol.format.SavedNode;
+import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.format.TablePlan;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.schema.SchemaChange;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class RestorePlannerTest {
+    private static final RestoreId ID = RestoreId.parse("restore-20270108T030000Z-000001");
+    private static final BackupId BACKUP_ID = BackupId.parse("20270108T020000Z-000001");
+    private static final TableDefinition ORDERS = createTable("orders", 1);
+    private static final TableDefinition ITEMS = createTable("items", 2);
+
+    private final RootManifest.Builder root = RootManifest.newBuilder()
+            .setCoverage(CoverageLevel.COVERAGE_LEVEL_ALL)
+            .addNodes(SavedNode.newBuilder().setNode(createNode(1, "a", 10)).setCassandraVersion("6.0-alpha2"))
+            .addNodes(SavedNode.newBuilder().setNode(createNode(2, "b", 20)).setCassandraVersion("6.0-alpha2"));
+    private List<RingNode> targetNodes = List.of(createNode(1, "y", 20), createNode(2, "x", 10));
+    private Findings findings = new Findings();
+
+    @Test
+    void tableThatTheBackupExcludedIsNeitherCreatedNorReplaced() {
+        root.addExcludes("shop.items");
+
+        assertThat(planRestore(createRequest(List.of(), Map.of(), RestoreOption.REPLACE), ITEMS)
+                        .getTablesList())
+                .map(TablePlan::getSourceName)
+                .containsExactly("orders");
+        planRestore(createRequest(List.of("shop.items"), Map.of()));
+        assertThat(findings.getProblems()).singleElement().asString().contains("matches no table");
+    }
+
+    @Test
+    void oneTablesProblemDoesNotStopTheOthers() {
+        root.addTableProblemsBuilder()
+                .setTableId(ITEMS.getId())
+                .setKeyspace("shop")
+                .setTable("items")
+                .setDetail("is not whole")
+                .setPreventsRestore(true);
+
+        planRestore(createRequest(List.of(), Map.of()));
+        assertThat(findings.getProblems()).singleElement().asString().contains("shop.items: is not whole");
+        planRestore(createRequest(List.of("shop.orders"), Map.of()));
+        assertThat(findings.getProblems()).isEmpty();
+    }
+
+    @Test
+    void collidingAndUnusedRenamesAreRefused() {
+        planRestore(createRequest(List.of(), Map.of("shop.orders", "shop.items", "shpo", "copy")));
+
+        assertThat(findings.getProblems())
+                .hasSize(2)
+                .anyMatch(problem -> problem.contains("restored as shop.items"))
+                .anyMatch(problem -> problem.contains("shpo"));
+        assertThatThrownBy(() -> createRequest(List.of(), Map.of("shop", "shop.copy")))
+                .hasMessageContaining("KEYSPACE=KEYSPACE");
+    }
+
+    @Test
+    void newerCassandraAndAnotherPartitionerAreRefused() {
+        root.setPartitioner("RandomPartitioner").getNodesBuilder(0).setCassandraVersion("6.10.1");
+
+        planRestore(createRequest(List.of(), Map.of()));
+
+        assertThat(findings.getProblems())
+                .hasSize(2)
+                .anyMatch(problem -> problem.contains("6.10.1"))
+                .anyMatch(problem -> problem.contains("RandomPartitioner"));
+    }
+
+    @Test
+    void ownFilesPairsNodesByTokensAndNeedsTheSameRackGrouping() {
+        RestoreRequest request = createRequest(List.of(), Map.of(), RestoreOption.OWN_FILES);
+
+        assertThat(planRestore(request).getOnlySourcesMap())
+                .containsEntry(new UUID(0, 1).toString(), new UUID(0, 2).toString());
+        assertThat(findings.getProblems()).isEmpty();
+        targetNodes = List.of(createNode(1, "x", 20), createNode(2, "x", 10));
+        planRestore(request);
+        assertThat(findings.getProblems()).singleElement().asString().contains("racks");
+    }
+
+    @Property(seed = "1")
+    void replacementDropsOnlyThePlannedTableId(@ForAll byte plannedId, @ForAll byte currentId) {
+        TablePlan plan = planRestore(
+                        createRequest(List.of("shop.orders"), Map.of(), RestoreOption.REPLACE),
+                        createTable("orders", plannedId))
+                .getTables(0);
+
+        assertThat(createSteps(plan.getTarget()).dropReplacedTable(plan)).isEmpty();
+        assertThat(createSteps(createTable("orders", currentId)).dropReplacedTable(plan).stream())
+                .hasSize(plannedId == currentId ? 1 : 0)
+                .allMatch(change -> change.getPrecondition() == SchemaChange.Precondition.SAME_TABLE_ID
+                        && change.getTableId().equals(plan.getReplacedId()));
+    }
+
+    @Test
+    void tableThatAnotherClientCreatedAfterPlanningIsNeverFilled() {
+        TablePlan plan =
+                planRestore(createRequest(List.of("shop.orders"), Map.of())).getTables(0);
+
+        assertThatThrownBy(() -> createSteps(ORDERS).createTable(plan)).isInstanceOf(TargetChangedException.class);
+    }
+
+    private RestorePlan planRestore(RestoreRequest request, TableDefinition... targetTables) {
+        findings = new Findings();
+        RestoreSource source = new RestoreSource(
+                BACKUP_ID, BlobReference.getDefaultInstance(), root.build(), createSchema(ITEMS, ORDERS), null);
+        RestoreTarget target =
+                new RestoreTarget(createSchema(targetTables), targetNodes, Set.of("6.0-alpha2"), Set.of());
+        return new RestorePlanner(ID, request, target, findings)
+                .planRestore(source, new SourceSelection(source, request, findings));
+    }
+
+    private static SchemaSteps createSteps(TableDefinition current) {
+        return new SchemaSteps(ID, new SchemaIndex(createSchema(current)));
+    }
+
+    private static RestoreRequest createRequest(
+            List<String> includes, Map<String, String> renames, RestoreOption... options) {
+        return new RestoreRequest("latest", includes, List.of(), renames, Map.of(), Map.of(), null, Set.of(options));
+    }
+
+    private static ClusterSchema createSchema(TableDefinition... tables) {
+        return ClusterSchema.newBuilder()
+                .addKeyspaces(KeyspaceDefinition.newBuilder().setName("shop"))
+                .addAllTables(List.of(tables))
+                .build();
+    }
+
+    private static TableDefinition createTable(String name, int id) {
+        return TableDefinition.newBuilder()
+                .setKeyspace("shop")
+                .setName(name)
+                .setId(new TableId(new UUID(0, id)).toBytes())
+                .build();
+    }
+
+    private static RingNode createNode(int id, String rack, long token) {
+        return RingNode.newBuilder()
+                .setHostId(new HostId(new UUID(0, id)).toBytes())
+                .setRack(rack)
+                .addTokens(token)
+                .build();
+    }
+}

@@ -1,0 +1,96 @@
+package io.schemafence.plugin.schema;
+
+import io.schemafence.protocol.schema.SchemaChange;
+import java.util.List;
+import org.apache.cassandra.config.CassandraRelevantProperties;
+import org.apache.cassandra.exceptions.ExceptionCode;
+import org.apache.cassandra.schema.Keyspaces;
+import org.apache.cassandra.schema.SchemaTransformation;
+import org.apache.cassandra.tcm.ClusterMetadata;
+import org.apache.cassandra.tcm.ClusterMetadataService;
+import org.apache.cassandra.tcm.Transformation;
+import org.apache.cassandra.tcm.transformations.AlterSchema;
+import org.apache.cassandra.tcm.transformations.ForceSnapshot;
+
+/**
+ * Commits many schema changes as one log entry that holds the whole cluster metadata.
+ *
+ * <p>This cannot revert a concurrent change. The new metadata is derived from that of epoch {@code n} and carries epoch
+ * {@code n + 1}. Cassandra appends an entry at the epoch that its result carries, with a Paxos {@code INSERT IF NOT
+ * EXISTS}. So the entry is either the direct successor of the metadata that it was derived from, or is not committed.
+ * See journal/bulk-schema-creation.md.
+ */
+final class BulkCommit {
+    private static final int MAX_ATTEMPT_COUNT = 5;
+
+    private final SerializationCheck serializationCheck = new SerializationCheck();
+
+    /** Returns false if the changes are not known to be committed, and the caller must commit them one by one. */
+    boolean tryCommit(List<SchemaChange> changes) {
+        SchemaDraft draft = null;
+        for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+            if (draft == null || !draft.isApplicableTo(ClusterMetadata.current())) {
+                draft = new SchemaDraft(ClusterMetadata.current());
+                changes.forEach(draft::applyChange);
+            }
+            if (draft.isUnchanged()) {
+                return true;
+            }
+            ClusterMetadata base = ClusterMetadata.current();
+            if (!draft.isApplicableTo(base)) {
+                continue;
+            }
+            Transformation.Result result = new AlterSchema(new FixedSchema(draft.buildKeyspaces(base))).execute(base);
+            if (result.isRejected() || !isSafeAsSnapshot(result.success().metadata)) {
+                return false;
+            }
+            if (commitSuccessor(result.success().metadata)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * A lagging node skips the entries before a snapshot, which Accord and range movements must observe. With
+     * {@code cassandra.unsafesystem}, a node that crashes after a snapshot entry cannot start.
+     */
+    private boolean isSafeAsSnapshot(ClusterMetadata metadata) {
+        return !metadata.schema.hasAccordKeyspaces()
+                && !ClusterMetadata.current().schema.hasAccordKeyspaces()
+                && metadata.inProgressSequences.isEmpty()
+                && !CassandraRelevantProperties.UNSAFE_SYSTEM.getBoolean()
+                && serializationCheck.isLossless(metadata);
+    }
+
+    private static boolean commitSuccessor(ClusterMetadata successor) {
+        return ClusterMetadataService.instance()
+                .commit(new SuccessorSnapshot(successor), metadata -> true, (code, reason) -> false);
+    }
+
+    /** Gives up as soon as its epoch is taken; a plain snapshot would retry that epoch until the commit timeout. */
+    private static final class SuccessorSnapshot extends ForceSnapshot {
+        SuccessorSnapshot(ClusterMetadata successor) {
+            super(successor);
+        }
+
+        @Override
+        public Result execute(ClusterMetadata previous) {
+            return baseState.epoch.isDirectlyAfter(previous.epoch)
+                    ? super.execute(previous)
+                    : new Rejected(ExceptionCode.INVALID, "Another change was committed at " + baseState.epoch);
+        }
+    }
+
+    private record FixedSchema(Keyspaces keyspaces) implements SchemaTransformation {
+        @Override
+        public Keyspaces apply(ClusterMetadata metadata) {
+            return keyspaces;
+        }
+
+        @Override
+        public boolean compatibleWith(ClusterMetadata metadata) {
+            return true;
+        }
+    }
+}

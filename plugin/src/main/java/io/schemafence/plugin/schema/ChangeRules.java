@@ -1,0 +1,51 @@
+package io.schemafence.plugin.schema;
+
+import io.schemafence.protocol.schema.SchemaChange;
+import org.apache.cassandra.cql3.QueryProcessor;
+import org.apache.cassandra.cql3.statements.schema.AlterSchemaStatement;
+import org.apache.cassandra.exceptions.InvalidRequestException;
+import org.apache.cassandra.schema.SchemaConstants;
+import org.apache.cassandra.schema.TableMetadata;
+import org.apache.cassandra.service.ClientState;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a schema change may run, whichever way it is then committed. */
+final class ChangeRules {
+    private static final SchemaConverter CONVERTER = new SchemaConverter();
+
+    private ChangeRules() {}
+
+    /** Evaluates the precondition against {@code table}, which now has the change's table name. */
+    static boolean isPreconditionTrue(SchemaChange change, @Nullable TableMetadata table) {
+        return switch (change.getPrecondition()) {
+            case NONE -> true;
+            case TABLE_ABSENT -> table == null;
+            case SAME_TABLE_ID ->
+                table != null && SchemaConverter.convertId(table.id).equals(change.getTableId());
+            case SAME_DEFINITION ->
+                table != null && CONVERTER.convertTable(table).equals(change.getExpectedDefinition());
+            case UNRECOGNIZED ->
+                throw new IllegalArgumentException("Unknown precondition " + change.getPreconditionValue());
+        };
+    }
+
+    /** Parses and validates {@code cql}, which must be DDL on the change's keyspace, and that no system keyspace. */
+    static AlterSchemaStatement prepareStatement(SchemaChange change, String cql) {
+        ClientState client = ClientState.forInternalCalls();
+        if (!(QueryProcessor.getStatement(cql, client) instanceof AlterSchemaStatement statement)
+                || !statement.keyspace().equals(change.getKeyspace())
+                || SchemaConstants.isSystemKeyspace(change.getKeyspace())) {
+            throw new InvalidRequestException(
+                    "Not a schema change of the user keyspace " + change.getKeyspace() + ": " + cql);
+        }
+        statement.validate(client);
+        return statement;
+    }
+
+    static String describeRejection(SchemaChange change, RuntimeException cause) {
+        String subject = change.getTableName().isEmpty()
+                ? "keyspace " + change.getKeyspace()
+                : "table " + change.getKeyspace() + "." + change.getTableName();
+        return "The target rejects " + subject + ": " + cause.getMessage();
+    }
+}

@@ -1,0 +1,86 @@
+package io.schemafence.plugin.schema;
+
+import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
+import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
+import io.schemafence.protocol.schema.SchemaChange;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.cassandra.exceptions.RequestValidationException;
+import org.apache.cassandra.tcm.ClusterMetadata;
+
+/** Validates or commits the schema changes of a restore. Thread-safe. */
+final class SchemaChanges {
+    /** A bulk entry sends the whole metadata to every node, which a few statements do not justify. */
+    private static final int MIN_BULK_STATEMENT_COUNT = 16;
+    /** Bounds the duration of a request whose changes are committed one statement at a time. */
+    private static final int MAX_INDIVIDUAL_CHANGE_COUNT = 100;
+
+    private final BulkCommit bulkCommit = new BulkCommit();
+
+    ApplySchemaChangesResponse applyChanges(ApplySchemaChangesRequest request) {
+        List<String> rejections = request.getDryRun()
+                ? validateChanges(request.getChangesList())
+                : commitChanges(request.getChangesList());
+        return ApplySchemaChangesResponse.newBuilder()
+                .addAllRejections(rejections)
+                .build();
+    }
+
+    static void requireCmsMember() {
+        if (!ClusterMetadata.current().isCMSMember()) {
+            throw new IllegalStateException(
+                    "This node is not a CMS member, so it cannot check a precondition atomically");
+        }
+    }
+
+    private List<String> commitChanges(List<SchemaChange> changes) {
+        requireCmsMember();
+        try {
+            if (changes.stream().mapToInt(SchemaChange::getStatementsCount).sum() >= MIN_BULK_STATEMENT_COUNT
+                    && bulkCommit.tryCommit(changes)) {
+                return List.of();
+            }
+        } catch (RequestValidationException e) {
+            return List.of(describeRejection(e));
+        }
+        for (SchemaChange change : changes.subList(0, Math.min(changes.size(), MAX_INDIVIDUAL_CHANGE_COUNT))) {
+            try {
+                StatementCommit.commitChange(change);
+            } catch (RequestValidationException e) {
+                return List.of(ChangeRules.describeRejection(change, e));
+            }
+        }
+        return List.of();
+    }
+
+    private static List<String> validateChanges(List<SchemaChange> changes) {
+        ClusterMetadata metadata = ClusterMetadata.current();
+        SchemaDraft draft = new SchemaDraft(metadata);
+        List<String> rejections = new ArrayList<>();
+        Set<String> rejectedKeyspaces = new HashSet<>();
+        for (SchemaChange change : changes) {
+            try {
+                if (!rejectedKeyspaces.contains(change.getKeyspace())) {
+                    draft.applyChange(change);
+                }
+            } catch (RequestValidationException e) {
+                rejections.add(ChangeRules.describeRejection(change, e));
+                if (change.getTableName().isEmpty()) {
+                    rejectedKeyspaces.add(change.getKeyspace());
+                }
+            }
+        }
+        try {
+            draft.buildKeyspaces(metadata);
+        } catch (RequestValidationException e) {
+            rejections.add(describeRejection(e));
+        }
+        return rejections;
+    }
+
+    private static String describeRejection(RequestValidationException cause) {
+        return "The target rejects the schema: " + cause.getMessage();
+    }
+}

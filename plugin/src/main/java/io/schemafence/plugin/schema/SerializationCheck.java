@@ -1,0 +1,54 @@
+package io.schemafence.plugin.schema;
+
+import com.google.common.collect.MapMaker;
+import java.io.IOException;
+import java.util.Map;
+import org.apache.cassandra.config.DatabaseDescriptor;
+import org.apache.cassandra.io.util.DataInputBuffer;
+import org.apache.cassandra.io.util.DataOutputBuffer;
+import org.apache.cassandra.schema.KeyspaceMetadata;
+import org.apache.cassandra.tcm.ClusterMetadata;
+import org.apache.cassandra.tcm.serialization.Version;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Checks that other nodes can read a cluster metadata back unchanged. Cassandra 6.0-alpha2 cannot deserialize a masked
+ * column, omits {@code auto_repair} and miscalculates the size of some constraints. An unreadable log entry would stop
+ * every node from following the log.
+ */
+final class SerializationCheck {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SerializationCheck.class);
+
+    private final Map<KeyspaceMetadata, Boolean> resultsByIdentity =
+            new MapMaker().weakKeys().makeMap();
+
+    boolean isLossless(ClusterMetadata metadata) {
+        Version version = Version.minCommonSerializationVersion();
+        long maxEntrySize = DatabaseDescriptor.getMaxMutationSize() * 9L / 10;
+        return metadata.schema.getKeyspaces().stream()
+                        .allMatch(keyspace ->
+                                resultsByIdentity.computeIfAbsent(keyspace, key -> survivesRoundTrip(key, version)))
+                && ClusterMetadata.serializer.serializedSize(metadata, version) < maxEntrySize;
+    }
+
+    private static boolean survivesRoundTrip(KeyspaceMetadata keyspace, Version version) {
+        try (DataOutputBuffer output = new DataOutputBuffer()) {
+            KeyspaceMetadata.serializer.serialize(keyspace, output, version);
+            KeyspaceMetadata copy =
+                    KeyspaceMetadata.serializer.deserialize(new DataInputBuffer(output.buffer(), false), version);
+            SchemaConverter converter = new SchemaConverter();
+            if (output.getLength() != KeyspaceMetadata.serializer.serializedSize(keyspace, version)
+                    || !converter.convertKeyspace(copy).equals(converter.convertKeyspace(keyspace))) {
+                throw new IOException("the copy or its size differs");
+            }
+            return true;
+        } catch (IOException | RuntimeException | AssertionError e) {
+            LOGGER.info(
+                    "Keyspace {} does not survive serialization ({}), so the restore commits one statement at a time",
+                    keyspace.name,
+                    e.toString());
+            return false;
+        }
+    }
+}

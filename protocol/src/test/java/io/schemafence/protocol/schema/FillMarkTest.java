@@ -1,0 +1,30 @@
+package io.schemafence.protocol.schema;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemafence.protocol.format.TableDefinition;
+import java.util.Optional;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class FillMarkTest {
+    private static final String RESTORE_ID = "restore-20270108T020000Z-7f3a9c";
+
+    @Property(seed = "1")
+    void markDisablesCompactionAndDecodesToTheOriginal(
+            @ForAll String comment, @ForAll Optional<Boolean> compactionEnabled) {
+        TableDefinition.Builder table = TableDefinition.newBuilder().setFillingRestoreId(RESTORE_ID);
+        table.getOptionsBuilder().putCompaction("class", "SizeTieredCompactionStrategy");
+        compactionEnabled.ifPresent(enabled -> table.getOptionsBuilder().putCompaction("enabled", enabled.toString()));
+        if (!comment.isEmpty()) {
+            table.getAnnotationsBuilder().setComment(comment);
+        }
+
+        TableDefinition encoded = FillMark.encode(table.build());
+
+        assertThat(encoded.getOptions().getCompactionMap()).containsEntry("enabled", "false");
+        assertThat(FillMark.findRestoreId(encoded.getAnnotations().getComment()))
+                .contains(RESTORE_ID);
+        assertThat(FillMark.decode(encoded)).isEqualTo(table.build());
+    }
+}
