@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name names this manager in leases and in the audit log, such as its listen address; unique among the managers
  *     and stable across restarts, so that a restarted manager resumes its own operations at once
- * @param retention applied after each scheduled backup; null keeps every backup
+ * @param retention applied automatically if there is a schedule; null keeps every backup
  */
 public record ManagerSettings(
         String name,

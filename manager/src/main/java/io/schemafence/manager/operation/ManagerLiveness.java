@@ -2,18 +2,23 @@ package io.schemafence.manager.operation;
 
 import io.schemafence.repository.catalog.Heartbeats;
 import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.repository.store.StoreException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Sends this manager's heartbeats and observes those of the others. Silence is counted in successful polls, not in
  * time, so neither clock skew, a store outage nor a pause of this process makes another manager look dead.
  */
 public final class ManagerLiveness {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ManagerLiveness.class);
+
     /** Without running operations, only every this many calls reach the store. */
     private static final int IDLE_CALL_INTERVAL = 20;
 
@@ -30,6 +35,7 @@ public final class ManagerLiveness {
     private final String managerId;
     private final Set<String> predecessors = ConcurrentHashMap.newKeySet();
     private volatile Map<String, Observation> observations = Map.of();
+    private volatile boolean registered;
     private int callsSinceHeartbeat = IDLE_CALL_INTERVAL;
     private int callsSinceObservation = IDLE_CALL_INTERVAL;
 
@@ -45,27 +51,27 @@ public final class ManagerLiveness {
         return managerId;
     }
 
-    /** Replaces the heartbeats of earlier processes with this manager's name by its own. Call it before any other. */
-    public void registerManager() {
-        for (String sender : heartbeats.readVersions().keySet()) {
-            if (getName(sender).equals(getName(managerId))) {
-                predecessors.add(sender);
-                heartbeats.removeSender(sender);
-            }
-        }
-        sendHeartbeat(true);
-    }
-
+    /** Removes this manager's heartbeat, if it has one and the store allows it. */
     public void unregisterManager() {
-        heartbeats.removeSender(managerId);
+        try {
+            if (registered) {
+                heartbeats.removeSender(managerId);
+            }
+        } catch (StoreException e) {
+            LOGGER.warn("Cannot remove the heartbeat of manager {}: {}", managerId, e.getMessage());
+        }
     }
 
     /** One thread calls this every {@link OperationRunner#POLL_INTERVAL}. */
     public void sendHeartbeat(boolean holdsLease) {
+        if (!registered) {
+            removePredecessors();
+        }
         callsSinceHeartbeat++;
         if (holdsLease || callsSinceHeartbeat >= IDLE_CALL_INTERVAL) {
             heartbeats.sendHeartbeat(managerId);
             callsSinceHeartbeat = 0;
+            registered = true;
         }
     }
 
@@ -109,6 +115,16 @@ public final class ManagerLiveness {
     boolean isOtherManagerActive(String otherManagerId, int pollCount) {
         Observation observation = observations.get(otherManagerId);
         return !otherManagerId.equals(managerId) && observation != null && observation.silentPollCount() < pollCount;
+    }
+
+    /** Removes the heartbeats of earlier processes with this manager's name, whose leases need no timeout. */
+    private void removePredecessors() {
+        for (String sender : heartbeats.readVersions().keySet()) {
+            if (!sender.equals(managerId) && getName(sender).equals(getName(managerId))) {
+                predecessors.add(sender);
+                heartbeats.removeSender(sender);
+            }
+        }
     }
 
     private int countSilentPolls(String sender, String version, int elapsedPollCount) {

@@ -1,5 +1,6 @@
 package io.schemafence.manager.operation;
 
+import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.OperationId;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogEvent;
@@ -139,7 +140,7 @@ public final class OperationRunner implements AutoCloseable {
     }
 
     private void runOperation(OperationId id, Lease lease, Operation operation) {
-        MDC.put("operation_id", id.value());
+        MDC.put(id instanceof BackupId ? "backup" : "restore", id.value());
         try {
             operation.run(lease);
         } catch (InterruptedException e) {

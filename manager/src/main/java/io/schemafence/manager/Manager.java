@@ -1,0 +1,154 @@
+package io.schemafence.manager;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.schemafence.manager.backup.BackupDependencies;
+import io.schemafence.manager.backup.BackupService;
+import io.schemafence.manager.cluster.AgentChannels;
+import io.schemafence.manager.cluster.Cluster;
+import io.schemafence.manager.cluster.GrpcAgentClient;
+import io.schemafence.manager.eventloop.SystemTaskQueue;
+import io.schemafence.manager.operation.ManagerLiveness;
+import io.schemafence.manager.operation.OperationRunner;
+import io.schemafence.manager.schedule.BackupScheduler;
+import io.schemafence.manager.schedule.RepositoryMaintenance;
+import io.schemafence.manager.status.StatusService;
+import io.schemafence.repository.Repository;
+import io.schemafence.repository.catalog.Catalog;
+import io.schemafence.repository.catalog.CatalogEvent;
+import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.Heartbeats;
+import io.schemafence.repository.cleanup.Cleanup;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** A running manager. It keeps no local state, and starts even if the repository is read-only or the cluster is down. */
+public final class Manager implements AutoCloseable {
+    private static final int STORE_THREAD_COUNT = 32;
+    private static final int CLEANUP_THREAD_COUNT = 8;
+    private static final Duration CONNECTION_CHECK_INTERVAL = Duration.ofMinutes(1);
+
+    private final ExecutorService storeExecutor = createThreadPool("store-%d", STORE_THREAD_COUNT);
+    private final ExecutorService cleanupExecutor = createThreadPool("cleanup-%d", CLEANUP_THREAD_COUNT);
+    private final List<BackgroundTask> backgroundTasks = new ArrayList<>();
+    private final Clock clock = Clock.systemUTC();
+    private final ManagerSettings settings;
+    private final AgentChannels channels;
+    private final Repository repository;
+    private final Cluster cluster;
+    private final ManagerLiveness liveness;
+    private final OperationRunner runner;
+    private final BackupService backupService;
+    private final StatusService statusService;
+
+    private Manager(ManagerSettings settings) {
+        this.settings = settings;
+        channels = new AgentChannels(settings.agents());
+        repository = Repository.openForWriting(settings.repository());
+        GrpcAgentClient agents = new GrpcAgentClient(channels);
+        cluster = new Cluster(settings.agents().seeds(), agents, SystemTaskQueue::new);
+        liveness = new ManagerLiveness(new Heartbeats(repository.getStore()), settings.name());
+        runner = new OperationRunner(repository.getCatalog(), liveness);
+        backupService = new BackupService(
+                new BackupDependencies(
+                        settings.backup(),
+                        repository.getStore(),
+                        repository.getCatalog(),
+                        cluster,
+                        agents,
+                        storeExecutor,
+                        SystemTaskQueue::new),
+                runner,
+                clock);
+        statusService = new StatusService(settings, repository, cluster, agents, liveness, List::of, clock);
+    }
+
+    /**
+     * Starts a manager, without waiting for the repository or the agents.
+     *
+     * @throws IllegalArgumentException if a TLS file is unreadable
+     */
+    public static Manager start(ManagerSettings settings) {
+        Manager manager = new Manager(settings);
+        manager.startBackgroundTasks();
+        return manager;
+    }
+
+    public ManagerSettings getSettings() {
+        return settings;
+    }
+
+    public Repository getRepository() {
+        return repository;
+    }
+
+    public BackupService getBackupService() {
+        return backupService;
+    }
+
+    public StatusService getStatusService() {
+        return statusService;
+    }
+
+    /** Gives the repository to this manager's cluster, and returns the catalog's state after that. */
+    public CatalogState adoptRepository(String actor) throws InterruptedException {
+        return repository
+                .getCatalog()
+                .append(
+                        actor,
+                        new CatalogEvent.RepositoryAdopted(cluster.discover().getIdentity()));
+    }
+
+    /** Stops the manager. Its operations stay in the catalog, and another manager, or this one restarted, finishes them. */
+    @Override
+    public void close() {
+        backgroundTasks.forEach(BackgroundTask::close);
+        runner.close();
+        liveness.unregisterManager();
+        storeExecutor.shutdownNow();
+        cleanupExecutor.shutdownNow();
+        channels.close();
+        repository.close();
+    }
+
+    private void startBackgroundTasks() {
+        backgroundTasks.add(BackgroundTask.start("heartbeats", () -> {
+            liveness.sendHeartbeat(runner.hasRunningOperations());
+            return OperationRunner.POLL_INTERVAL;
+        }));
+        backgroundTasks.add(BackgroundTask.start("leases", () -> {
+            runner.pollLeases();
+            return OperationRunner.POLL_INTERVAL;
+        }));
+        // Keeps TLS handshakes and dead connections out of a backup's time.
+        backgroundTasks.add(BackgroundTask.start("connections", () -> {
+            cluster.discover();
+            return CONNECTION_CHECK_INTERVAL;
+        }));
+        if (!settings.schedules().isEmpty()) {
+            Catalog catalog = repository.getCatalog();
+            BackupScheduler scheduler = new BackupScheduler(settings.schedules(), catalog, backupService, clock);
+            RepositoryMaintenance maintenance = new RepositoryMaintenance(
+                    catalog,
+                    new Cleanup(repository.getStore(), catalog, cleanupExecutor),
+                    cluster,
+                    Optional.ofNullable(settings.retention()),
+                    runner.getManagerId());
+            backgroundTasks.add(BackgroundTask.start("schedules", scheduler::startDueBackups));
+            backgroundTasks.add(BackgroundTask.start("maintenance", maintenance::runDueMaintenance));
+        }
+    }
+
+    private static ExecutorService createThreadPool(String nameFormat, int threadCount) {
+        return Executors.newFixedThreadPool(
+                threadCount,
+                new ThreadFactoryBuilder()
+                        .setNameFormat(nameFormat)
+                        .setDaemon(true)
+                        .build());
+    }
+}

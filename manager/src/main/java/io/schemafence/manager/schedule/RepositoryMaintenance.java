@@ -1,0 +1,79 @@
+package io.schemafence.manager.schedule;
+
+import io.schemafence.manager.cluster.Cluster;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.repository.catalog.Catalog;
+import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.RecordHeader;
+import io.schemafence.repository.cleanup.Cleanup;
+import io.schemafence.repository.cleanup.CleanupOptions;
+import io.schemafence.repository.cleanup.CleanupReport;
+import io.schemafence.repository.retention.Expiry;
+import io.schemafence.repository.retention.RetentionPolicy;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies the retention policy and runs cleanup whenever the catalog shows work for them. The manager that ended the
+ * newest backup starts at once, and the others only if the work remains, which is how an interrupted cleanup is finished.
+ */
+public final class RepositoryMaintenance {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RepositoryMaintenance.class);
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+    private static final int STANDBY_POLL_COUNT = 20;
+
+    private final Catalog catalog;
+    private final Cleanup cleanup;
+    private final Cluster cluster;
+    private final Optional<RetentionPolicy> retention;
+    private final String managerId;
+    private int duePollCount;
+
+    public RepositoryMaintenance(
+            Catalog catalog, Cleanup cleanup, Cluster cluster, Optional<RetentionPolicy> retention, String managerId) {
+        this.catalog = catalog;
+        this.cleanup = cleanup;
+        this.cluster = cluster;
+        this.retention = retention;
+        this.managerId = managerId;
+    }
+
+    /** Does the work that is due, and returns the delay after which to call this again. */
+    public Duration runDueMaintenance() throws InterruptedException {
+        CatalogState state = catalog.getCachedState();
+        duePollCount = isDue(state) ? duePollCount + 1 : 0;
+        if (duePollCount > (hasEndedNewestBackup(state) ? 0 : STANDBY_POLL_COUNT)) {
+            duePollCount = 0;
+            // A cluster that only restores from the repository must not apply its own policy to it.
+            if (state.acceptsCluster(cluster.identifyCluster(cluster.readMembers(), state.owner()))) {
+                List<BackupId> expired = retention
+                        .map(policy -> new Expiry(catalog).applyPolicy(managerId, policy, false))
+                        .orElse(List.of());
+                CleanupReport report = cleanup.run(managerId, CleanupOptions.DEFAULT);
+                LOGGER.info("Expired backups {}; {}", expired, report);
+            }
+        }
+        return POLL_INTERVAL;
+    }
+
+    private boolean isDue(CatalogState state) {
+        return !state.schedulePaused()
+                && (!state.cleanup().pendingBackups().isEmpty()
+                        || retention
+                                .filter(policy -> !policy.selectExpired(state).isEmpty())
+                                .isPresent());
+    }
+
+    private boolean hasEndedNewestBackup(CatalogState state) {
+        return state.backups().values().stream()
+                .flatMap(backup -> Stream.ofNullable(backup.end()))
+                .max(Comparator.comparingLong(RecordHeader::position))
+                .filter(end -> end.actor().equals(managerId))
+                .isPresent();
+    }
+}

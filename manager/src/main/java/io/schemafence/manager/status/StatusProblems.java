@@ -1,0 +1,160 @@
+package io.schemafence.manager.status;
+
+import io.schemafence.manager.cluster.ClusterUnavailableException;
+import io.schemafence.manager.operation.ManagerLiveness;
+import io.schemafence.manager.schedule.BackupSchedule;
+import io.schemafence.manager.status.SystemStatus.CmsStatus;
+import io.schemafence.manager.status.SystemStatus.NodeStatus;
+import io.schemafence.manager.status.SystemStatus.Problem;
+import io.schemafence.repository.catalog.BackupStatus;
+import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.ClusterIdentity;
+import io.schemafence.repository.store.StoreException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Decides which facts need an operator's attention, and names the remedy for each. */
+final class StatusProblems {
+    private static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(30);
+
+    private final List<Problem> problems = new ArrayList<>();
+    private final Instant now;
+
+    StatusProblems(Instant now) {
+        this.now = now;
+    }
+
+    List<Problem> getProblems() {
+        return List.copyOf(problems);
+    }
+
+    void addRepositoryFailure(StoreException failure) {
+        addProblem(
+                "repository_unusable",
+                "Backups cannot use the repository: " + failure.getMessage(),
+                "Check repository.uri and the manager's credentials; the store must support conditional writes");
+    }
+
+    void addClusterFailure(ClusterUnavailableException failure) {
+        addProblem(
+                "cluster_unreachable",
+                String.valueOf(failure.getMessage()),
+                "Start Cassandra and `schemafence agent` on a seed node, and check the firewall and the certificates");
+    }
+
+    void addRestoreCheckFailure(RuntimeException failure) {
+        addProblem(
+                "restore_check_failed",
+                "Cannot check for partly restored tables: " + failure.getMessage(),
+                "Resolve the other problems, then run `schemafence status` again");
+    }
+
+    void checkOwnership(CatalogState state, ClusterIdentity identity) {
+        if (!state.acceptsCluster(identity)) {
+            addProblem(
+                    "foreign_repository",
+                    "The repository belongs to another cluster, so this one can only restore from it",
+                    "If this cluster replaces that one, run `schemafence repository adopt`; otherwise back up to another prefix");
+        }
+    }
+
+    void checkNodes(List<NodeStatus> nodes, CmsStatus cms) {
+        for (NodeStatus node : nodes) {
+            if (!node.reachable() && !node.alive()) {
+                addProblem(
+                        "node_down",
+                        "Node " + node.address() + " is down: " + node.error(),
+                        "Start or replace the node");
+            } else if (!node.reachable()) {
+                addProblem(
+                        "agent_unreachable",
+                        "Node " + node.address() + " cannot be backed up: " + node.error(),
+                        "Run `schemafence agent` on the node as Cassandra's user, and check its log and the firewall");
+            } else if (!node.ready()) {
+                addProblem(
+                        "node_not_ready",
+                        "Node " + node.address() + " has not finished starting or streaming",
+                        "Wait for it; backups leave it out until then");
+            }
+        }
+        if (!nodes.isEmpty() && !cms.quorum()) {
+            addProblem(
+                    "cms_quorum_lost",
+                    cms.aliveCount() + " of " + cms.memberCount() + " CMS members are up, so backups are data-only",
+                    cms.memberCount() == 0 ? "Run `nodetool cms initialize`" : "Start the CMS members that are down");
+        } else if (cms.memberCount() < 3 && nodes.size() >= 3) {
+            addProblem(
+                    "cms_too_small",
+                    "The CMS has " + cms.memberCount()
+                            + " of the recommended 3 members, so one failure can make backups data-only",
+                    "Run `nodetool cms reconfigure 3`");
+        }
+    }
+
+    void checkManagers(List<ManagerLiveness.ManagerStatus> managers) {
+        managers.stream()
+                .filter(manager -> !manager.alive())
+                .forEach(manager -> addProblem(
+                        "manager_down",
+                        "Manager " + manager.name() + " sends no heartbeat",
+                        "Start it; a manager that was removed is forgotten after an hour"));
+    }
+
+    void checkCertificate(String holder, Instant expiry) {
+        if (expiry.isBefore(now.plus(CERTIFICATE_WARNING_PERIOD))) {
+            addProblem(
+                    "certificate_expiring",
+                    "The certificate of " + holder + " expires at " + expiry,
+                    "Run `schemafence certificate renew`");
+        }
+    }
+
+    void checkAbandonedTables(List<String> tables) {
+        if (!tables.isEmpty()) {
+            addProblem(
+                    "restore_unfinished",
+                    "A restore left these tables partly filled, with compaction off: " + String.join(", ", tables),
+                    "Restore them again with --replace, or drop them");
+        }
+    }
+
+    void checkBackups(CatalogState state, List<BackupSchedule> schedules, Duration deadline) {
+        List<String> damagedIds = state.listBackups().stream()
+                .filter(backup -> backup.getStatus() == BackupStatus.DAMAGED)
+                .map(backup -> backup.id().value())
+                .toList();
+        if (!damagedIds.isEmpty()) {
+            addProblem(
+                    "backup_damaged",
+                    "Backups with missing or corrupt objects: " + String.join(", ", damagedIds),
+                    "Take a new backup, check the bucket's lifecycle rules, and expire the damaged ones");
+        }
+        if (state.schedulePaused() && !schedules.isEmpty()) {
+            addProblem("schedule_paused", "Scheduled backups are paused", "Run `schemafence schedule resume`");
+        } else {
+            schedules.forEach(schedule -> checkSchedule(schedule, state, deadline));
+        }
+    }
+
+    /** The newest slot that began at least {@code deadline} ago must have a restorable backup by now. */
+    private void checkSchedule(BackupSchedule schedule, CatalogState state, Duration deadline) {
+        Optional<Instant> newestStart = state.findNewestRestorable(schedule.selection())
+                .map(backup -> backup.start().time());
+        schedule.findSlotStart(now.minus(deadline))
+                .filter(slotStart -> newestStart.orElse(Instant.MIN).isBefore(slotStart))
+                .ifPresent(slotStart -> addProblem(
+                        "backup_overdue",
+                        "Schedule " + schedule.name() + " has no restorable backup"
+                                + newestStart
+                                        .map(start -> " after that of " + start)
+                                        .orElse(" yet"),
+                        "Run `schemafence list` for the progress or the reasons of its backups"));
+    }
+
+    private void addProblem(String code, String message, String remedy) {
+        problems.add(new Problem(code, message, remedy));
+    }
+}

@@ -1,0 +1,198 @@
+package io.schemafence.manager.status;
+
+import com.google.common.collect.Lists;
+import io.schemafence.manager.ManagerSettings;
+import io.schemafence.manager.cluster.Cluster;
+import io.schemafence.manager.cluster.ClusterUnavailableException;
+import io.schemafence.manager.cluster.ClusterView;
+import io.schemafence.manager.cluster.GrpcAgentClient;
+import io.schemafence.manager.operation.ManagerLiveness;
+import io.schemafence.manager.status.SystemStatus.CmsStatus;
+import io.schemafence.manager.status.SystemStatus.NodeStatus;
+import io.schemafence.manager.status.SystemStatus.Problem;
+import io.schemafence.manager.status.SystemStatus.RepositoryStatus;
+import io.schemafence.manager.status.SystemStatus.ScheduleStatus;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.OperationId;
+import io.schemafence.protocol.plugin.ClusterMember;
+import io.schemafence.protocol.plugin.NodeState;
+import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.Repository;
+import io.schemafence.repository.catalog.BackupEntry;
+import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.store.StoreException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/** Collects the facts behind {@code schemafence status}. A part that cannot be reached becomes a problem, not an error. */
+public final class StatusService {
+    /** Finds the tables that a restore began to fill and that no running restore will finish. */
+    @FunctionalInterface
+    public interface AbandonedTableFinder {
+        List<String> findAbandonedTables() throws InterruptedException;
+    }
+
+    private final ManagerSettings settings;
+    private final Repository repository;
+    private final Cluster cluster;
+    private final GrpcAgentClient agents;
+    private final ManagerLiveness liveness;
+    private final AbandonedTableFinder abandonedTables;
+    private final Clock clock;
+
+    public StatusService(
+            ManagerSettings settings,
+            Repository repository,
+            Cluster cluster,
+            GrpcAgentClient agents,
+            ManagerLiveness liveness,
+            AbandonedTableFinder abandonedTables,
+            Clock clock) {
+        this.settings = settings;
+        this.repository = repository;
+        this.cluster = cluster;
+        this.agents = agents;
+        this.liveness = liveness;
+        this.abandonedTables = abandonedTables;
+        this.clock = clock;
+    }
+
+    public SystemStatus getStatus() throws InterruptedException {
+        Instant now = clock.instant();
+        StatusProblems problems = new StatusProblems(now);
+        Optional<CatalogState> state = Optional.empty();
+        List<ManagerLiveness.ManagerStatus> managers = List.of();
+        try {
+            state = Optional.of(repository.getCatalog().read());
+            managers = liveness.listManagers();
+            repository.checkWritable();
+        } catch (StoreException e) {
+            problems.addRepositoryFailure(e);
+        }
+        CatalogState knownState = state.orElseGet(repository.getCatalog()::getCachedState);
+        Optional<ClusterView> view = inspectCluster(knownState, problems);
+        List<NodeStatus> nodes = view.map(ClusterView::nodes).orElse(List.of()).stream()
+                .map(node -> describeNode(node, knownState))
+                .toList();
+        CmsStatus cms = describeCms(nodes);
+        problems.checkNodes(nodes, cms);
+        problems.checkManagers(managers);
+        problems.checkCertificate(
+                "this manager", readCertificateExpiry(settings.agents().tls().certificate()));
+        state.ifPresent(current -> problems.checkBackups(
+                current, settings.schedules(), settings.backup().deadline()));
+        List<Problem> found = problems.getProblems();
+        return new SystemStatus(
+                found.isEmpty(),
+                found,
+                view.map(ClusterView::clusterName).orElse(null),
+                nodes,
+                cms,
+                managers,
+                describeRepository(state.isPresent(), knownState, now),
+                describeSchedules(knownState, now));
+    }
+
+    private Optional<ClusterView> inspectCluster(CatalogState state, StatusProblems problems)
+            throws InterruptedException {
+        ClusterView view;
+        try {
+            view = cluster.discover();
+        } catch (ClusterUnavailableException e) {
+            problems.addClusterFailure(e);
+            return Optional.empty();
+        }
+        problems.checkOwnership(state, view.getIdentity());
+        for (ClusterView.Node node : view.nodes()) {
+            agents.findCertificateExpiry(node.endpoint())
+                    .ifPresent(expiry -> problems.checkCertificate("agent " + node.endpoint(), expiry));
+        }
+        try {
+            problems.checkAbandonedTables(abandonedTables.findAbandonedTables());
+        } catch (RuntimeException e) {
+            problems.addRestoreCheckFailure(e);
+        }
+        return Optional.of(view);
+    }
+
+    private static NodeStatus describeNode(ClusterView.Node node, CatalogState state) {
+        ClusterMember member = node.member();
+        Optional<NodeState> nodeState = Optional.ofNullable(node.state());
+        return new NodeStatus(
+                node.getHostId().toString(),
+                member.getAddress(),
+                member.getDatacenter(),
+                member.getRack(),
+                member.getCmsMember(),
+                member.getAlive(),
+                nodeState.isPresent(),
+                nodeState.filter(NodeState::getReady).isPresent(),
+                nodeState.map(NodeState::getEpoch).orElse(null),
+                nodeState.map(NodeState::getCassandraVersion).orElse(null),
+                findLastBackupTime(node.getHostId(), state).orElse(null),
+                node.error());
+    }
+
+    private static Optional<Instant> findLastBackupTime(HostId hostId, CatalogState state) {
+        long memberSince = state.reuse().memberSince().getOrDefault(hostId, Long.MAX_VALUE);
+        return Lists.reverse(state.listBackups()).stream()
+                .filter(backup -> backup.isCommitted()
+                        && Objects.requireNonNull(backup.end()).position() >= memberSince)
+                .filter(backup -> !backup.requireResult().getMissingHostIds().contains(hostId))
+                .findFirst()
+                .map(backup -> backup.start().time());
+    }
+
+    private static CmsStatus describeCms(List<NodeStatus> nodes) {
+        List<NodeStatus> members = nodes.stream().filter(NodeStatus::cmsMember).toList();
+        int aliveCount = (int) members.stream().filter(NodeStatus::alive).count();
+        return new CmsStatus(members.size(), aliveCount, aliveCount > members.size() / 2);
+    }
+
+    private static RepositoryStatus describeRepository(boolean reachable, CatalogState state, Instant now) {
+        Optional<BackupEntry> newest = state.findNewestRestorable(TableSelection.ALL);
+        return new RepositoryStatus(
+                reachable,
+                state.backups().size(),
+                state.leases().keySet().stream().map(OperationId::value).toList(),
+                newest.map(backup -> backup.id().value()).orElse(null),
+                newest.map(backup ->
+                                Duration.between(backup.start().time(), now).toSeconds())
+                        .orElse(null),
+                state.rateLimitBytesPerSecond());
+    }
+
+    private List<ScheduleStatus> describeSchedules(CatalogState state, Instant now) {
+        return settings.schedules().stream()
+                .map(schedule -> new ScheduleStatus(
+                        schedule.name(),
+                        schedule.cron(),
+                        schedule.timeZone().getId(),
+                        state.schedulePaused(),
+                        state.schedulePaused()
+                                ? null
+                                : schedule.findNextSlotStart(now).orElse(null)))
+                .toList();
+    }
+
+    private static Instant readCertificateExpiry(Path certificate) {
+        try (InputStream input = Files.newInputStream(certificate)) {
+            return ((X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input))
+                    .getNotAfter()
+                    .toInstant();
+        } catch (IOException | CertificateException e) {
+            throw new IllegalStateException("Cannot read certificate " + certificate, e);
+        }
+    }
+}
