@@ -9,6 +9,7 @@ import io.schemafence.plugin.node.NodeSupport;
 import io.schemafence.plugin.node.PluginDirectory;
 import io.schemafence.plugin.node.PluginThreads;
 import io.schemafence.plugin.schema.SchemaConverter;
+import io.schemafence.plugin.schema.SchemaHandlers;
 import io.schemafence.plugin.snapshot.Snapshots;
 import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.MethodTable;
@@ -83,6 +84,7 @@ public final class Plugin implements AutoCloseable {
         Snapshots snapshots = Snapshots.start(instanceId, directory.resetSpoolDirectory(), converter);
         resources.push(snapshots);
 
+        SchemaHandlers.register(methods, converter);
         snapshots.register(methods);
         methods.register(PluginMethods.GET_NODE_STATE, new NodeStateReader(directory.loadFingerprint())::readState);
         methods.register(PluginMethods.READ_BARRIER, request -> SchemaBarrier.readBarrier());

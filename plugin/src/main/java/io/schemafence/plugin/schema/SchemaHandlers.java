@@ -1,0 +1,70 @@
+package io.schemafence.plugin.schema;
+
+import com.google.protobuf.Empty;
+import io.schemafence.plugin.node.ClusterMembers;
+import io.schemafence.protocol.plugin.MethodTable;
+import io.schemafence.protocol.schema.DescribeSchemaRequest;
+import io.schemafence.protocol.schema.FillMark;
+import io.schemafence.protocol.schema.SchemaDescription;
+import io.schemafence.protocol.schema.SchemaMethods;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.apache.cassandra.metrics.TCMMetrics;
+import org.apache.cassandra.tcm.ClusterMetadata;
+import org.apache.cassandra.tcm.ClusterMetadataService;
+import org.apache.cassandra.tcm.Retry;
+import org.apache.cassandra.tcm.membership.NodeState;
+
+/** Answers the {@link SchemaMethods}. */
+public final class SchemaHandlers {
+    private static final long CATCH_UP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private SchemaHandlers() {}
+
+    public static void register(MethodTable methods, SchemaConverter converter) {
+        methods.register(SchemaMethods.DESCRIBE_SCHEMA, request -> describeSchema(request, converter));
+        methods.register(SchemaMethods.APPLY_SCHEMA_CHANGES, new SchemaChanges()::applyChanges);
+        methods.register(SchemaMethods.RESERVE_TABLE_CAPACITY, request -> {
+            MeterCapacity.reserveForTables(request.getTableCount());
+            return Empty.getDefaultInstance();
+        });
+        methods.register(SchemaMethods.INSPECT_TABLES, TableInspector::inspectTables);
+        methods.register(SchemaMethods.REBUILD_VIEWS, request -> {
+            TableInspector.rebuildViews(request);
+            return Empty.getDefaultInstance();
+        });
+        methods.register(SchemaMethods.READ_GRANTS, TableGrants::readGrants);
+        methods.register(SchemaMethods.WRITE_GRANTS, grants -> {
+            TableGrants.writeGrants(grants);
+            return Empty.getDefaultInstance();
+        });
+    }
+
+    private static SchemaDescription describeSchema(DescribeSchemaRequest request, SchemaConverter converter) {
+        if (!ClusterMetadata.current().isCMSMember()) {
+            return SchemaDescription.getDefaultInstance();
+        }
+        ClusterMetadata metadata = ClusterMetadataService.instance()
+                .processor()
+                .fetchLogAndWait(null, Retry.untilElapsed(CATCH_UP_TIMEOUT_NANOS, TCMMetrics.instance.fetchLogRetries));
+        SchemaDescription.Builder description = SchemaDescription.newBuilder()
+                .setCmsMember(true)
+                .setRangesMoving(!metadata.lockedRanges.locked.isEmpty())
+                .setSchema(converter.convertSchema(metadata, Set.copyOf(request.getKeyspacesList())::contains));
+        metadata.schema
+                .getKeyspaces()
+                .forEach(keyspace -> keyspace.tables.forEach(table -> FillMark.findRestoreId(table.params.comment)
+                        .ifPresent(restoreId ->
+                                description.putFillingRestoreIds(table.keyspace + "." + table.name, restoreId))));
+        ClusterMembers.listMembersWithTokens(metadata).stream()
+                .filter(member -> member.getState().equals(NodeState.JOINED.name()))
+                .forEach(member -> description
+                        .addRingBuilder()
+                        .setHostId(member.getHostId())
+                        .setAddress(member.getAddress())
+                        .setDatacenter(member.getDatacenter())
+                        .setRack(member.getRack())
+                        .addAllTokens(member.getTokensList()));
+        return description.build();
+    }
+}

@@ -1,0 +1,121 @@
+package io.schemafence.plugin.schema;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import io.schemafence.plugin.metadata.LogCatchUp;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.schema.InspectTablesRequest;
+import io.schemafence.protocol.schema.RebuildViewsRequest;
+import io.schemafence.protocol.schema.TableInspection;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.apache.cassandra.config.DatabaseDescriptor;
+import org.apache.cassandra.db.ColumnFamilyStore;
+import org.apache.cassandra.db.SystemKeyspace;
+import org.apache.cassandra.db.memtable.Memtable;
+import org.apache.cassandra.db.view.View;
+import org.apache.cassandra.index.Index;
+import org.apache.cassandra.index.IndexStatusManager;
+import org.apache.cassandra.metrics.ClientRequestsMetricsHolder;
+import org.apache.cassandra.metrics.ViewWriteMetrics;
+import org.apache.cassandra.schema.IndexMetadata;
+import org.apache.cassandra.tcm.ClusterMetadata;
+import org.apache.cassandra.utils.FBUtilities;
+
+/** Reports whether this node's tables hold data, and whether their indexes and views are built. */
+final class TableInspector {
+    private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(10);
+    private static final long POLL_INTERVAL_MILLIS = 20;
+
+    private TableInspector() {}
+
+    static TableInspection inspectTables(InspectTablesRequest request) throws InterruptedException {
+        LogCatchUp.awaitEpoch(request.getMinimumEpoch(), WAIT_TIMEOUT);
+        List<ColumnFamilyStore> stores = findStores(request.getTableIdsList());
+        if (request.getAwaitBuilds()) {
+            waitUntil(
+                    () -> inspectStores(stores).getPendingBuildsCount() == 0
+                            && stores.stream().allMatch(TableInspector::isEveryIndexKnownToBeBuilt),
+                    WAIT_TIMEOUT.toNanos());
+        }
+        TableInspection inspection = inspectStores(stores);
+        if (request.getAwaitBuilds() && stores.stream().anyMatch(store -> !store.viewManager.isEmpty())) {
+            awaitViewWrites();
+        }
+        return inspection;
+    }
+
+    static void rebuildViews(RebuildViewsRequest request) {
+        for (ColumnFamilyStore store : findStores(request.getBaseTableIdsList())) {
+            store.viewManager.stopBuild();
+            for (View view : store.viewManager) {
+                SystemKeyspace.setViewRemoved(store.getKeyspaceName(), view.name);
+                view.build();
+            }
+        }
+    }
+
+    private static TableInspection inspectStores(List<ColumnFamilyStore> stores) {
+        TableInspection.Builder inspection = TableInspection.newBuilder();
+        for (ColumnFamilyStore store : stores) {
+            org.apache.cassandra.db.lifecycle.View data = store.getTracker().getView();
+            if (!data.liveSSTables().isEmpty() || !Iterables.all(data.getAllMemtables(), Memtable::isClean)) {
+                inspection.addNonEmptyTableIds(SchemaConverter.convertId(store.metadata.id));
+            }
+            store.metadata().indexes.forEach(index -> inspectIndex(store, index, inspection));
+            store.viewManager.stream()
+                    .filter(view -> !SystemKeyspace.isViewBuilt(store.getKeyspaceName(), view.name))
+                    .forEach(view -> inspection.addPendingBuilds(store.getKeyspaceName() + "." + view.name));
+        }
+        return inspection.build();
+    }
+
+    /** A coordinator avoids replicas whose build it has seen start, until gossip tells it that the build has ended. */
+    private static boolean isEveryIndexKnownToBeBuilt(ColumnFamilyStore store) {
+        return store.metadata().indexes.stream()
+                .allMatch(index -> ClusterMetadata.current().directory.allJoinedEndpoints().stream()
+                        .allMatch(peer ->
+                                IndexStatusManager.instance.getIndexStatus(peer, store.getKeyspaceName(), index.name)
+                                        == Index.Status.BUILD_SUCCEEDED));
+    }
+
+    private static void inspectIndex(
+            ColumnFamilyStore store, IndexMetadata definition, TableInspection.Builder inspection) {
+        String keyspace = store.getKeyspaceName();
+        Index index = store.indexManager.getIndexByName(definition.name);
+        if (IndexStatusManager.instance.getIndexStatus(
+                        FBUtilities.getBroadcastAddressAndPort(), keyspace, definition.name)
+                == Index.Status.BUILD_FAILED) {
+            inspection.addFailedBuilds(keyspace + "." + definition.name);
+        } else if (index == null || !store.indexManager.isIndexQueryable(index)) {
+            inspection.addPendingBuilds(keyspace + "." + definition.name);
+        }
+    }
+
+    /** A view counts as built before the other replicas have acknowledged the rows that the build sent them. */
+    private static void awaitViewWrites() throws InterruptedException {
+        ViewWriteMetrics metrics = ClientRequestsMetricsHolder.viewWriteMetrics;
+        long sentCount = metrics.viewReplicasAttempted.getCount();
+        waitUntil(
+                () -> metrics.viewReplicasSuccess.getCount() >= sentCount,
+                DatabaseDescriptor.getWriteRpcTimeout(TimeUnit.NANOSECONDS));
+    }
+
+    private static List<ColumnFamilyStore> findStores(List<ByteString> tableIds) {
+        return tableIds.stream()
+                .map(id -> ColumnFamilyStore.getIfExists(org.apache.cassandra.schema.TableId.fromUUID(
+                        TableId.fromBytes(id).value())))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private static void waitUntil(BooleanSupplier condition, long timeoutNanos) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeoutNanos;
+        while (!condition.getAsBoolean() && System.nanoTime() - deadlineNanos < 0) {
+            Thread.sleep(POLL_INTERVAL_MILLIS);
+        }
+    }
+}
