@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +29,7 @@ public final class TcpProxy implements AutoCloseable {
     private final ServerSocket listener;
     private final InetSocketAddress target;
     private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+    private final AtomicLong bufferCount = new AtomicLong();
     private boolean blocked;
     private volatile Duration delay = Duration.ZERO;
 
@@ -40,6 +42,11 @@ public final class TcpProxy implements AutoCloseable {
 
     public URI getHttpEndpoint() {
         return URI.create("http://" + listener.getInetAddress().getHostAddress() + ":" + listener.getLocalPort());
+    }
+
+    /** Returns the number of buffers received in both directions, which measures the progress of a protocol. */
+    public long getBufferCount() {
+        return bufferCount.get();
     }
 
     public synchronized void setBlocked(boolean value) {
@@ -93,6 +100,7 @@ public final class TcpProxy implements AutoCloseable {
             byte[] buffer = new byte[64 * 1024];
             InputStream input = source.getInputStream();
             for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
+                bufferCount.incrementAndGet();
                 TimeUnit.NANOSECONDS.sleep(delay.toNanos());
                 awaitUnblocked();
                 destination.getOutputStream().write(buffer, 0, count);

@@ -1,0 +1,94 @@
+package io.schemafence.testkit.fault;
+
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.DriverException;
+import dev.failsafe.Failsafe;
+import dev.failsafe.FailsafeExecutor;
+import dev.failsafe.RetryPolicy;
+import io.schemafence.testkit.checker.BackupWindow;
+import io.schemafence.testkit.checker.CheckReport;
+import io.schemafence.testkit.checker.CommandRecord;
+import io.schemafence.testkit.checker.RestoreChecker;
+import io.schemafence.testkit.checker.Violation;
+import io.schemafence.testkit.cluster.LocalCluster;
+import io.schemafence.testkit.cluster.NodeSettings;
+import io.schemafence.testkit.workload.History;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** Verifies committed backups, restores them into a one-node cluster that has no faults, and checks every row. */
+final class BackupAuditor {
+    /** A data-only backup makes no promise about which tables and columns exist. */
+    private static final Set<Violation.Kind> SCHEMA_VIOLATIONS = Set.of(
+            Violation.Kind.MISSING_TABLE,
+            Violation.Kind.UNEXPECTED_TABLE,
+            Violation.Kind.MISSING_COLUMN,
+            Violation.Kind.UNEXPECTED_COLUMN);
+
+    /** Repeats the statements of the auditor that Cassandra failed, such as with a timeout. A wrong row is never retried. */
+    private static final FailsafeExecutor<Object> RETRY = Failsafe.with(List.of(RetryPolicy.builder()
+            .handle(DriverException.class)
+            .withDelay(Duration.ofSeconds(1))
+            .withMaxAttempts(20)
+            .build()));
+
+    /** A committed backup, and the interval in which a client saw it run. */
+    record Backup(String id, boolean restorable, BackupWindow window) {}
+
+    private final LocalCluster target;
+    private final CqlSession targetSession;
+    private final History history;
+    private final CampaignLog log;
+
+    BackupAuditor(LocalCluster target, CqlSession targetSession, History history, CampaignLog log) {
+        this.target = target;
+        this.targetSession = targetSession;
+        this.history = history;
+        this.log = log;
+    }
+
+    void auditBackup(Backup backup) {
+        CommandRecord verification = log.runCommand(target.getCli(), "verify", backup.id(), "--read-data");
+        log.addCount("backups verified", 1);
+        if (verification.exitCode() != 0) {
+            log.addViolation(Violation.Kind.UNUSABLE_BACKUP, verification.toString());
+        }
+        List<String> arguments = new ArrayList<>(List.of(
+                "restore",
+                backup.id(),
+                "--read-only",
+                "--include",
+                FaultCampaign.KEYSPACE + ".*",
+                "--replication",
+                NodeSettings.DEFAULT_DATACENTER + "=1"));
+        if (!backup.restorable()) {
+            arguments.addAll(List.of("--schema-from", "newest"));
+        }
+        CommandRecord restore = log.runCommand(target.getCli(), arguments.toArray(String[]::new));
+        if (restore.exitCode() == 0) {
+            checkRows(backup, targetSession, "");
+        } else if (backup.restorable()) {
+            log.addViolation(Violation.Kind.UNUSABLE_BACKUP, restore.toString());
+        }
+        dropKeyspace(targetSession, FaultCampaign.KEYSPACE);
+    }
+
+    /** Reads at ONE, because every replica of a restored table must be complete. */
+    void checkRows(Backup backup, CqlSession session, String keyspacePrefix) {
+        CheckReport report = RETRY.get(() -> new RestoreChecker(session, ConsistencyLevel.ONE)
+                .checkRestore(history.getOperations(), backup.window(), keyspacePrefix));
+        log.addCount(backup.restorable() ? "restores checked" : "restores of data-only backups checked", 1);
+        log.addCount("rows checked", report.rowCount());
+        report.violations().stream()
+                .filter(violation -> backup.restorable() || !SCHEMA_VIOLATIONS.contains(violation.kind()))
+                .findFirst()
+                .ifPresent(violation -> log.addViolation(violation.kind(), "restore of " + backup + ": " + report));
+    }
+
+    static void dropKeyspace(CqlSession session, String keyspace) {
+        RETRY.run(() -> session.execute("DROP KEYSPACE IF EXISTS " + keyspace));
+    }
+}

@@ -1,0 +1,348 @@
+package io.schemafence.testkit.fault;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.schemafence.testkit.checker.BackupWindow;
+import io.schemafence.testkit.checker.CommandRecord;
+import io.schemafence.testkit.checker.ResultChecker;
+import io.schemafence.testkit.checker.Violation;
+import io.schemafence.testkit.cluster.LocalCluster;
+import io.schemafence.testkit.fault.BackupAuditor.Backup;
+import io.schemafence.testkit.process.ManagedProcess;
+import io.schemafence.testkit.process.Polling;
+import io.schemafence.testkit.process.Unchecked;
+import io.schemafence.testkit.workload.History;
+import io.schemafence.testkit.workload.Workload;
+import io.schemafence.testkit.workload.WorkloadSettings;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/**
+ * Runs backups, restores, expiries and cleanups under writes, schema changes and faults, and checks each promise.
+ *
+ * <p>It uses only the command line and CQL. docs/reliability.md maps the promises to the checks.
+ */
+public final class FaultCampaign {
+    static final String KEYSPACE =
+            WorkloadSettings.createLight(0).getKeyspaceNames().get(0);
+    private static final int RETAINED_BACKUP_COUNT = 2;
+
+    private final LocalCluster source;
+    private final CqlSession session;
+    private final FaultInjector injector;
+    private final Workload workload;
+    private final CampaignLog log;
+    private final BackupAuditor auditor;
+    private final Random random;
+    private final ExecutorService clientExecutor = Executors.newCachedThreadPool();
+    private final ExecutorService auditExecutor = Executors.newSingleThreadExecutor();
+    private final List<Future<?>> audits = new ArrayList<>();
+    private final Set<String> endedBackupIds = new HashSet<>();
+    private final List<Backup> auditedBackups = new CopyOnWriteArrayList<>();
+    private long messagesPerBackup;
+    private long messagesPerRestore;
+
+    private FaultCampaign(
+            LocalCluster source,
+            CqlSession session,
+            FaultInjector injector,
+            LocalCluster target,
+            CqlSession targetSession,
+            long seed) {
+        this.source = source;
+        this.session = session;
+        this.injector = injector;
+        this.workload = new Workload(session, WorkloadSettings.createLight(seed));
+        this.log = new CampaignLog(source.getDirectory().resolve("campaign.jsonl"));
+        this.auditor = new BackupAuditor(target, targetSession, workload.getHistory(), log);
+        this.random = new Random(seed);
+    }
+
+    /**
+     * Runs a campaign, and leaves campaign.jsonl and history.jsonl in the directory of {@code source}.
+     *
+     * @param source a running cluster of three or more nodes, created with {@code injector}
+     * @param target a running, empty one-node cluster with the same repository
+     */
+    public static CampaignLog runCampaign(
+            LocalCluster source, FaultInjector injector, LocalCluster target, CampaignSettings settings)
+            throws IOException {
+        try (CqlSession session = source.openSession();
+                CqlSession targetSession = target.openSession()) {
+            FaultCampaign campaign =
+                    new FaultCampaign(source, session, injector, target, targetSession, settings.seed());
+            campaign.runRounds(Round.planRounds(
+                    settings,
+                    injector.getSupportedKinds(),
+                    source.getNodes().size(),
+                    source.getManagers().size()));
+            return campaign.log;
+        }
+    }
+
+    private void runRounds(List<Round> rounds) throws IOException {
+        try (workload) {
+            workload.createSchema(3);
+            source.awaitSchemaAgreement();
+            workload.sendWrites(3000);
+            workload.start();
+            runFaultFreeBackup();
+            for (Round round : rounds) {
+                log.appendEvent("round", round.toString());
+                source.getNode(1 + random.nextInt(source.getNodes().size())).flushTables(KEYSPACE, "table0", "table1");
+                if (round.restores()) {
+                    runRestoreRound(round);
+                } else {
+                    runBackupRound(round);
+                }
+            }
+            runFaultFreeBackup();
+            auditAfterCleanup();
+            ResultChecker.checkResults(log.getCommands())
+                    .forEach(violation -> log.addViolation(violation.kind(), violation.detail()));
+            log.addCount("writes acknowledged", workload.getAcknowledgedWriteCount());
+            log.addCount("schema changes acknowledged", workload.getAcknowledgedSchemaChangeCount());
+        } finally {
+            clientExecutor.shutdownNow();
+            auditExecutor.shutdownNow();
+            log.appendEvent("counts", log.getCounts());
+            workload.getHistory().writeFile(source.getDirectory().resolve("history.jsonl"));
+        }
+    }
+
+    private void runFaultFreeBackup() {
+        long epoch = source.getNode(1).getEpoch();
+        long initialMessageCount = injector.getMessageCount();
+        CommandRecord backup = runCommand("backup");
+        messagesPerBackup = injector.getMessageCount() - initialMessageCount;
+        if (backup.exitCode() != 0) {
+            log.addViolation(Violation.Kind.NO_RECOVERY, backup.toString());
+        }
+        collectBackups(backup, epoch);
+    }
+
+    private void runBackupRound(Round round) {
+        long epoch = source.getNode(1).getEpoch();
+        long triggerCount = injector.getMessageCount() + (long) Math.ceil(round.progress() * messagesPerBackup);
+        CompletableFuture<?> cleanup = CompletableFuture.runAsync(this::expireAndCleanUp, clientExecutor);
+        List<Runnable> recoveries = round.progress() == 0 ? injectFaults(round) : List.of();
+        CompletableFuture<CommandRecord> backup =
+                CompletableFuture.supplyAsync(() -> runCommand("backup"), clientExecutor);
+        if (recoveries.isEmpty()) {
+            awaitMessageCount(triggerCount, backup);
+            recoveries = injectFaults(round);
+        }
+        CompletableFuture<?> secondClient =
+                cleanup.thenRunAsync(round.cancels() ? this::cancelBackups : this::expireAndCleanUp, clientExecutor);
+        awaitFaultDuration(round, backup);
+        boolean lackedQuorum = round.progress() == 0
+                && backup.isDone()
+                && round.faults().stream().anyMatch(fault -> fault.kind() == Fault.Kind.PARTITION_ALL_NODES);
+        if (lackedQuorum && backup.join().output().hasNonNull("schema_epoch")) {
+            log.addViolation(Violation.Kind.UNPROVEN_SCHEMA, "schema claimed without a CMS quorum: " + backup.join());
+        }
+        recoverCluster(recoveries);
+        secondClient.join();
+        collectBackups(backup.join(), epoch);
+    }
+
+    /** Restores a copy of the keyspace into the live cluster. The restore may fail, but never ends with wrong rows. */
+    private void runRestoreRound(Round round) {
+        awaitAudits();
+        Backup backup = findNewestRestorable()
+                .orElseThrow(() -> new IllegalStateException("no backup is restorable: " + log.getViolations()));
+        String prefix = "copy" + audits.size() + "_";
+        long initialMessageCount = injector.getMessageCount();
+        CommandRecord start = runCommand(
+                "restore",
+                backup.id(),
+                "--detach",
+                "--include",
+                KEYSPACE + ".*",
+                "--rename",
+                KEYSPACE + "=" + prefix + KEYSPACE);
+        if (start.exitCode() != 0) {
+            log.addViolation(Violation.Kind.NO_RECOVERY, start.toString());
+            return;
+        }
+        CompletableFuture<CommandRecord> restore = CompletableFuture.supplyAsync(
+                () -> pollUntilEnded("show", start.output().path("id").asText()), clientExecutor);
+        awaitMessageCount(initialMessageCount + (long) (round.progress() * messagesPerRestore), restore);
+        List<Runnable> recoveries = injectFaults(round);
+        CompletableFuture<?> cleanup = CompletableFuture.runAsync(this::expireAndCleanUp, clientExecutor);
+        awaitFaultDuration(round, restore);
+        recoverCluster(recoveries);
+        cleanup.join();
+        String status = restore.join().output().path("status").asText();
+        long messageCount = injector.getMessageCount() - initialMessageCount;
+        messagesPerRestore = messagesPerRestore == 0 ? messageCount : Math.min(messagesPerRestore, messageCount);
+        log.addCount("restores under faults " + status, 1);
+        if (status.equals("restored")) {
+            auditor.checkRows(backup, session, prefix);
+        }
+        BackupAuditor.dropKeyspace(session, prefix + KEYSPACE);
+    }
+
+    private List<Runnable> injectFaults(Round round) {
+        List<Runnable> recoveries =
+                round.faults().stream().map(injector::injectFault).toList();
+        log.appendEvent("injected", round.faults().toString());
+        log.addCount("faults", round.faults().size());
+        round.faults().forEach(fault -> log.addCount("faults " + fault.kind(), 1));
+        return recoveries;
+    }
+
+    /** While only schemafence or the store is faulty, a schema change must complete before the faults end. */
+    private void awaitFaultDuration(Round round, Future<?> operation) {
+        long initialChangeCount = workload.getAcknowledgedSchemaChangeCount();
+        Instant start = Instant.now();
+        BooleanSupplier isBlocked =
+                () -> !round.affectsDatabase() && workload.getAcknowledgedSchemaChangeCount() == initialChangeCount;
+        Polling.waitUntil(
+                "the faults have lasted " + round.faultDuration(),
+                () -> isBlocked.getAsBoolean()
+                        ? Instant.now().isAfter(start.plus(Polling.TIMEOUT.dividedBy(2)))
+                        : operation.isDone() || Instant.now().isAfter(start.plus(round.faultDuration())));
+        if (isBlocked.getAsBoolean()) {
+            log.addViolation(Violation.Kind.BLOCKED_SCHEMA_CHANGE, "no schema change was acknowledged during " + round);
+        }
+    }
+
+    /** A process that exited by itself is not started again: waiting for it fails with the end of its log. */
+    private void recoverCluster(List<Runnable> recoveries) {
+        recoveries.forEach(Runnable::run);
+        log.appendEvent("recovering", true);
+        Stream.of(source.getNodes(), source.getAgents(), source.getManagers())
+                .flatMap(List::stream)
+                .forEach(ManagedProcess::awaitReady);
+        source.awaitAllNodesLive();
+        source.awaitSchemaAgreement();
+        log.appendEvent("recovered", true);
+    }
+
+    /** Waits until no backup runs, and submits each new committed one to the auditor. */
+    private void collectBackups(CommandRecord request, long epochBeforeRequest) {
+        CommandRecord listing = pollUntilEnded("list");
+        for (JsonNode view : listing.getBackups()) {
+            String id = view.path("id").asText();
+            String status = view.path("status").asText();
+            if (!endedBackupIds.add(id)) {
+                continue;
+            }
+            log.addCount(
+                    "backups " + status
+                            + (status.equals("restorable")
+                                    ? " with coverage " + view.path("coverage").asText()
+                                    : ""),
+                    1);
+            // A request of an earlier round may have reached a manager late.
+            long requestMicros = Math.min(
+                    request.startMicros(),
+                    History.convertToMicros(
+                            Instant.parse(view.path("started_at").asText())));
+            if (requestMicros == request.startMicros()
+                    && view.path("schema_epoch").asLong(Long.MAX_VALUE) < epochBeforeRequest) {
+                log.addViolation(
+                        Violation.Kind.UNPROVEN_SCHEMA,
+                        "epoch " + epochBeforeRequest + " preceded the request of " + view);
+            }
+            if (!status.equals("failed")) {
+                boolean reported = request.output().path("id").asText().equals(id)
+                        && request.output().path("status").asText().equals(status);
+                submitAudit(new Backup(
+                        id,
+                        status.equals("restorable"),
+                        BackupWindow.fromBackup(requestMicros, (reported ? request : listing).endMicros(), view)));
+            }
+        }
+    }
+
+    private void submitAudit(Backup backup) {
+        audits.add(auditExecutor.submit(() -> {
+            auditor.auditBackup(backup);
+            auditedBackups.add(backup);
+        }));
+    }
+
+    /** Expires random audited backups, the base of a running one included, but keeps one that is restorable. */
+    private void expireAndCleanUp() {
+        List<Backup> candidates = new ArrayList<>(auditedBackups);
+        Collections.shuffle(candidates, random);
+        candidates.stream().filter(Backup::restorable).findFirst().ifPresent(candidates::remove);
+        List<Backup> expired =
+                candidates.stream().skip(RETAINED_BACKUP_COUNT - 1).toList();
+        if (auditedBackups.removeAll(expired)) {
+            runCommand(
+                    Stream.concat(Stream.of("expire", "--yes"), expired.stream().map(Backup::id))
+                            .toArray(String[]::new));
+        }
+        log.addCount(runCommand("cleanup").exitCode() == 0 ? "cleanups completed" : "cleanups failed", 1);
+    }
+
+    private void cancelBackups() {
+        runCommand("list").getBackups().stream()
+                .filter(FaultCampaign::isRunning)
+                .forEach(backup -> runCommand("cancel", backup.path("id").asText()));
+    }
+
+    private void auditAfterCleanup() {
+        CommandRecord cleanup = runCommand("cleanup");
+        if (cleanup.exitCode() != 0) {
+            log.addViolation(Violation.Kind.NO_RECOVERY, cleanup.toString());
+        }
+        List<Backup> auditedBeforeCleanup = List.copyOf(auditedBackups);
+        awaitAudits();
+        auditedBeforeCleanup.forEach(auditor::auditBackup);
+    }
+
+    private Optional<Backup> findNewestRestorable() {
+        return auditedBackups.stream().filter(Backup::restorable).reduce((older, newer) -> newer);
+    }
+
+    private void awaitAudits() {
+        audits.forEach(audit -> Unchecked.run(audit::get));
+    }
+
+    private void awaitMessageCount(long count, Future<?> operation) {
+        while (injector.getMessageCount() < count && !operation.isDone()) {
+            Unchecked.run(() -> Thread.sleep(1));
+        }
+    }
+
+    /** Repeats a command until it succeeds and describes no running operation. */
+    private CommandRecord pollUntilEnded(String... arguments) {
+        Deque<CommandRecord> results = new ArrayDeque<>();
+        Polling.waitUntil(List.of(arguments) + " shows no running operation", () -> {
+            CommandRecord result = runCommand(arguments);
+            results.add(result);
+            return result.exitCode() == 0
+                    && !isRunning(result.output())
+                    && result.getBackups().stream().noneMatch(FaultCampaign::isRunning);
+        });
+        return results.getLast();
+    }
+
+    private static boolean isRunning(JsonNode operation) {
+        return operation.path("status").asText().equals("running");
+    }
+
+    private CommandRecord runCommand(String... arguments) {
+        return log.runCommand(source.getCli(), arguments);
+    }
+}
