@@ -1,9 +1,13 @@
 package io.schemafence.agent;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
 import io.grpc.Server;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.schemafence.agent.attach.AttachSettings;
+import io.schemafence.agent.attach.PluginAttacher;
 import io.schemafence.agent.backup.NodeBackupService;
 import io.schemafence.agent.restore.NodeRestoreService;
 import io.schemafence.protocol.plugin.PluginClient;
@@ -12,8 +16,10 @@ import io.schemafence.repository.Repository;
 import io.schemafence.repository.store.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -65,6 +71,17 @@ public final class Agent implements AutoCloseable {
         }
     }
 
+    private PluginAttacher startAttacher(AgentSettings settings, Path pluginSocket) {
+        String nodeAddress =
+                settings.listenAddress().map(InetAddress::getHostAddress).orElse("0.0.0.0");
+        String homeDirectory =
+                requireNonNull(System.getProperty("schemafence.home"), "system property schemafence.home is not set");
+        PluginAttacher attacher = PluginAttacher.start(new AttachSettings(
+                nodeAddress, settings.storagePort(), pluginSocket, Path.of(homeDirectory, "plugin")));
+        resources.register(attacher::close);
+        return attacher;
+    }
+
     private void startServices(AgentSettings settings) {
         MutualTls tls = MutualTls.load(settings.tls());
         resources.register(tls::close);
@@ -78,7 +95,10 @@ public final class Agent implements AutoCloseable {
                 plugin,
                 settings.stateDirectory().resolve("cache"),
                 settings.minFreeBytes(),
-                settings.adaptiveRate());
+                settings.adaptiveRate(),
+                settings.pluginSocket().isPresent()
+                        ? Optional::empty
+                        : startAttacher(settings, pluginSocket)::getProblem);
         resources.register(backupService::close);
         NodeRestoreService restoreService = new NodeRestoreService(store, plugin, pluginSocket);
         resources.register(restoreService);

@@ -27,12 +27,14 @@ import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.NodeStateRequest;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
 import io.schemafence.protocol.plugin.PluginClient;
+import io.schemafence.protocol.plugin.PluginException;
 import io.schemafence.protocol.plugin.PluginMethod;
 import io.schemafence.protocol.plugin.PluginMethods;
 import io.schemafence.protocol.plugin.ReadBarrierResult;
 import io.schemafence.repository.store.ObjectStore;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -40,6 +42,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 
 /** Implements the backup calls of agent.proto. */
 public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase implements AutoCloseable {
@@ -48,6 +51,7 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
 
     private final PluginClient plugin;
+    private final Supplier<Optional<String>> attachProblem;
     private final RateGovernor governor = new RateGovernor();
     private final ExecutorService executor = Executors.newCachedThreadPool(createThreadFactory("backup-%d"));
     private final ScheduledExecutorService timer =
@@ -55,12 +59,15 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
     private final AttemptRegistry attempts;
     private final AttemptFinisher finisher;
 
+    /** {@code attachProblem} tells why the plugin is not loaded, if that is known. */
     public NodeBackupService(
             ObjectStore store,
             PluginClient plugin,
             Path cacheDirectory,
             OptionalLong minFreeBytes,
-            boolean adaptiveRate) {
+            boolean adaptiveRate,
+            Supplier<Optional<String>> attachProblem) {
+        this.attachProblem = attachProblem;
         this.plugin = plugin;
         SnapshotClient snapshots = new SnapshotClient(plugin, minFreeBytes);
         Uploader uploader = new Uploader(store, cacheDirectory, executor);
@@ -148,7 +155,16 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
         Duration timeout = deadline == null
                 ? DEFAULT_CALL_TIMEOUT
                 : Duration.ofMillis(Math.max(1, deadline.timeRemaining(TimeUnit.MILLISECONDS)));
-        CallErrors.answerCall(observer, () -> plugin.call(method, request, timeout));
+        CallErrors.answerCall(observer, () -> {
+            try {
+                return plugin.call(method, request, timeout);
+            } catch (PluginException e) {
+                throw attachProblem
+                        .get()
+                        .map(problem -> new PluginException(e.getCode(), problem, e))
+                        .orElse(e);
+            }
+        });
     }
 
     private void scheduleTask(Runnable task, Duration interval) {
