@@ -9,6 +9,7 @@ import io.schemafence.manager.cluster.GrpcAgentClient;
 import io.schemafence.manager.eventloop.SystemTaskQueue;
 import io.schemafence.manager.operation.ManagerLiveness;
 import io.schemafence.manager.operation.OperationRunner;
+import io.schemafence.manager.restore.RestoreService;
 import io.schemafence.manager.schedule.BackupScheduler;
 import io.schemafence.manager.schedule.RepositoryMaintenance;
 import io.schemafence.manager.status.StatusService;
@@ -43,6 +44,7 @@ public final class Manager implements AutoCloseable {
     private final ManagerLiveness liveness;
     private final OperationRunner runner;
     private final BackupService backupService;
+    private final RestoreService restoreService;
     private final StatusService statusService;
 
     private Manager(ManagerSettings settings) {
@@ -64,7 +66,9 @@ public final class Manager implements AutoCloseable {
                         SystemTaskQueue::new),
                 runner,
                 clock);
-        statusService = new StatusService(settings, repository, cluster, agents, liveness, List::of, clock);
+        restoreService = new RestoreService(repository, cluster, channels, backupService, runner, clock);
+        statusService = new StatusService(
+                settings, repository, cluster, agents, liveness, restoreService::findAbandonedTables, clock);
     }
 
     /**
@@ -88,6 +92,10 @@ public final class Manager implements AutoCloseable {
 
     public BackupService getBackupService() {
         return backupService;
+    }
+
+    public RestoreService getRestoreService() {
+        return restoreService;
     }
 
     public StatusService getStatusService() {

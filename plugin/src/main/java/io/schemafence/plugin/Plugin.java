@@ -1,5 +1,6 @@
 package io.schemafence.plugin;
 
+import io.schemafence.plugin.ddl.SchemaHandlers;
 import io.schemafence.plugin.metadata.PlacementLog;
 import io.schemafence.plugin.metadata.SchemaBarrier;
 import io.schemafence.plugin.metadata.SchemaCapture;
@@ -9,7 +10,6 @@ import io.schemafence.plugin.node.NodeSupport;
 import io.schemafence.plugin.node.PluginDirectory;
 import io.schemafence.plugin.node.PluginThreads;
 import io.schemafence.plugin.schema.SchemaConverter;
-import io.schemafence.plugin.schema.SchemaHandlers;
 import io.schemafence.plugin.snapshot.Snapshots;
 import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.MethodTable;

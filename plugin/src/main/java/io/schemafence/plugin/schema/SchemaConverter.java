@@ -38,13 +38,13 @@ public final class SchemaConverter {
             new MapMaker().weakKeys().makeMap();
     private final Interner<TableOptions> options = Interners.newWeakInterner();
 
-    record ConvertedKeyspace(KeyspaceDefinition definition, List<TableDefinition> tables) {}
+    private record ConvertedKeyspace(KeyspaceDefinition definition, List<TableDefinition> tables) {}
 
     public ClusterSchema convertSchema(ClusterMetadata metadata) {
         return convertSchema(metadata, keyspace -> true);
     }
 
-    ClusterSchema convertSchema(ClusterMetadata metadata, Predicate<String> keyspaceFilter) {
+    public ClusterSchema convertSchema(ClusterMetadata metadata, Predicate<String> keyspaceFilter) {
         ClusterSchema.Builder schema = ClusterSchema.newBuilder()
                 .setEpoch(metadata.epoch.getEpoch())
                 .setPartitioner(metadata.partitioner.getClass().getName());
@@ -82,7 +82,12 @@ public final class SchemaConverter {
         return new TableId(id.asUUID()).toBytes();
     }
 
-    ConvertedKeyspace convertKeyspace(KeyspaceMetadata keyspace) {
+    /** Returns whether the keyspaces and their tables have the same stored form. */
+    public boolean isEquivalent(KeyspaceMetadata first, KeyspaceMetadata second) {
+        return convertKeyspace(first).equals(convertKeyspace(second));
+    }
+
+    private ConvertedKeyspace convertKeyspace(KeyspaceMetadata keyspace) {
         return new ConvertedKeyspace(
                 KeyspaceConverter.convertKeyspace(keyspace),
                 Streams.stream(keyspace.tablesAndViews())

@@ -1,4 +1,4 @@
-/** Converts Cassandra's schema to the stored form, and applies a restore's schema changes. */
+/** Converts Cassandra's schema to the stored form. */
 @NullMarked
 package io.schemafence.plugin.schema;
 

@@ -1,6 +1,7 @@
-package io.schemafence.plugin.schema;
+package io.schemafence.plugin.ddl;
 
 import com.google.common.collect.MapMaker;
+import io.schemafence.plugin.schema.SchemaConverter;
 import java.io.IOException;
 import java.util.Map;
 import org.apache.cassandra.config.DatabaseDescriptor;
@@ -37,9 +38,9 @@ final class SerializationCheck {
             KeyspaceMetadata.serializer.serialize(keyspace, output, version);
             KeyspaceMetadata copy =
                     KeyspaceMetadata.serializer.deserialize(new DataInputBuffer(output.buffer(), false), version);
-            SchemaConverter converter = new SchemaConverter();
+
             if (output.getLength() != KeyspaceMetadata.serializer.serializedSize(keyspace, version)
-                    || !converter.convertKeyspace(copy).equals(converter.convertKeyspace(keyspace))) {
+                    || !new SchemaConverter().isEquivalent(copy, keyspace)) {
                 throw new IOException("the copy or its size differs");
             }
             return true;

@@ -1,8 +1,9 @@
-package io.schemafence.plugin.schema;
+package io.schemafence.plugin.ddl;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.schemafence.plugin.metadata.LogCatchUp;
+import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.schema.InspectTablesRequest;
 import io.schemafence.protocol.schema.RebuildViewsRequest;

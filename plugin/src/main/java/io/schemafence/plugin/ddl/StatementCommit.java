@@ -1,4 +1,4 @@
-package io.schemafence.plugin.schema;
+package io.schemafence.plugin.ddl;
 
 import io.schemafence.protocol.schema.SchemaChange;
 import io.schemafence.protocol.schema.SchemaChange.Precondition;

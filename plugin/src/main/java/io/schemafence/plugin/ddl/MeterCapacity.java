@@ -1,4 +1,4 @@
-package io.schemafence.plugin.schema;
+package io.schemafence.plugin.ddl;
 
 import java.lang.reflect.Field;
 import java.util.Arrays;

@@ -1,5 +1,6 @@
-package io.schemafence.plugin.schema;
+package io.schemafence.plugin.ddl;
 
+import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.schema.SchemaChange;
 import org.apache.cassandra.cql3.QueryProcessor;
 import org.apache.cassandra.cql3.statements.schema.AlterSchemaStatement;

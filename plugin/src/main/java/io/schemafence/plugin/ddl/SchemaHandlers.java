@@ -1,7 +1,8 @@
-package io.schemafence.plugin.schema;
+package io.schemafence.plugin.ddl;
 
 import com.google.protobuf.Empty;
 import io.schemafence.plugin.node.ClusterMembers;
+import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.plugin.MethodTable;
 import io.schemafence.protocol.schema.DescribeSchemaRequest;
 import io.schemafence.protocol.schema.FillMark;

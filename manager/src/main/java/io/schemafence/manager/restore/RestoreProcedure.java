@@ -1,0 +1,181 @@
+package io.schemafence.manager.restore;
+
+import static io.schemafence.manager.restore.plan.TablePlans.filterByAction;
+import static io.schemafence.manager.restore.plan.TablePlans.getKeyspaceNames;
+import static io.schemafence.manager.restore.plan.TablePlans.getTargetIds;
+import static io.schemafence.manager.restore.plan.TablePlans.splitIntoBatches;
+
+import io.schemafence.manager.restore.data.DataLoader;
+import io.schemafence.manager.restore.plan.SchemaIndex;
+import io.schemafence.manager.restore.plan.SchemaSteps;
+import io.schemafence.manager.restore.plan.TableName;
+import io.schemafence.manager.restore.plan.TargetChangedException;
+import io.schemafence.protocol.format.KeyspaceDefinition;
+import io.schemafence.protocol.format.RestorePlan;
+import io.schemafence.protocol.format.TablePlan;
+import io.schemafence.protocol.format.TablePlan.Action;
+import io.schemafence.protocol.id.Epoch;
+import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.protocol.schema.Grants;
+import io.schemafence.protocol.schema.SchemaChange;
+import io.schemafence.protocol.schema.SchemaDescription;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+
+/** Carries out a restore plan, from the phase that its log records. Every step can be repeated. */
+final class RestoreProcedure {
+    private static final Duration NODE_OUTAGE_TIMEOUT = Duration.ofMinutes(15);
+
+    private final RestoreId id;
+    private final RestoreLog log;
+    private final RestorePlan plan;
+    private final TargetCluster cluster;
+    private final SchemaClient schema;
+    private final DataLoader data;
+    private final List<TablePlan> userTables;
+
+    RestoreProcedure(RestoreLog log, TargetCluster cluster) {
+        this.log = log;
+        this.cluster = cluster;
+        id = log.getEntry().id();
+        plan = log.getState().decodePlan();
+        schema = cluster.createSchemaClient(
+                plan.getNodesList().stream().map(cluster::getEndpoint).toList(), NODE_OUTAGE_TIMEOUT);
+        data = cluster.createDataLoader(id, plan);
+        userTables = filterByAction(plan, Action.CREATE, Action.FILL, Action.REPLACE);
+    }
+
+    void runRemainingPhases() throws InterruptedException {
+        if (log.getState().getPhase() != RestorePhase.BUILDING) {
+            data.startStaging();
+            if (log.getState().getPhase() == RestorePhase.PREPARING) {
+                log.updateState(prepareReplacement().withPhase(RestorePhase.CREATING_SCHEMA));
+            }
+            createSchema();
+            log.updateState(getState().withPhase(RestorePhase.IMPORTING));
+            data.awaitImported();
+            requireSamePlacement();
+            log.updateState(getState().withPhase(RestorePhase.BUILDING));
+        }
+        buildIndexesAndViews();
+        unmarkTables();
+    }
+
+    /** Returns the recorded state with the nodes' current progress. */
+    RestoreState getState() {
+        return log.getState().withProgress(data.getProgress());
+    }
+
+    void deleteStagedFiles() throws InterruptedException {
+        data.endRestore();
+    }
+
+    /** The safety backup follows the download, so that it misses as few writes as possible. */
+    private RestoreState prepareReplacement() throws InterruptedException {
+        List<TablePlan> replaced = filterByAction(plan, Action.REPLACE);
+        if (replaced.isEmpty()) {
+            return getState();
+        }
+        data.awaitStaged();
+        RestoreState state = getState();
+        if (plan.getSafetyBackup()) {
+            state = state.withSafetyBackup(cluster.backUpTables(
+                    replaced.stream()
+                            .map(table -> TableName.of(table.getTarget()))
+                            .toList(),
+                    id));
+        }
+        return state.withGrants(schema.readGrants(replaced.stream()
+                .flatMap(table -> Stream.concat(Stream.of(table.getTarget()), table.getViewsList().stream()))
+                .map(table -> "data/" + table.getKeyspace() + "/" + table.getName())
+                .toList()));
+    }
+
+    private void createSchema() throws InterruptedException {
+        schema.reserveTableCapacity(userTables.size());
+        Epoch epoch = runStep(getPlannedKeyspaceNames(), plan.getKeyspacesList(), SchemaSteps::createKeyspace);
+        for (List<TablePlan> batch : splitIntoBatches(userTables)) {
+            if (batch.stream().anyMatch(table -> table.getAction() == Action.REPLACE)) {
+                runStep(getKeyspaceNames(batch), batch, SchemaSteps::dropReplacedTable);
+            }
+            epoch = runStep(getKeyspaceNames(batch), batch, SchemaSteps::createTable);
+            data.releaseTables(getTargetIds(batch), epoch);
+        }
+        data.releaseTables(getTargetIds(filterByAction(plan, Action.MERGE)), epoch);
+        Grants grants = log.getState().decodeGrants();
+        if (grants.getGrantsCount() > 0) {
+            // Each node revokes a table's grants when it applies the drop.
+            schema.awaitEpoch(epoch);
+            schema.writeGrants(grants);
+        }
+    }
+
+    /** The nodes staged the ranges that they had when the restore was planned. */
+    private void requireSamePlacement() throws InterruptedException {
+        if (plan.getSchemaOnly()) {
+            return;
+        }
+        SchemaDescription description = schema.describeSchema(getPlannedKeyspaceNames());
+        if (description.getRangesMoving() || !description.getRingList().equals(plan.getNodesList())) {
+            throw new TargetChangedException("The target's nodes or tokens changed during the restore");
+        }
+        SchemaIndex current = new SchemaIndex(description.getSchema());
+        for (KeyspaceDefinition planned : plan.getKeyspacesList()) {
+            if (current.findKeyspace(planned.getName())
+                    .filter(keyspace -> keyspace.getReplicationMap().equals(planned.getReplicationMap()))
+                    .isEmpty()) {
+                throw new TargetChangedException(
+                        "The replication of keyspace " + planned.getName() + " changed during the restore");
+            }
+        }
+    }
+
+    private void buildIndexesAndViews() throws InterruptedException {
+        List<TablePlan> filled = filterByAction(plan, Action.FILL);
+        if (!filled.isEmpty() && !plan.getSchemaOnly()) {
+            schema.rebuildViews(getTargetIds(filled));
+        }
+        List<TablePlan> tables = userTables.stream()
+                .filter(table -> table.getAction() == Action.FILL
+                        || table.getViewsCount()
+                                        + table.getTarget().getIndexesCount()
+                                        + table.getTarget().getTriggersCount()
+                                > 0)
+                .toList();
+        for (List<TablePlan> batch : splitIntoBatches(tables)) {
+            schema.awaitBuilds(
+                    getTargetIds(batch), runStep(getKeyspaceNames(batch), batch, SchemaSteps::createIndexesAndViews));
+        }
+    }
+
+    private void unmarkTables() throws InterruptedException {
+        for (List<TablePlan> batch : splitIntoBatches(userTables)) {
+            runStep(getKeyspaceNames(batch), batch, SchemaSteps::unmarkTable);
+        }
+        schema.awaitEpoch(new Epoch(schema.describeSchema(List.of()).getSchema().getEpoch()));
+    }
+
+    private <T> Epoch runStep(
+            Collection<String> keyspaces, List<T> subjects, BiFunction<SchemaSteps, T, Optional<SchemaChange>> step)
+            throws InterruptedException {
+        return schema.reconcileSchema(keyspaces, current -> {
+            SchemaSteps steps = new SchemaSteps(id, current);
+            List<SchemaChange> changes = subjects.stream()
+                    .flatMap(subject -> step.apply(steps, subject).stream())
+                    .toList();
+            if (!changes.isEmpty() && !log.isOwned()) {
+                throw new CancellationException("Restore " + id + " was cancelled or taken over");
+            }
+            return changes;
+        });
+    }
+
+    private List<String> getPlannedKeyspaceNames() {
+        return plan.getKeyspacesList().stream().map(KeyspaceDefinition::getName).toList();
+    }
+}
