@@ -9,6 +9,7 @@ import io.schemafence.plugin.node.NodeStateReader;
 import io.schemafence.plugin.node.NodeSupport;
 import io.schemafence.plugin.node.PluginDirectory;
 import io.schemafence.plugin.node.PluginThreads;
+import io.schemafence.plugin.restore.StagingHandlers;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.plugin.snapshot.Snapshots;
 import io.schemafence.protocol.plugin.CallStatus;
@@ -90,6 +91,7 @@ public final class Plugin implements AutoCloseable {
         methods.register(PluginMethods.READ_BARRIER, request -> SchemaBarrier.readBarrier());
         methods.register(PluginMethods.CAPTURE_SCHEMA, new SchemaCapture(converter, placements)::captureSchema);
         methods.register(PluginMethods.SAMPLE_CLIENT_LATENCY, request -> ClientLatency.readSample());
+        StagingHandlers.register(methods);
     }
 
     private void refuseCalls(CallStatus.Code code, String message) {
