@@ -10,6 +10,7 @@ import io.schemafence.agent.attach.AttachSettings;
 import io.schemafence.agent.attach.PluginAttacher;
 import io.schemafence.agent.backup.NodeBackupService;
 import io.schemafence.agent.restore.NodeRestoreService;
+import io.schemafence.agent.schema.NodeSchemaService;
 import io.schemafence.protocol.plugin.PluginClient;
 import io.schemafence.protocol.tls.MutualTls;
 import io.schemafence.repository.Repository;
@@ -111,6 +112,7 @@ public final class Agent implements AutoCloseable {
                 .permitKeepAliveWithoutCalls(true)
                 .addService(backupService)
                 .addService(restoreService)
+                .addService(new NodeSchemaService(plugin))
                 .build();
         resources.register(server::shutdownNow);
         try {
