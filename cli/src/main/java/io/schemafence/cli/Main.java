@@ -4,6 +4,7 @@ import io.schemafence.cli.command.ArgumentTypes;
 import io.schemafence.cli.command.FailureReporter;
 import io.schemafence.cli.command.RootCommand;
 import io.schemafence.cli.output.Output;
+import io.schemafence.cli.startup.Preloader;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -14,6 +15,9 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        if (Subcommands.callsManager(arguments)) {
+            Preloader.startPreloading();
+        }
         System.exit(executeCommand(
                 new PrintWriter(System.out, true, StandardCharsets.UTF_8),
                 new PrintWriter(System.err, true, StandardCharsets.UTF_8),

@@ -17,7 +17,9 @@ final class HttpsTransport {
     private final String token;
 
     HttpsTransport(ClientSettings settings) {
-        socketFactory = ManagerTls.createSocketFactory(settings.trustedCertificates());
+        socketFactory = ManagerTls.createContext(settings.trustedCertificates()).getSocketFactory();
+        // Otherwise the first connection builds the default factory, which parses every public authority's certificate.
+        HttpsURLConnection.setDefaultSSLSocketFactory(socketFactory);
         token = settings.token();
     }
 

@@ -15,7 +15,6 @@ import java.util.Collection;
 import java.util.List;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSession;
-import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManagerFactory;
 
 /** Authenticates managers by the private certificate authority. */
@@ -27,17 +26,7 @@ public final class ManagerTls {
     /** Returns a context that trusts only the authorities in the PEM file {@code trustedCertificates}. */
     public static SSLContext createContext(Path trustedCertificates) {
         try (InputStream content = Files.newInputStream(trustedCertificates)) {
-            KeyStore authorities = KeyStore.getInstance("JKS");
-            authorities.load(null, null);
-            for (Certificate certificate :
-                    CertificateFactory.getInstance("X.509").generateCertificates(content)) {
-                authorities.setCertificateEntry(String.valueOf(authorities.size()), certificate);
-            }
-            TrustManagerFactory trustManagers = TrustManagerFactory.getInstance("PKIX");
-            trustManagers.init(authorities);
-            SSLContext context = SSLContext.getInstance("TLSv1.3");
-            context.init(null, trustManagers.getTrustManagers(), null);
-            return context;
+            return createContext(CertificateFactory.getInstance("X.509").generateCertificates(content));
         } catch (IOException e) {
             throw new IllegalArgumentException("tls.directory: " + ApiException.describeIoFailure(e), e);
         } catch (GeneralSecurityException e) {
@@ -45,8 +34,18 @@ public final class ManagerTls {
         }
     }
 
-    static SSLSocketFactory createSocketFactory(Path trustedCertificates) {
-        return createContext(trustedCertificates).getSocketFactory();
+    public static SSLContext createContext(Collection<? extends Certificate> trustedCertificates)
+            throws GeneralSecurityException, IOException {
+        KeyStore authorities = KeyStore.getInstance("JKS");
+        authorities.load(null, null);
+        for (Certificate certificate : trustedCertificates) {
+            authorities.setCertificateEntry(String.valueOf(authorities.size()), certificate);
+        }
+        TrustManagerFactory trustManagers = TrustManagerFactory.getInstance("PKIX");
+        trustManagers.init(authorities);
+        SSLContext context = SSLContext.getInstance("TLSv1.3");
+        context.init(null, trustManagers.getTrustManagers(), null);
+        return context;
     }
 
     /** The authority also signs the agents' certificates, and an agent must never receive a token. */

@@ -41,6 +41,7 @@ final class ConfigKeys {
 
     static final ConfigKey<String> AGENT_ADDRESS = defineString("agent.listen_address");
     static final ConfigKey<Integer> AGENT_PORT = definePort("agent.port");
+    static final ConfigKey<Integer> STORAGE_PORT = definePort("agent.storage_port");
     static final ConfigKey<Path> PLUGIN_SOCKET = definePath("agent.plugin_socket");
     static final ConfigKey<Path> STATE_DIRECTORY = definePath("agent.state_directory");
     static final ConfigKey<Long> MIN_FREE_SPACE = define("agent.min_free_space", Long.class, Quantities::parseSize);

@@ -38,6 +38,7 @@ public final class JsonTrees {
     }
 
     public static JsonNode parse(byte[] document) throws IOException {
+
         try (JsonParser parser = STREAMS.createParser(document)) {
             if (parser.nextToken() == null) {
                 throw new EOFException("The JSON document is empty");

@@ -1,0 +1,68 @@
+package io.schemafence.cli.backup;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.schemafence.agent.download.BackupDownloader;
+import io.schemafence.agent.download.DownloadRequest;
+import io.schemafence.cli.command.ExitCode;
+import io.schemafence.cli.command.SelectionOptions;
+import io.schemafence.cli.command.Subcommand;
+import io.schemafence.cli.output.Formats;
+import io.schemafence.cli.output.TextTable;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.Repository;
+import io.schemafence.repository.backup.BackupViews;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "download", description = "Write a backup as plain SSTable directories and schema.cql.")
+final class DownloadCommand extends Subcommand {
+    @Parameters(paramLabel = "ID", description = "A backup ID or 'latest'.")
+    String backup = "";
+
+    @Option(
+            names = "--output-directory",
+            paramLabel = "DIR",
+            required = true,
+            description = "A new or empty directory.")
+    Path outputDirectory = Path.of("");
+
+    @Mixin
+    SelectionOptions selection = new SelectionOptions();
+
+    @Option(names = "--node", paramLabel = "HOST_ID", description = "Only this node's files.")
+    Optional<HostId> node = Optional.empty();
+
+    @Override
+    public Integer call() throws IOException {
+        TableSelection tables = selection.toSelection();
+        try (Repository repository = openRepository()) {
+            BackupId id = BackupViews.resolveBackup(repository.getCatalog().read(), backup)
+                    .id();
+            BackupDownloader downloader =
+                    new BackupDownloader(repository, Path.of(System.getProperty("schemafence.home")));
+            getOutput()
+                    .printResult(
+                            downloader.downloadBackup(new DownloadRequest(id, outputDirectory, tables, node)),
+                            DownloadCommand::renderResult);
+        }
+        return ExitCode.SUCCESS;
+    }
+
+    private static String renderResult(JsonNode result) {
+        return new TextTable()
+                        .addRow("Backup", result.path("backup_id"))
+                        .addRow("Directory", result.path("output_directory"))
+                        .addRow("Nodes", result.path("node_count"))
+                        .addRow("Tables", result.path("table_count"))
+                        .addRow("SSTables", result.path("sstable_count"))
+                        .addRow("Size", Formats.formatBytes(result.path("total_bytes")))
+                + Formats.formatLines("Warning: ", result.path("warnings"));
+    }
+}

@@ -1,0 +1,37 @@
+package io.schemafence.cli.backup;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.schemafence.cli.client.ApiCall;
+import io.schemafence.cli.command.ExitCode;
+import io.schemafence.cli.command.Subcommand;
+import io.schemafence.manager.history.SchemaHistory;
+import io.schemafence.repository.Repository;
+import io.schemafence.repository.backup.BackupViews;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "list", description = "List the backups, oldest first.")
+final class ListCommand extends Subcommand {
+    @Option(
+            names = "--table",
+            paramLabel = "KEYSPACE.TABLE",
+            description = "Only the backups that hold this table, with its changes.")
+    @Nullable
+    String table;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        JsonNode backups =
+                queryRepository(this::listBackups, ApiCall.of("GET", "backups").withParameter("table", table));
+        getOutput().printResult(backups, table == null ? BackupText::renderList : BackupText::renderTableHistory);
+        return ExitCode.SUCCESS;
+    }
+
+    private List<?> listBackups(Repository repository) {
+        return table == null
+                ? BackupViews.listBackups(repository.getCatalog().read())
+                : new SchemaHistory(repository).listBackupsOfTable(table);
+    }
+}

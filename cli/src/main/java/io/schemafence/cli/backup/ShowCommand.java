@@ -1,0 +1,75 @@
+package io.schemafence.cli.backup;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.schemafence.cli.client.ApiCall;
+import io.schemafence.cli.command.ExitCode;
+import io.schemafence.cli.command.Subcommand;
+import io.schemafence.cli.config.ConfigurationException;
+import io.schemafence.cli.restore.RestoreText;
+import io.schemafence.manager.api.ApiJson;
+import io.schemafence.manager.restore.RestoreState;
+import io.schemafence.protocol.id.OperationId;
+import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.repository.Repository;
+import io.schemafence.repository.backup.BackupView;
+import io.schemafence.repository.backup.BackupViews;
+import io.schemafence.repository.catalog.CatalogRefusalException;
+import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.Refusal;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "show", description = "Show one backup with its proof, or one restore.")
+final class ShowCommand extends Subcommand {
+    @Parameters(paramLabel = "ID", description = "A backup ID, a restore ID or 'latest'.")
+    String name = "";
+
+    @Override
+    public Integer call() throws InterruptedException {
+        if (!name.equals(BackupViews.LATEST) && OperationId.parse(name) instanceof RestoreId id) {
+            getOutput().printResult(readRestore(id), RestoreText::renderSummary);
+        } else {
+            ApiCall call = ApiCall.of("GET", "backups", name);
+            getOutput()
+                    .printResult(addProgress(queryRepository(this::readBackup, call), call), BackupText::renderDetails);
+        }
+        return ExitCode.SUCCESS;
+    }
+
+    private BackupView readBackup(Repository repository) {
+        CatalogState state = repository.getCatalog().read();
+        return BackupViews.showBackup(repository.getStore(), state, BackupViews.resolveBackup(state, name));
+    }
+
+    /** A read-only restore is not in the catalog: only its manager knows it. */
+    private JsonNode readRestore(RestoreId id) throws InterruptedException {
+        ApiCall call = ApiCall.getOperation(id);
+        return queryRepository(
+                repository -> repository
+                        .getCatalog()
+                        .read()
+                        .findRestore(id)
+                        .map(entry -> addProgress(ApiJson.toTree(RestoreState.toView(entry)), call))
+                        .or(() -> askManagers(call))
+                        .orElseThrow(() -> new CatalogRefusalException(
+                                Refusal.NOT_FOUND, "Restore " + id + " is neither in the catalog nor on a manager")),
+                call);
+    }
+
+    /** Progress is not stored, so it is shown only if a manager answers. */
+    private JsonNode addProgress(JsonNode operation, ApiCall call) {
+        return operation.path("status").asText().equals("running")
+                ? askManagers(call).orElse(operation)
+                : operation;
+    }
+
+    private Optional<JsonNode> askManagers(ApiCall call) {
+        try {
+            return createClient().findResponse(call);
+        } catch (ConfigurationException | IllegalArgumentException e) {
+            getOutput().printMessage("Cannot ask a manager for progress: " + e.getMessage());
+            return Optional.empty();
+        }
+    }
+}

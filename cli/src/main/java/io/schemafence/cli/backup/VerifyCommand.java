@@ -1,0 +1,79 @@
+package io.schemafence.cli.backup;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.schemafence.cli.command.ExitCode;
+import io.schemafence.cli.command.Subcommand;
+import io.schemafence.cli.output.Formats;
+import io.schemafence.cli.output.TextTable;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.repository.Repository;
+import io.schemafence.repository.backup.BackupViews;
+import io.schemafence.repository.verify.BackupVerifier;
+import io.schemafence.repository.verify.VerifyOptions;
+import io.schemafence.repository.verify.VerifyReport;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "verify",
+        description = "Check a backup's manifests and that its objects exist. Marks a damaged backup in the catalog.")
+final class VerifyCommand extends Subcommand {
+    @Parameters(paramLabel = "ID", description = "A backup ID or 'latest'.")
+    String backup = "";
+
+    @Option(names = "--read-data", description = "Also read the data and check its checksums.")
+    boolean readData;
+
+    @Option(
+            names = "--sample",
+            paramLabel = "PERCENT",
+            description = "Read a random part of the data. Implies --read-data.")
+    @Nullable
+    String sample;
+
+    @Option(names = "--node", paramLabel = "HOST_ID", description = "Only this node's files.")
+    Optional<HostId> node = Optional.empty();
+
+    @Override
+    public Integer call() {
+        if (sample != null && !sample.matches("[0-9]*\\.?[0-9]+%?")) {
+            throw new IllegalArgumentException(
+                    "--sample must be a percentage such as 5 or 0.5, but is '" + sample + "'");
+        }
+        VerifyOptions options = new VerifyOptions(
+                readData || sample != null, sample == null ? 100 : Double.parseDouble(sample.replace("%", "")), node);
+        try (Repository repository = openRepository()) {
+            VerifyReport report = new BackupVerifier(repository.getStore(), repository.getCatalog())
+                    .verifyBackup(
+                            "user:" + System.getProperty("user.name"),
+                            BackupViews.resolveBackup(repository.getCatalog().read(), backup),
+                            options);
+            getOutput().printResult(report, json -> renderReport(json, options));
+            return report.intact() ? ExitCode.SUCCESS : ExitCode.FAILURE;
+        }
+    }
+
+    private static String renderReport(JsonNode report, VerifyOptions options) {
+        TextTable table = new TextTable()
+                .addRow("Backup", report.path("id"))
+                .addRow("Result", report.path("intact").asBoolean() ? "intact" : "damaged")
+                .addRow("Nodes", report.path("node_count"))
+                .addRow("Files", report.path("file_count"))
+                .addRow("Objects", report.path("object_count"))
+                .addRow(
+                        "Data read",
+                        options.readData()
+                                ? Formats.formatBytes(report.path("read_bytes"))
+                                : "none; add --read-data to check checksums")
+                .addRowIfPresent("Catalog not updated", report.path("catalog_error"));
+        report.path("problems")
+                .forEach(problem -> table.addRow(
+                        "Problem",
+                        problem.path("key").asText() + ": "
+                                + problem.path("detail").asText()));
+        return table.toString();
+    }
+}

@@ -1,0 +1,165 @@
+package io.schemafence.cli.config;
+
+import io.schemafence.agent.AgentSettings;
+import io.schemafence.manager.ManagerSettings;
+import io.schemafence.manager.api.ApiSettings;
+import io.schemafence.manager.backup.BackupSettings;
+import io.schemafence.manager.cluster.AgentConnectionSettings;
+import io.schemafence.manager.schedule.BackupSchedule;
+import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.protocol.tls.TlsFiles;
+import io.schemafence.repository.retention.RetentionPolicy;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.time.ZoneId;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+
+/** The settings of managers and agents. Every method throws {@link ConfigurationException}. */
+public final class ServiceConfiguration {
+    private static final String ANY_ADDRESS = "0.0.0.0";
+
+    private final Configuration configuration;
+    private final ConfigValues values;
+    private final Optional<String> listenAddressOverride;
+
+    public ServiceConfiguration(Configuration configuration, Optional<String> listenAddressOverride) {
+        this.configuration = configuration;
+        this.values = configuration.getValues();
+        this.listenAddressOverride = listenAddressOverride;
+    }
+
+    public AgentSettings getAgentSettings() {
+        Optional<String> address = findListenAddress(ConfigKeys.AGENT_ADDRESS);
+        int port = values.find(ConfigKeys.AGENT_PORT).orElse(AgentSettings.DEFAULT_PORT);
+        return values.buildSettings(
+                "agent",
+                () -> new AgentSettings(
+                        address.map(ServiceConfiguration::resolveAddress),
+                        port,
+                        getTlsFiles("agent"),
+                        configuration.getRepositorySettings(),
+                        values.find(ConfigKeys.STATE_DIRECTORY)
+                                .orElseGet(() -> getDefaultStateDirectory(address.orElse(ANY_ADDRESS), port)),
+                        values.find(ConfigKeys.PLUGIN_SOCKET),
+                        values.find(ConfigKeys.MIN_FREE_SPACE)
+                                .map(OptionalLong::of)
+                                .orElseGet(OptionalLong::empty),
+                        values.find(ConfigKeys.ADAPTIVE_RATE).orElse(true),
+                        values.find(ConfigKeys.STORAGE_PORT).orElse(AgentSettings.DEFAULT_STORAGE_PORT)));
+    }
+
+    public ApiSettings getApiSettings() {
+        return new ApiSettings(
+                findListenAddress(ConfigKeys.MANAGER_ADDRESS).orElse(ANY_ADDRESS),
+                values.find(ConfigKeys.MANAGER_PORT).orElse(ApiSettings.DEFAULT_PORT),
+                getTlsFiles("manager"),
+                configuration.getTokensFile());
+    }
+
+    public ManagerSettings getManagerSettings() {
+        String name = values.buildSettings(
+                "manager", () -> values.find(ConfigKeys.MANAGER_NAME).orElseGet(this::createManagerName));
+        return values.buildSettings(
+                ConfigKeys.SCHEDULES,
+                () -> new ManagerSettings(
+                        name,
+                        configuration.getRepositorySettings(),
+                        getAgentConnectionSettings(),
+                        getBackupSettings(),
+                        values.schedules().stream()
+                                .map(ServiceConfiguration::toSchedule)
+                                .toList(),
+                        findRetentionPolicy().orElse(null)));
+    }
+
+    private AgentConnectionSettings getAgentConnectionSettings() {
+        int port = values.find(ConfigKeys.MANAGER_AGENT_PORT)
+                .or(() -> values.find(ConfigKeys.AGENT_PORT))
+                .orElse(AgentSettings.DEFAULT_PORT);
+        return values.buildSettings(
+                ConfigKeys.SEED_AGENTS.path(),
+                () -> new AgentConnectionSettings(
+                        values.requireList(ConfigKeys.SEED_AGENTS), port, getTlsFiles("manager")));
+    }
+
+    private BackupSettings getBackupSettings() {
+        BackupSettings defaults = BackupSettings.DEFAULT;
+        return values.buildSettings(
+                "backup",
+                () -> new BackupSettings(
+                        values.find(ConfigKeys.BACKUP_DEADLINE).orElse(defaults.deadline()),
+                        values.find(ConfigKeys.UNREACHABLE_NODE_TIMEOUT).orElse(defaults.unreachableNodeTimeout()),
+                        values.find(ConfigKeys.BARRIER_TIMEOUT).orElse(defaults.barrierTimeout()),
+                        values.find(ConfigKeys.REQUIRE_ALL_REPLICAS).orElse(defaults.requireAllReplicas())));
+    }
+
+    private Optional<RetentionPolicy> findRetentionPolicy() {
+        RetentionPolicy policy = new RetentionPolicy(
+                values.find(ConfigKeys.KEEP_LAST).orElse(0),
+                values.find(ConfigKeys.KEEP_HOURLY).orElse(0),
+                values.find(ConfigKeys.KEEP_DAILY).orElse(0),
+                values.find(ConfigKeys.KEEP_WEEKLY).orElse(0),
+                values.find(ConfigKeys.KEEP_MONTHLY).orElse(0),
+                values.find(ConfigKeys.RETENTION_TIME_ZONE).orElse(ZoneId.of("UTC")));
+        return policy.isUnlimited() ? Optional.empty() : Optional.of(policy);
+    }
+
+    private static BackupSchedule toSchedule(ConfigValues schedule) {
+        return schedule.buildSettings(
+                ConfigKeys.SCHEDULES,
+                () -> new BackupSchedule(
+                        schedule.require(ConfigKeys.SCHEDULE_NAME),
+                        schedule.require(ConfigKeys.SCHEDULE_CRON),
+                        schedule.find(ConfigKeys.SCHEDULE_TIME_ZONE).orElse(ZoneId.of("UTC")),
+                        new TableSelection(
+                                schedule.getList(ConfigKeys.SCHEDULE_INCLUDE),
+                                schedule.getList(ConfigKeys.SCHEDULE_EXCLUDE))));
+    }
+
+    private Optional<String> findListenAddress(ConfigKey<String> key) {
+        return listenAddressOverride
+                .or(() -> values.find(key))
+                .filter(address -> !address.equals(ANY_ADDRESS) && !address.equals("::"));
+    }
+
+    private TlsFiles getTlsFiles(String role) {
+        Path directory = configuration.getTlsDirectory();
+        return new TlsFiles(
+                directory.resolve(role + ".pem"),
+                directory.resolve(role + "-key.pem"),
+                configuration.getTrustedCertificates());
+    }
+
+    private String createManagerName() {
+        try {
+            Optional<String> address = findListenAddress(ConfigKeys.MANAGER_ADDRESS);
+            // Managers on different hosts can all listen on 127.0.0.1, and their names must differ.
+            boolean identifiesHost = address.isPresent()
+                    && !Set.of("127.0.0.1", "::1", "localhost").contains(address.get());
+            return (identifiesHost ? address.get() : InetAddress.getLocalHost().getHostName()) + ":"
+                    + getApiSettings().port();
+        } catch (UnknownHostException e) {
+            throw new IllegalArgumentException(
+                    "name is required, because this host's name does not resolve: " + e.getMessage(), e);
+        }
+    }
+
+    /** systemd sets {@code STATE_DIRECTORY}. */
+    private static Path getDefaultStateDirectory(String address, int port) {
+        String systemdDirectory = System.getenv("STATE_DIRECTORY");
+        return systemdDirectory != null
+                ? Path.of(systemdDirectory)
+                : Path.of(System.getProperty("user.home"), ".cache", "schemafence", "agent-" + address + "-" + port);
+    }
+
+    private static InetAddress resolveAddress(String host) {
+        try {
+            return InetAddress.getByName(host);
+        } catch (UnknownHostException e) {
+            throw new IllegalArgumentException("listen_address '" + host + "' does not resolve", e);
+        }
+    }
+}

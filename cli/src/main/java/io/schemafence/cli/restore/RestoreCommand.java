@@ -1,0 +1,160 @@
+package io.schemafence.cli.restore;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.schemafence.cli.client.ApiCall;
+import io.schemafence.cli.client.ManagerClient;
+import io.schemafence.cli.command.Confirmation;
+import io.schemafence.cli.command.ExitCode;
+import io.schemafence.cli.command.SelectionOptions;
+import io.schemafence.cli.command.Subcommand;
+import io.schemafence.cli.output.JsonTrees;
+import io.schemafence.cli.output.ProgressLine;
+import io.schemafence.manager.restore.RestoreView;
+import io.schemafence.manager.restore.plan.RestoreRequest;
+import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.protocol.selection.TableSelection;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "restore",
+        description = "Restore a backup into the cluster, and wait until all rows are readable.",
+        sortOptions = false)
+final class RestoreCommand extends Subcommand {
+    /** Planning reads the manifests of every source node. */
+    private static final Duration PLANNING_TIMEOUT = Duration.ofMinutes(2);
+
+    @Parameters(paramLabel = "ID", description = "A backup ID or 'latest'.")
+    String backup = "";
+
+    @Mixin
+    SelectionOptions selection = new SelectionOptions();
+
+    @Option(
+            names = "--rename",
+            paramLabel = "FROM=TO",
+            description = "Restore a keyspace or a keyspace.table under another name.")
+    List<String> renames = new ArrayList<>();
+
+    @Option(
+            names = "--datacenter",
+            paramLabel = "FROM=TO",
+            description = "Rename a datacenter in the keyspaces that are created.")
+    List<String> datacenters = new ArrayList<>();
+
+    @Option(
+            names = "--replication",
+            paramLabel = "DATACENTER=FACTOR",
+            description = "Set the replication of the keyspaces that are created.")
+    List<String> replication = new ArrayList<>();
+
+    @Option(
+            names = "--schema-from",
+            paramLabel = "SOURCE",
+            description = "For a data-only backup: newest, target or a host ID.")
+    @Nullable
+    String schemaFrom;
+
+    @Mixin
+    RestoreFlags flags = new RestoreFlags();
+
+    @Option(names = "--detach", description = "Return as soon as the restore has started.")
+    boolean detach;
+
+    @Option(
+            names = "--dry-run",
+            description = "Run the checks and print the plan. Exits 1 if the restore would be refused.")
+    boolean dryRun;
+
+    @Mixin
+    Confirmation confirmation = new Confirmation();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        ObjectNode body = createRequestBody();
+        ManagerClient client = createClient();
+        if (dryRun || (flags.replace && confirmation.needsPrompt("restore --replace"))) {
+            JsonNode plan = sendRequest(client, body.deepCopy().put("dry_run", true));
+            if (dryRun || !plan.path("problems").isEmpty()) {
+                getOutput()
+                        .printResult(
+                                plan, json -> RestoreText.renderPlan(json, flags.ownFiles) + "Nothing was changed.");
+                return plan.path("problems").isEmpty() ? ExitCode.SUCCESS : ExitCode.FAILURE;
+            }
+            getOutput().printMessage(RestoreText.renderPlan(plan, false));
+            confirmation.askUser(getOutput(), "Drop and restore the tables whose action is 'replace'?");
+            // A newer backup may have become 'latest' while the user read the plan.
+            body.set("backup", plan.path("backup_id"));
+        }
+        RestoreId id = RestoreId.generate();
+        JsonNode restore = sendRequest(client, body.put("id", id.value()));
+        if (!detach) {
+            getOutput()
+                    .printMessage(
+                            "Started " + id + ". It continues if this command ends; 'schemafence cancel' stops it.");
+            restore = client.awaitOperation(
+                    restore, ApiCall.getOperation(id), new ProgressLine(getOutput(), RestoreText::renderProgress));
+        }
+        getOutput().printResult(restore, RestoreText::renderSummary);
+        return Set.of(RestoreView.RUNNING, RestoreView.COMPLETED)
+                        .contains(restore.path("status").asText())
+                ? ExitCode.SUCCESS
+                : ExitCode.FAILURE;
+    }
+
+    private static JsonNode sendRequest(ManagerClient client, JsonNode body) throws InterruptedException {
+        return client.sendRequest(ApiCall.of("POST", "restores").withBody(body), PLANNING_TIMEOUT);
+    }
+
+    /** Builds a {@link RestoreRequest} first, so that a wrong argument is reported without a manager. */
+    private ObjectNode createRequestBody() {
+        Map<String, Integer> factors = new LinkedHashMap<>();
+        parsePairs("--replication", replication).forEach((datacenter, factor) -> {
+            if (!factor.matches("[0-9]{1,4}")) {
+                throw new IllegalArgumentException("--replication factor '" + factor + "' is not a positive integer");
+            }
+            factors.put(datacenter, Integer.valueOf(factor));
+        });
+        TableSelection tables = selection.toSelection();
+        RestoreRequest request = new RestoreRequest(
+                backup,
+                tables.includes(),
+                tables.excludes(),
+                parsePairs("--rename", renames),
+                parsePairs("--datacenter", datacenters),
+                factors,
+                schemaFrom,
+                flags.toOptions());
+        ObjectNode body =
+                selection.createRequestBody().put("backup", request.backup()).put("schema_from", request.schemaFrom());
+        request.renames().forEach(body.putObject("renames")::put);
+        request.datacenters().forEach(body.putObject("datacenters")::put);
+        request.replication().forEach(body.putObject("replication")::put);
+        return body.set("options", JsonTrees.createArray(request.options()));
+    }
+
+    private static Map<String, String> parsePairs(String option, List<String> pairs) {
+        Map<String, String> values = new LinkedHashMap<>();
+        for (String pair : pairs) {
+            String[] parts = pair.split("=", -1);
+            if (parts.length != 2 || parts[0].isEmpty() || parts[1].isEmpty()) {
+                throw new IllegalArgumentException(option + " needs two values joined by '=', but has '" + pair + "'");
+            }
+            if (values.put(parts[0], parts[1]) != null) {
+                throw new IllegalArgumentException(option + " names " + parts[0] + " twice");
+            }
+        }
+        return values;
+    }
+}

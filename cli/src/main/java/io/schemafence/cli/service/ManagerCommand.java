@@ -1,0 +1,28 @@
+package io.schemafence.cli.service;
+
+import io.schemafence.cli.config.ServiceConfiguration;
+import io.schemafence.manager.Manager;
+import io.schemafence.manager.api.ApiServer;
+import io.schemafence.manager.api.ApiSettings;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+
+@Command(name = "manager", description = "Run a manager in the foreground.")
+final class ManagerCommand extends ServiceCommand {
+    @Override
+    List<AutoCloseable> startService(ServiceConfiguration configuration) throws IOException {
+        ApiSettings apiSettings = configuration.getApiSettings();
+        Manager manager = Manager.start(configuration.getManagerSettings());
+        try {
+            ApiServer server = ApiServer.start(manager, apiSettings);
+            LoggerFactory.getLogger(ManagerCommand.class)
+                    .info("Listening on https://{}:{}", apiSettings.listenAddress(), server.getPort());
+            return List.of(server, manager);
+        } catch (IOException | RuntimeException e) {
+            manager.close();
+            throw e;
+        }
+    }
+}

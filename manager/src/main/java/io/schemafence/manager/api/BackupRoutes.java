@@ -1,0 +1,98 @@
+package io.schemafence.manager.api;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.javalin.http.HandlerType;
+import io.javalin.http.HttpStatus;
+import io.schemafence.manager.Manager;
+import io.schemafence.manager.backup.BackupRequest;
+import io.schemafence.manager.backup.BackupService;
+import io.schemafence.manager.history.SchemaHistory;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.Repository;
+import io.schemafence.repository.backup.BackupViews;
+import io.schemafence.repository.catalog.CatalogEvent;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Starts, shows, cancels and holds backups. */
+final class BackupRoutes {
+    private final BackupService backups;
+    private final Repository repository;
+
+    BackupRoutes(Manager manager) {
+        this.backups = manager.getBackupService();
+        this.repository = manager.getRepository();
+    }
+
+    record StartBody(
+            @Nullable String id,
+            @Nullable List<String> includes,
+            @Nullable List<String> excludes,
+            boolean requireAllReplicas,
+            boolean dryRun) {}
+
+    List<Route> getRoutes() {
+        return List.of(
+                Route.of(HandlerType.GET, "/backups", this::listBackups, "table"),
+                Route.of(HandlerType.POST, "/backups", this::startBackup, "wait_ms"),
+                Route.of(
+                        HandlerType.GET,
+                        "/backups/{id}",
+                        request -> backups.await(resolveId(request), request.getWaitTimeout()),
+                        "wait_ms"),
+                Route.of(
+                        HandlerType.POST,
+                        "/backups/{id}/cancel",
+                        request -> backups.cancel(BackupId.parse(request.getId()), request.actor())),
+                Route.of(HandlerType.PUT, "/backups/{id}/hold", request -> setHold(request, true)),
+                Route.of(HandlerType.DELETE, "/backups/{id}/hold", request -> setHold(request, false)),
+                Route.of(
+                        HandlerType.GET,
+                        "/backups/{id}/schema",
+                        request -> new SchemaHistory(repository).showSchema(request.getId())),
+                Route.of(
+                        HandlerType.GET,
+                        "/backups/{id}/schema/diff/{to}",
+                        request -> new SchemaHistory(repository)
+                                .compareSchemas(
+                                        request.getId(), request.context().pathParam("to"))));
+    }
+
+    private List<?> listBackups(ApiRequest request) {
+        Optional<String> table = request.findParameter("table");
+        return table.isPresent() ? new SchemaHistory(repository).listBackupsOfTable(table.get()) : backups.list();
+    }
+
+    private Object startBackup(ApiRequest request) throws IOException, InterruptedException {
+        StartBody body = request.parseBody(StartBody.class);
+        TableSelection selection = new TableSelection(
+                requireNonNullElse(body.includes(), List.of()), requireNonNullElse(body.excludes(), List.of()));
+        if (body.dryRun()) {
+            return backups.plan(selection);
+        }
+        Duration waitTimeout = request.getWaitTimeout();
+        BackupId id = body.id() == null ? BackupId.generate() : BackupId.parse(body.id());
+        backups.start(new BackupRequest(request.actor(), selection, body.requireAllReplicas(), id, null));
+        request.context().status(HttpStatus.ACCEPTED);
+        return backups.await(id, waitTimeout);
+    }
+
+    private Map<String, Object> setHold(ApiRequest request, boolean held) {
+        BackupId id = resolveId(request);
+        repository.getCatalog().append(request.actor(), new CatalogEvent.HoldChanged(id, held));
+        return Map.of("id", id, "held", held);
+    }
+
+    private BackupId resolveId(ApiRequest request) {
+        return request.getId().equals(BackupViews.LATEST)
+                ? BackupViews.resolveBackup(repository.getCatalog().read(), BackupViews.LATEST)
+                        .id()
+                : BackupId.parse(request.getId());
+    }
+}

@@ -1,0 +1,85 @@
+package io.schemafence.manager.api;
+
+import io.javalin.http.HandlerType;
+import io.schemafence.manager.Manager;
+import io.schemafence.manager.history.AuditLog;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.repository.catalog.Catalog;
+import io.schemafence.repository.catalog.CatalogEvent;
+import io.schemafence.repository.retention.Expiry;
+import io.schemafence.repository.retention.RetentionPolicy;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Operator controls, expiry and the audit log. */
+final class ControlRoutes {
+    private final Manager manager;
+    private final Catalog catalog;
+
+    ControlRoutes(Manager manager) {
+        this.manager = manager;
+        this.catalog = manager.getRepository().getCatalog();
+    }
+
+    record ScheduleBody(@Nullable Boolean paused) {}
+
+    record RateLimitBody(@Nullable Long bytesPerSecond) {}
+
+    /** A null {@code ids} applies the retention policy. An empty list expires nothing. */
+    record ExpiryBody(@Nullable List<String> ids, boolean dryRun) {}
+
+    record ExpiryResult(List<BackupId> expired, boolean dryRun) {}
+
+    List<Route> getRoutes() {
+        return List.of(
+                Route.of(HandlerType.PUT, "/schedule", this::setSchedulePause),
+                Route.of(HandlerType.PUT, "/rate-limit", this::setRateLimit),
+                Route.of(HandlerType.POST, "/expirations", this::expireBackups),
+                Route.of(HandlerType.POST, "/repository/adopt", this::adoptRepository),
+                Route.of(HandlerType.GET, "/audit", this::readAuditLog, "limit", "before"));
+    }
+
+    private ScheduleBody setSchedulePause(ApiRequest request) throws IOException {
+        ScheduleBody body = request.parseBody(ScheduleBody.class);
+        if (body.paused() == null) {
+            throw new IllegalArgumentException("Field 'paused' is required");
+        }
+        catalog.append(request.actor(), new CatalogEvent.SchedulePauseChanged(body.paused()));
+        return body;
+    }
+
+    private RateLimitBody setRateLimit(ApiRequest request) throws IOException {
+        RateLimitBody body = request.parseBody(RateLimitBody.class);
+        catalog.append(request.actor(), new CatalogEvent.RateLimitChanged(body.bytesPerSecond()));
+        return body;
+    }
+
+    private ExpiryResult expireBackups(ApiRequest request) throws IOException {
+        ExpiryBody body = request.parseBody(ExpiryBody.class);
+        Expiry expiry = new Expiry(catalog);
+        if (body.ids() != null) {
+            List<BackupId> ids = body.ids().stream().map(BackupId::parse).toList();
+            return new ExpiryResult(expiry.expireBackups(request.actor(), ids, body.dryRun()), body.dryRun());
+        }
+        RetentionPolicy policy = manager.getSettings().retention();
+        return new ExpiryResult(
+                policy == null ? List.of() : expiry.applyPolicy(request.actor(), policy, body.dryRun()), body.dryRun());
+    }
+
+    private Map<String, Object> adoptRepository(ApiRequest request) throws InterruptedException {
+        return Map.of(
+                "adopted",
+                true,
+                "held",
+                manager.adoptRepository(request.actor()).holds());
+    }
+
+    private List<AuditLog.AuditEntry> readAuditLog(ApiRequest request) {
+        return AuditLog.readEntries(
+                catalog,
+                request.getNumber("limit", AuditLog.DEFAULT_LIMIT),
+                request.getNumber("before", Long.MAX_VALUE));
+    }
+}

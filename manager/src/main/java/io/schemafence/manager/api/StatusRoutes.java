@@ -1,0 +1,52 @@
+package io.schemafence.manager.api;
+
+import com.google.common.io.Resources;
+import io.javalin.http.HandlerType;
+import io.schemafence.manager.Manager;
+import io.schemafence.manager.certificate.CertificateAuthority;
+import io.schemafence.manager.metrics.ManagerMetrics;
+import io.schemafence.manager.status.SystemStatus;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.List;
+
+/** The state of the system, for people and for Prometheus, and the API's own description. */
+final class StatusRoutes {
+    private final Manager manager;
+    private final ApiSettings settings;
+    private final ManagerMetrics metrics = new ManagerMetrics();
+
+    StatusRoutes(Manager manager, ApiSettings settings) {
+        this.manager = manager;
+        this.settings = settings;
+    }
+
+    List<Route> getRoutes() {
+        return List.of(
+                Route.of(
+                        HandlerType.GET,
+                        "/status",
+                        request -> manager.getStatusService().getStatus()),
+                Route.of(HandlerType.GET, "/openapi.yaml", StatusRoutes::readOpenApiDocument),
+                new Route(HandlerType.GET, "/metrics", List.of(), this::scrapeMetrics));
+    }
+
+    private static byte[] readOpenApiDocument(ApiRequest request) throws IOException {
+        request.context().contentType("application/yaml");
+        return Resources.toByteArray(Resources.getResource(StatusRoutes.class, "openapi.yaml"));
+    }
+
+    private byte[] scrapeMetrics(ApiRequest request) throws IOException, InterruptedException {
+        // Reading the status also refreshes the cached catalog state.
+        SystemStatus status = manager.getStatusService().getStatus();
+        Instant certificateExpiry = CertificateAuthority.readCertificate(
+                        settings.tls().certificate())
+                .getNotAfter()
+                .toInstant();
+        request.context().contentType("text/plain; version=0.0.4; charset=utf-8");
+        return metrics.scrapeMetrics(
+                        status, manager.getRepository().getCatalog().getCachedState(), certificateExpiry)
+                .getBytes(StandardCharsets.UTF_8);
+    }
+}

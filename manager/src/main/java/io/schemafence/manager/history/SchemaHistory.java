@@ -1,0 +1,99 @@
+package io.schemafence.manager.history;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.hash.Hashing;
+import io.schemafence.manager.api.ApiJson;
+import io.schemafence.manager.restore.BackupReader;
+import io.schemafence.protocol.format.ClusterSchema;
+import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.repository.Repository;
+import io.schemafence.repository.backup.BackupView;
+import io.schemafence.repository.backup.BackupViews;
+import io.schemafence.repository.backup.RootManifests;
+import io.schemafence.repository.catalog.BackupEntry;
+import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.cql.SchemaDiff;
+import io.schemafence.repository.cql.SchemaDifference;
+import io.schemafence.repository.cql.SchemaScript;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Finds how the schema changed from backup to backup. A backup is named by its ID or as {@code latest}. */
+public final class SchemaHistory {
+    private static final int HASH_DIGIT_COUNT = 12;
+
+    private final Repository repository;
+    private final BackupReader reader;
+
+    public SchemaHistory(Repository repository) {
+        this.repository = repository;
+        this.reader = new BackupReader(repository.getStore());
+    }
+
+    /** A backup's schema as CQL. It is not {@code proven} if the backup is data-only. */
+    public record SchemaView(BackupId backupId, long epoch, boolean proven, String cql) {}
+
+    /** What changed from the schema of backup {@code from} to that of backup {@code to}. */
+    public record SchemaComparison(BackupId from, BackupId to, List<SchemaDifference> differences) {}
+
+    public SchemaView showSchema(String backupName) {
+        BackupEntry backup = BackupViews.resolveBackup(repository.getCatalog().read(), backupName);
+        ClusterSchema schema = readSchema(backup);
+        return new SchemaView(
+                backup.id(),
+                schema.getEpoch(),
+                backup.requireResult().schemaEpoch() != null,
+                SchemaScript.render(schema));
+    }
+
+    public SchemaComparison compareSchemas(String fromName, String toName) {
+        CatalogState state = repository.getCatalog().read();
+        BackupEntry from = BackupViews.resolveBackup(state, fromName);
+        BackupEntry to = BackupViews.resolveBackup(state, toName);
+        return new SchemaComparison(from.id(), to.id(), SchemaDiff.compare(readSchema(from), readSchema(to)));
+    }
+
+    /**
+     * Returns the backups that hold {@code keyspace.table}, oldest first. Each has two more fields: {@code table_id},
+     * which changes when the table is created again, and {@code definition_hash}, which changes with its definition.
+     */
+    public List<JsonNode> listBackupsOfTable(String qualifiedName) {
+        String[] names = qualifiedName.split("\\.");
+        if (!qualifiedName.matches("\\w+\\.\\w+")) {
+            throw new IllegalArgumentException("table must be KEYSPACE.TABLE, but is '" + qualifiedName + "'");
+        }
+        CatalogState state = repository.getCatalog().read();
+        List<JsonNode> backups = new ArrayList<>();
+        for (BackupView view : BackupViews.listBackups(state)) {
+            findTable(state.getBackup(BackupId.parse(view.id())), names[0], names[1])
+                    .ifPresent(table -> backups.add(((ObjectNode) ApiJson.toTree(view))
+                            .put("table_id", TableId.fromBytes(table.getId()).toString())
+                            .put(
+                                    "definition_hash",
+                                    Hashing.sha256()
+                                            .hashBytes(table.toByteArray())
+                                            .toString()
+                                            .substring(0, HASH_DIGIT_COUNT))));
+        }
+        return backups;
+    }
+
+    private Optional<TableDefinition> findTable(BackupEntry backup, String keyspace, String name) {
+        if (!backup.isCommitted() || !backup.parameters().selection().matches(keyspace, name)) {
+            return Optional.empty();
+        }
+        return readSchema(backup).getTablesList().stream()
+                .filter(table ->
+                        table.getKeyspace().equals(keyspace) && table.getName().equals(name))
+                .findFirst();
+    }
+
+    private ClusterSchema readSchema(BackupEntry backup) {
+        return reader.readNewestSchema(
+                RootManifests.read(repository.getStore(), backup.requireResult().rootManifest()));
+    }
+}

@@ -1,0 +1,5 @@
+/** Prometheus metrics. */
+@NullMarked
+package io.schemafence.manager.metrics;
+
+import org.jspecify.annotations.NullMarked;
