@@ -89,6 +89,7 @@ public final class ApiServer implements AutoCloseable {
     List<Route> createRoutes() {
         return Stream.of(
                         new BackupRoutes(manager).getRoutes(),
+                        new RestoreRoutes(manager.getRestoreService()).getRoutes(),
                         new ControlRoutes(manager).getRoutes(),
                         new StatusRoutes(manager, settings).getRoutes(),
                         List.of(cleanupRoute.getRoute()))
