@@ -188,7 +188,7 @@ final class Attempt {
         DoubleSupplier requiredRate = () -> Math.max(
                 RequiredRate.computeForDeadline(counters.pendingBytes().get(), getRemainingTime()),
                 interval.map(elapsed -> RequiredRate.computeForProduction(
-                                counters.changedBytes().get(), elapsed))
+                                counters.newBytes().get(), elapsed))
                         .orElse(0.0));
         context.governor().addUpload(requiredRate);
         try {

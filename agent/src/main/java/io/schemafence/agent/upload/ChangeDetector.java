@@ -46,6 +46,7 @@ final class ChangeDetector {
         for (List<Long> batch : Lists.partition(matchKnownHandles(), DESCRIBE_BATCH_SIZE)) {
             snapshot.describeEntries(batch).forEach(this::matchEntry);
         }
+        long newBytes = changedBytes;
         ObjectListing listing = reuseIndex.getListing();
         markChanged(usage -> listing.getSize(usage.pack()) < usage.endOffset());
         Set<NumberedKey> sparsePacks = RepackPolicy.selectPacks(measurePacks());
@@ -56,7 +57,12 @@ final class ChangeDetector {
                 .filter(handle -> !storedEntries.containsKey(handle))
                 .toList();
         return new ChangeSet(
-                List.copyOf(storedEntries.values()), changedHandles, changedBytes, describedEntries, sparsePacks);
+                List.copyOf(storedEntries.values()),
+                changedHandles,
+                changedBytes,
+                newBytes,
+                describedEntries,
+                sparsePacks);
     }
 
     /** Returns the handles that need a description. */

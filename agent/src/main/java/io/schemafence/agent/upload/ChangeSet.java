@@ -13,6 +13,7 @@ import java.util.Set;
  * @param unchanged the entries that the new manifest references where they are
  * @param changedHandles the other entries, in the snapshot's order
  * @param changedBytes the size of their files, some of which may be stored already
+ * @param newBytes the part of {@code changedBytes} that is not due to vanished or sparse packs
  * @param describedEntries some of those entries by handle, which saves describing them again
  * @param sparsePacks packs that the new manifest must not reference
  */
@@ -20,5 +21,6 @@ record ChangeSet(
         List<StoredEntry> unchanged,
         List<Long> changedHandles,
         long changedBytes,
+        long newBytes,
         Map<Long, SourceEntry> describedEntries,
         Set<NumberedKey> sparsePacks) {}

@@ -6,14 +6,14 @@ import java.util.concurrent.atomic.AtomicLong;
  * The live byte counts of one upload.
  *
  * @param totalBytes the size of the snapshot's files
- * @param changedBytes the size of the entries that are not stored yet
+ * @param newBytes the size of the entries that the base manifests lack
  * @param pendingBytes file bytes that are neither read nor found to be stored
  * @param uploadedBytes bytes stored for the backup, by earlier attempts too, except for {@code repackedBytes}
  * @param repackedBytes bytes stored to replace sparse packs and segments
  */
 public record UploadCounters(
         AtomicLong totalBytes,
-        AtomicLong changedBytes,
+        AtomicLong newBytes,
         AtomicLong pendingBytes,
         AtomicLong uploadedBytes,
         AtomicLong repackedBytes) {

@@ -61,7 +61,7 @@ public final class Uploader {
                         .mapToLong(listing::getSize)
                         .sum());
         ChangeSet changes = new ChangeDetector(snapshot, reuseIndex, retainKnownHandles(snapshot)).detectChanges();
-        counters.changedBytes().set(changes.changedBytes());
+        counters.newBytes().set(changes.newBytes());
         counters.pendingBytes().set(changes.changedBytes());
         counters.totalBytes()
                 .set(changes.changedBytes()

@@ -1,0 +1,87 @@
+package io.schemafence.agent.rate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.ImmutableLongArray;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Runs the controller against a model of a node whose latency grows once uploads exceed its spare capacity. */
+class RateControllerTest {
+    private static final double MIB = 1 << 20;
+    private static final LatencyWindow NO_REQUESTS = new LatencyWindow(ImmutableLongArray.of());
+
+    private final Random random = new Random(1);
+    private final RateController controller = new RateController();
+
+    @Test
+    void doesNotLimitANodeWithoutTraffic() {
+        recordBaseline();
+        assertThat(controller.getRate()).isFinite();
+
+        IntStream.range(0, 4).forEach(i -> controller.recordWindow(NO_REQUESTS, NO_REQUESTS, MIB));
+
+        assertThat(controller.getRate()).isInfinite();
+    }
+
+    @Test
+    void followsTheSpareCapacityUpAndDown() {
+        recordBaseline();
+
+        for (double spareRate : new double[] {200 * MIB, 20 * MIB, 100 * MIB}) {
+            runUpload(spareRate, 1);
+            assertThat(runUpload(spareRate, 1)).isBetween(spareRate / 2, spareRate * 1.1);
+        }
+    }
+
+    @Test
+    void learnsABaselineDuringAnUploadThatBeganWithoutOne() {
+        runUpload(100 * MIB, 1);
+
+        assertThat(runUpload(100 * MIB, 1)).isBetween(50 * MIB, 110 * MIB);
+    }
+
+    @Test
+    void recoversAfterLatencyRisesForAnotherReason() {
+        recordBaseline();
+        runUpload(100 * MIB, 2);
+
+        assertThat(runUpload(100 * MIB, 2)).isBetween(50 * MIB, 110 * MIB);
+    }
+
+    @Test
+    void ignoresTheWindowInWhichTheNodeRestarted() {
+        assertThat(LatencyWindow.between(List.of(5L, 900L), List.of(50L, 3L)).getRequestCount())
+                .isZero();
+    }
+
+    private void recordBaseline() {
+        IntStream.range(0, 120).forEach(i -> controller.recordWindow(generateWindow(1), generateWindow(1), 0));
+    }
+
+    /** Returns the mean rate over 150 seconds. */
+    @CanIgnoreReturnValue
+    private double runUpload(double spareRate, double latencyScale) {
+        return IntStream.range(0, 300)
+                .mapToDouble(i -> {
+                    double rate = Math.min(controller.getRate(), 1000 * MIB);
+                    double scale = latencyScale * Math.max(1, rate / spareRate);
+                    controller.recordWindow(generateWindow(scale), generateWindow(scale), rate);
+                    return rate;
+                })
+                .average()
+                .orElseThrow();
+    }
+
+    /** Log-normal latencies, in buckets that grow by 20% as Cassandra's do. */
+    private LatencyWindow generateWindow(double scale) {
+        long[] counts = new long[100];
+        for (int i = 0; i < 2000; i++) {
+            counts[(int) (30 + (Math.log(scale) + 0.5 * random.nextGaussian()) / Math.log(1.2))]++;
+        }
+        return new LatencyWindow(ImmutableLongArray.copyOf(counts));
+    }
+}
