@@ -9,6 +9,7 @@ import io.schemafence.protocol.format.SavedNode;
 import io.schemafence.protocol.format.SchemaReference;
 import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupParameters;
@@ -59,6 +60,16 @@ final class BackupContext {
 
     boolean isPastDeadline() {
         return loop.hasElapsed(remainingTime, Duration.ZERO);
+    }
+
+    /**
+     * Returns the newest epoch that is known to precede the request. The node that was asked at the request may lag
+     * behind the schema of a backup that had been committed by then.
+     */
+    Epoch getRequestEpoch() {
+        return pinnedSchemas.stream()
+                .map(schema -> new Epoch(schema.getEpoch()))
+                .reduce(parameters.requestEpoch(), Epoch::max);
     }
 
     /** Returns the nodes without which the previous backup ended. */

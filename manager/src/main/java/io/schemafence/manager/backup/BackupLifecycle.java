@@ -113,7 +113,7 @@ public final class BackupLifecycle {
             progress.trackNodes(context.loop, nodes);
             commitBackup(new BackupProcedure(context, nodes, progress).runBackup(members), progress);
         } catch (CatalogRefusalException e) {
-            LOGGER.info("Backup {} is no longer this manager's: {}", id, e.getMessage());
+            LOGGER.info("Stopped running {}: {}", id, e.getMessage());
         } catch (RuntimeException e) {
             abortAfterFailure(id, e, participants.get());
         } finally {

@@ -95,14 +95,14 @@ final class SchemaFence {
     }
 
     private CompletableFuture<CapturedMetadata> captureMetadata(Epoch barrierEpoch) {
-        Epoch requestEpoch = context.parameters.requestEpoch();
+        Epoch minimumEpoch = barrierEpoch.max(snapshots.get(0).epoch()).max(context.parameters.requestEpoch());
         return context.dependencies
                 .capturer()
                 .captureMetadata(
                         context.loop,
                         snapshots.stream().map(NodeSnapshot::endpoint).toList(),
-                        barrierEpoch.max(snapshots.get(0).epoch()).max(requestEpoch),
-                        requestEpoch);
+                        minimumEpoch,
+                        Collections.min(List.of(context.getRequestEpoch(), minimumEpoch)));
     }
 
     private void recordFailure(Throwable failure) {

@@ -147,7 +147,10 @@ public final class Cluster {
         if (!knownFingerprints.contains(formatFingerprint(contact))) {
             // The cached states may be those of another cluster that had the same addresses.
             lastStates.clear();
-            discover();
+            return createIdentity(
+                    contact.getClusterName(),
+                    Stream.concat(Stream.of(contact), discover().getStates().stream())
+                            .toList());
         }
         Stream<NodeState> unknownNodes =
                 lastStates.values().stream().filter(state -> !knownFingerprints.contains(formatFingerprint(state)));

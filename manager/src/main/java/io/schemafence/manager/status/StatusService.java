@@ -2,6 +2,7 @@ package io.schemafence.manager.status;
 
 import com.google.common.collect.Lists;
 import io.schemafence.manager.ManagerSettings;
+import io.schemafence.manager.certificate.CertificateAuthority;
 import io.schemafence.manager.cluster.Cluster;
 import io.schemafence.manager.cluster.ClusterUnavailableException;
 import io.schemafence.manager.cluster.ClusterView;
@@ -22,12 +23,7 @@ import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.store.StoreException;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
-import java.security.cert.X509Certificate;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
@@ -187,11 +183,11 @@ public final class StatusService {
     }
 
     private static Instant readCertificateExpiry(Path certificate) {
-        try (InputStream input = Files.newInputStream(certificate)) {
-            return ((X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input))
+        try {
+            return CertificateAuthority.readCertificate(certificate)
                     .getNotAfter()
                     .toInstant();
-        } catch (IOException | CertificateException e) {
+        } catch (IOException e) {
             throw new IllegalStateException("Cannot read certificate " + certificate, e);
         }
     }

@@ -1,0 +1,109 @@
+package io.schemafence.manager.operation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.Epoch;
+import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.catalog.BackupParameters;
+import io.schemafence.repository.catalog.Catalog;
+import io.schemafence.repository.catalog.CatalogEvent;
+import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.ClusterIdentity;
+import io.schemafence.repository.catalog.Heartbeats;
+import io.schemafence.repository.catalog.Lease;
+import io.schemafence.repository.catalog.Pins;
+import io.schemafence.repository.store.MemoryObjectStore;
+import io.schemafence.repository.store.ObjectStore;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class OperationRunnerTest {
+    private static final BackupId ID = BackupId.generate();
+
+    private final ObjectStore store = new MemoryObjectStore();
+    private final List<OperationRunner> runners = new ArrayList<>();
+    private final TestManager holder = new TestManager("first");
+
+    @BeforeEach
+    void startOperation() {
+        BackupParameters parameters =
+                new BackupParameters(TableSelection.ALL, false, Duration.ofHours(1), null, new Epoch(1));
+        CatalogState state = holder.catalog.append(
+                "test",
+                new CatalogEvent.BackupStarted(
+                        ID,
+                        parameters,
+                        new ClusterIdentity("test", List.of("node")),
+                        holder.runner.getManagerId(),
+                        Pins.NONE));
+        holder.runner.startOperation(ID, state.findLease(ID).orElseThrow(), holder::blockUntilInterrupted);
+    }
+
+    @AfterEach
+    void stopOperations() {
+        runners.forEach(OperationRunner::close);
+    }
+
+    @Test
+    void leaseMovesOnlyAfterHeartbeatsStopAndItsFormerHolderIsInterrupted() throws InterruptedException {
+        TestManager standby = new TestManager("second");
+        for (int index = 0; index < 3 * OperationRunner.LEASE_POLL_COUNT; index++) {
+            holder.liveness.sendHeartbeat(true);
+            standby.runner.pollLeases();
+        }
+        assertThat(holder.holdsLease()).isTrue();
+
+        for (int index = 0; index < OperationRunner.LEASE_POLL_COUNT; index++) {
+            standby.runner.pollLeases();
+        }
+        assertThat(standby.holdsLease()).isTrue();
+        holder.runner.pollLeases();
+        assertThat(holder.stopped.await(5, TimeUnit.MINUTES)).isTrue();
+    }
+
+    @Test
+    void restartedManagerResumesAtItsFirstPoll() {
+        TestManager restarted = new TestManager("first");
+        restarted.runner.pollLeases();
+        assertThat(restarted.holdsLease()).isTrue();
+        assertThat(holder.holdsLease()).isFalse();
+        assertThat(restarted.liveness.listManagers()).containsExactly(new ManagerLiveness.ManagerStatus("first", true));
+    }
+
+    private final class TestManager {
+        final Catalog catalog = new Catalog(store, Clock.systemUTC(), Runnable::run);
+        final CountDownLatch stopped = new CountDownLatch(1);
+        final ManagerLiveness liveness;
+        final OperationRunner runner;
+
+        TestManager(String name) {
+            liveness = new ManagerLiveness(new Heartbeats(store), name);
+            liveness.sendHeartbeat(false);
+            runner = new OperationRunner(catalog, liveness);
+            runner.addResumer((id, state) -> Optional.of(this::blockUntilInterrupted));
+            runners.add(runner);
+        }
+
+        boolean holdsLease() {
+            return catalog.read().findLease(ID).orElseThrow().managerId().equals(runner.getManagerId());
+        }
+
+        void blockUntilInterrupted(Lease lease) throws InterruptedException {
+            assertThat(lease.managerId()).isEqualTo(runner.getManagerId());
+            try {
+                stopped.await();
+            } finally {
+                stopped.countDown();
+            }
+        }
+    }
+}

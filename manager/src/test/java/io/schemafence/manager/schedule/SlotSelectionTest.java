@@ -1,0 +1,107 @@
+package io.schemafence.manager.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.schemafence.manager.backup.BackupLifecycle;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.Epoch;
+import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.catalog.BackupParameters;
+import io.schemafence.repository.catalog.Catalog;
+import io.schemafence.repository.catalog.CatalogEvent;
+import io.schemafence.repository.catalog.ClusterIdentity;
+import io.schemafence.repository.catalog.Pins;
+import io.schemafence.repository.catalog.Reason;
+import io.schemafence.repository.catalog.ScheduleSlot;
+import io.schemafence.repository.store.MemoryObjectStore;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class SlotSelectionTest {
+    private static final BackupSchedule HOURLY =
+            new BackupSchedule("hourly", "0 * * * *", ZoneId.of("Asia/Kolkata"), TableSelection.ALL);
+    private static final Instant SLOT_START = Instant.parse("2027-01-08T02:30:00Z");
+
+    private final Catalog catalog =
+            new Catalog(new MemoryObjectStore(), Clock.fixed(SLOT_START, ZoneOffset.UTC), Runnable::run);
+
+    @Test
+    void slotBeginsAtItsTimeInTheScheduleTimeZone() {
+        assertThat(findDueTime(Duration.ZERO)).contains(SLOT_START);
+        assertThat(findDueTime(Duration.ofMillis(-1))).contains(SLOT_START.minus(Duration.ofHours(1)));
+    }
+
+    @Test
+    void backupThatOutlastsSlotsIsFollowedByOneBackup() {
+        BackupId id = startBackup();
+        assertThat(findDueTime(Duration.ofMinutes(190))).isEmpty();
+        abortBackup(id, "no_node_saved");
+        assertThat(findDueTime(Duration.ofMinutes(190))).contains(SLOT_START.plus(Duration.ofHours(3)));
+    }
+
+    @Test
+    void failedBackupIsRetriedAfterAGrowingDelay() {
+        abortBackup(startBackup(), "no_node_saved");
+        assertThat(findDueTime(Duration.ofSeconds(4))).isEmpty();
+        assertThat(findDueTime(Duration.ofSeconds(5))).contains(SLOT_START);
+        abortBackup(startBackup(), "no_node_saved");
+        assertThat(findDueTime(Duration.ofSeconds(9))).isEmpty();
+        assertThat(findDueTime(Duration.ofSeconds(10))).contains(SLOT_START);
+    }
+
+    @Test
+    void cancelledBackupIsNotRetried() {
+        abortBackup(startBackup(), BackupLifecycle.CANCELLED);
+        assertThat(findDueTime(Duration.ofMinutes(59))).isEmpty();
+        assertThat(findDueTime(Duration.ofHours(1))).isPresent();
+    }
+
+    @Test
+    void hourlyScheduleSkipsNoHourAtDaylightSavingChanges() {
+        BackupSchedule schedule =
+                new BackupSchedule("hourly", "0 * * * *", ZoneId.of("Europe/Berlin"), TableSelection.ALL);
+        for (String start : List.of("2027-03-27T22:00:00Z", "2027-10-30T22:00:00Z")) {
+            for (int hour = 0; hour < 6; hour++) {
+                Instant slotStart = Instant.parse(start).plus(Duration.ofHours(hour));
+                assertThat(schedule.findSlotStart(slotStart)).contains(slotStart);
+                assertThat(schedule.findSlotStart(slotStart.plus(Duration.ofMinutes(59))))
+                        .contains(slotStart);
+            }
+        }
+    }
+
+    @Test
+    void invalidCronIsRefused() {
+        for (String cron : List.of("61 * * * *", "hourly", "0 0 31 2 *")) {
+            assertThatThrownBy(() -> new BackupSchedule("name", cron, ZoneOffset.UTC, TableSelection.ALL))
+                    .hasMessageContaining(cron);
+        }
+    }
+
+    private Optional<Instant> findDueTime(Duration offset) {
+        return SlotSelection.findDueSlot(HOURLY, catalog.read(), SLOT_START.plus(offset))
+                .map(ScheduleSlot::time);
+    }
+
+    private BackupId startBackup() {
+        BackupId id = BackupId.generate();
+        BackupParameters parameters = new BackupParameters(
+                TableSelection.ALL, false, Duration.ofHours(1), new ScheduleSlot("hourly", SLOT_START), new Epoch(1));
+        catalog.append(
+                "test",
+                new CatalogEvent.BackupStarted(
+                        id, parameters, new ClusterIdentity("test", List.of("node")), "manager", Pins.NONE));
+        return id;
+    }
+
+    private void abortBackup(BackupId id, String reasonCode) {
+        catalog.append("test", new CatalogEvent.BackupAborted(id, null, new Reason(reasonCode, reasonCode), List.of()));
+    }
+}

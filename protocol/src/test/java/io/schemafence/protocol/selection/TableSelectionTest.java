@@ -1,0 +1,46 @@
+package io.schemafence.protocol.selection;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
+import org.junit.jupiter.api.Test;
+
+class TableSelectionTest {
+    @Property(seed = "1", tries = 3_000)
+    void globMatchesWhatItsRegularExpressionMatches(
+            @ForAll("globs") String glob, @ForAll("names") String keyspace, @ForAll("names") String table) {
+        String expression = glob.replace(".", "\\.").replace("?", ".").replace("*", ".*");
+        assertThat(new TableSelection(List.of(glob), List.of()).matches(keyspace, table))
+                .isEqualTo((keyspace + "." + table).matches(expression));
+    }
+
+    @Test
+    void excludeOverridesInclude() {
+        TableSelection selection = new TableSelection(List.of("shop.*", "absent.*"), List.of("*.cache"));
+        assertThat(selection.matches("shop", "orders")).isTrue();
+        assertThat(selection.matches("shop", "cache")).isFalse();
+        assertThat(selection.matches("Shop", "orders")).isFalse();
+        assertThat(selection.findUnmatchedIncludes(List.of("shop.orders"))).containsExactly("absent.*");
+    }
+
+    @Test
+    void bareKeyspaceNameIsRefused() {
+        assertThatThrownBy(() -> new TableSelection(List.of(), List.of("shop"))).hasMessageContaining("KEYSPACE.*");
+    }
+
+    @Provide("globs")
+    Arbitrary<String> generateGlobs() {
+        return Arbitraries.strings().withChars("ab.*?").ofMaxLength(6).filter(glob -> !glob.matches("[ab]*"));
+    }
+
+    @Provide("names")
+    Arbitrary<String> generateNames() {
+        return Arbitraries.strings().withChars("ab").ofMinLength(1).ofMaxLength(3);
+    }
+}

@@ -1,0 +1,110 @@
+package io.schemafence.repository.schema;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.github.luben.zstd.ZstdInputStream;
+import io.schemafence.protocol.format.ClusterSchema;
+import io.schemafence.protocol.format.ColumnDefinition;
+import io.schemafence.protocol.format.ColumnKind;
+import io.schemafence.protocol.format.DataType;
+import io.schemafence.protocol.format.KeyspaceDefinition;
+import io.schemafence.protocol.format.SchemaReference;
+import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.repository.store.MemoryObjectStore;
+import io.schemafence.repository.store.ObjectStore;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class SchemaStoreTest {
+    private final ObjectStore store = new MemoryObjectStore();
+    private final SchemaStore schemas = new SchemaStore(store);
+
+    @Property(seed = "1", tries = 30)
+    void everySchemaOfAHistoryIsReadBackWithoutTheCache(@ForAll long seed) {
+        Random random = new Random(seed);
+        SortedMap<String, TableDefinition> tables = new TreeMap<>();
+        SchemaReference reference = null;
+        for (int epoch = 1; epoch <= 60; epoch++) {
+            TableDefinition table = createTable(
+                    "keyspace" + random.nextInt(8), "table" + random.nextInt(5), random.nextInt(2), random.nextInt(3));
+            tables.compute(
+                    table.getKeyspace() + table.getName(), (name, previous) -> random.nextInt(4) == 0 ? null : table);
+            ClusterSchema schema = createSchema(epoch, tables.values());
+            reference = schemas.write(BackupId.generate(), schema, reference);
+            assertThat(new SchemaStore(store).read(reference)).isEqualTo(schema);
+            assertThat(reference.getLayersCount()).isBetween(1, 2);
+        }
+    }
+
+    @Test
+    void onlyChangedTablesAreStoredAgain() throws IOException {
+        List<TableDefinition> tables = new ArrayList<>(IntStream.range(100, 200)
+                .mapToObj(index -> createTable("shop", "table" + index, 0, 0))
+                .toList());
+        SchemaReference first = schemas.write(BackupId.generate(), createSchema(1, tables), null);
+        SchemaReference unchanged = schemas.write(BackupId.generate(), createSchema(2, tables), first);
+        tables.set(0, createTable("shop", "table100", 0, 1));
+        SchemaReference changed = schemas.write(BackupId.generate(), createSchema(3, tables), unchanged);
+
+        assertThat(unchanged.getLayersList()).isEqualTo(first.getLayersList());
+        assertThat(changed.getLayers(0)).isEqualTo(first.getLayers(0));
+        try (InputStream cql = new ZstdInputStream(
+                new ByteArrayInputStream(store.get(changed.getLayers(1).getCql().getKey())))) {
+            assertThat(new String(cql.readAllBytes(), StandardCharsets.UTF_8))
+                    .contains("CREATE TABLE", "table100")
+                    .doesNotContain("table101");
+        }
+    }
+
+    @Test
+    void cacheDoesNotHideADeletedLayer() {
+        SchemaReference reference =
+                schemas.write(BackupId.generate(), createSchema(1, List.of(createTable("shop", "orders", 0, 0))), null);
+        assertThat(schemas.isIntact(reference)).isTrue();
+        store.delete(List.of(reference.getLayers(0).getDefinitions().getKey()));
+        assertThat(schemas.isIntact(reference)).isFalse();
+    }
+
+    private static ClusterSchema createSchema(long epoch, Collection<TableDefinition> tables) {
+        return ClusterSchema.newBuilder()
+                .setEpoch(epoch)
+                .addAllKeyspaces(tables.stream()
+                        .map(TableDefinition::getKeyspace)
+                        .distinct()
+                        .map(name ->
+                                KeyspaceDefinition.newBuilder().setName(name).build())
+                        .toList())
+                .addAllTables(tables)
+                .build();
+    }
+
+    private static TableDefinition createTable(String keyspace, String name, int incarnation, int version) {
+        return TableDefinition.newBuilder()
+                .setId(new TableId(new UUID((keyspace + name).hashCode(), incarnation)).toBytes())
+                .setKeyspace(keyspace)
+                .setName(name)
+                .addFlags("COMPOUND")
+                .addColumns(ColumnDefinition.newBuilder()
+                        .setName("key" + version)
+                        .setKind(ColumnKind.COLUMN_KIND_PARTITION_KEY)
+                        .setType(DataType.newBuilder()
+                                .setKind(DataType.Kind.NATIVE)
+                                .setName("int")))
+                .build();
+    }
+}
