@@ -15,7 +15,8 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        if (Subcommands.callsManager(arguments)) {
+        // bin/schemafence sets the property for the commands that always call a manager.
+        if (Boolean.getBoolean("schemafence.preload")) {
             Preloader.startPreloading();
         }
         System.exit(executeCommand(

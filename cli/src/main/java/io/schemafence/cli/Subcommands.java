@@ -3,25 +3,12 @@ package io.schemafence.cli;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * The table of commands. Classes are named by strings and loaded on demand, because picocli inspects every registered
  * command by reflection at each start (journal/cli-start-up.md).
  */
 final class Subcommands {
-    private static final Set<String> MANAGER_CLIENTS = Set.of(
-            "backup",
-            "cancel",
-            "restore",
-            "status",
-            "expire",
-            "cleanup",
-            "hold",
-            "release",
-            "schedule",
-            "rate-limit",
-            "repository");
     private static final Map<String, String> CLASS_NAMES = new LinkedHashMap<>();
 
     static {
@@ -71,11 +58,6 @@ final class Subcommands {
         return index < arguments.length && CLASS_NAMES.containsKey(arguments[index])
                 ? List.of(arguments[index])
                 : getNames();
-    }
-
-    /** Returns whether the command that {@code arguments} name always connects to a manager. */
-    static boolean callsManager(String... arguments) {
-        return MANAGER_CLIENTS.containsAll(selectNames(arguments));
     }
 
     static Class<?> loadClass(String name) {

@@ -39,6 +39,7 @@ final class ConfigKeys {
     static final ConfigKey<Integer> MANAGER_AGENT_PORT = definePort("manager.agent_port");
     static final ConfigKey<Path> TOKENS_FILE = definePath("manager.tokens_file");
 
+    static final ConfigKey<Path> CASSANDRA_CONFIG = definePath("agent.cassandra_config");
     static final ConfigKey<String> AGENT_ADDRESS = defineString("agent.listen_address");
     static final ConfigKey<Integer> AGENT_PORT = definePort("agent.port");
     static final ConfigKey<Integer> STORAGE_PORT = definePort("agent.storage_port");

@@ -32,7 +32,12 @@ public final class ServiceConfiguration {
     }
 
     public AgentSettings getAgentSettings() {
-        Optional<String> address = findListenAddress(ConfigKeys.AGENT_ADDRESS);
+        Optional<String> explicitAddress = findListenAddress(ConfigKeys.AGENT_ADDRESS);
+        Optional<CassandraYaml> node = explicitAddress.isPresent()
+                ? Optional.empty()
+                : values.buildSettings(
+                        "agent", () -> values.find(ConfigKeys.CASSANDRA_CONFIG).map(CassandraYaml::read));
+        Optional<String> address = explicitAddress.or(() -> node.map(CassandraYaml::listenAddress));
         int port = values.find(ConfigKeys.AGENT_PORT).orElse(AgentSettings.DEFAULT_PORT);
         return values.buildSettings(
                 "agent",
@@ -48,7 +53,9 @@ public final class ServiceConfiguration {
                                 .map(OptionalLong::of)
                                 .orElseGet(OptionalLong::empty),
                         values.find(ConfigKeys.ADAPTIVE_RATE).orElse(true),
-                        values.find(ConfigKeys.STORAGE_PORT).orElse(AgentSettings.DEFAULT_STORAGE_PORT)));
+                        values.find(ConfigKeys.STORAGE_PORT)
+                                .or(() -> node.map(CassandraYaml::storagePort))
+                                .orElse(AgentSettings.DEFAULT_STORAGE_PORT)));
     }
 
     public ApiSettings getApiSettings() {

@@ -11,16 +11,13 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "rate-limit", description = "Cap each node's upload rate, in running backups too.")
 final class RateLimitCommand extends SingleCallCommand {
-    @Parameters(
-            paramLabel = "RATE",
-            description = "Such as 50MiB/s or 400Mbit/s; 'unlimited'; or 'default' for the configured cap.")
+    @Parameters(paramLabel = "RATE", description = "Such as 50MiB/s or 400Mbit/s, or 'unlimited'.")
     String rate = "";
 
     @Override
     ApiCall createCall() {
         ObjectNode body = JsonTrees.createObject();
-        return ApiCall.of("PUT", "rate-limit")
-                .withBody(rate.equals("default") ? body : body.put("bytes_per_second", Quantities.parseRate(rate)));
+        return ApiCall.of("PUT", "rate-limit").withBody(body.put("bytes_per_second", Quantities.parseRate(rate)));
     }
 
     @Override
@@ -29,9 +26,7 @@ final class RateLimitCommand extends SingleCallCommand {
     }
 
     static String renderRate(JsonNode bytesPerSecond) {
-        if (Formats.isAbsent(bytesPerSecond)) {
-            return "as configured on each agent";
-        }
+
         return bytesPerSecond.asLong() == 0 ? "unlimited" : Formats.formatBytes(bytesPerSecond) + "/s per node";
     }
 }

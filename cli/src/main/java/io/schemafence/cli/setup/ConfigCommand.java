@@ -25,7 +25,7 @@ final class ConfigCommand {
             Configuration configuration = getConfiguration();
             ServiceConfiguration services = new ServiceConfiguration(configuration, Optional.empty());
             if (configuration.hasSection("repository") || configuration.hasSection("agent")) {
-                services.getAgentSettings();
+                configuration.getRepositorySettings();
             }
             if (Stream.of("manager", "backup", "schedules", "retention").anyMatch(configuration::hasSection)) {
                 services.getManagerSettings();

@@ -65,6 +65,13 @@ final class InitCommand extends Subcommand {
     @Nullable
     Path directory;
 
+    @Option(
+            names = "--cassandra-config",
+            paramLabel = "FILE",
+            description = "Where the nodes have cassandra.yaml (default: /etc/cassandra/cassandra.yaml).")
+    @Nullable
+    Path cassandraConfig;
+
     @Option(names = "--s3-endpoint", paramLabel = "URL", description = "An S3-compatible server.")
     @Nullable
     String s3Endpoint;
@@ -136,6 +143,7 @@ final class InitCommand extends Subcommand {
         values.put("uri", repositoryUri);
         values.put("seed_agents", seedAgents);
         values.put("managers", managerHosts);
+        values.put("cassandra_config", cassandraConfig == null ? null : cassandraConfig.toAbsolutePath());
         values.put("endpoint", s3Endpoint);
         values.put("region", s3Region);
         values.put("encryption_key_file", encrypt ? "encryption-key.json" : null);

@@ -32,7 +32,10 @@ manager:
   tokens_file: tokens
 
 agent:
-  #listen_address: 0.0.0.0
+  # Each agent takes its node's address from this file, listens there, and attaches to that node.
+  cassandra_config: /etc/cassandra/cassandra.yaml
+  # Or name the node's address yourself.
+  #listen_address: 10.0.0.1
   #port: 8481
   # A backup fails when a data volume has less free space. Default: 2% of the volume, at most 20GiB.
   #min_free_space: 20GiB

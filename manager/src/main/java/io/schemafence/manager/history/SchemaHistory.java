@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.hash.Hashing;
 import io.schemafence.manager.api.ApiJson;
 import io.schemafence.manager.restore.BackupReader;
+import io.schemafence.manager.restore.RestoreRefusedException;
 import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.id.BackupId;
@@ -18,9 +19,12 @@ import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.cql.SchemaDiff;
 import io.schemafence.repository.cql.SchemaDifference;
 import io.schemafence.repository.cql.SchemaScript;
+import io.schemafence.repository.store.CorruptObjectException;
+import io.schemafence.repository.store.ObjectNotFoundException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.slf4j.LoggerFactory;
 
 /** Finds how the schema changed from backup to backup. A backup is named by its ID or as {@code latest}. */
 public final class SchemaHistory {
@@ -86,10 +90,16 @@ public final class SchemaHistory {
         if (!backup.isCommitted() || !backup.parameters().selection().matches(keyspace, name)) {
             return Optional.empty();
         }
-        return readSchema(backup).getTablesList().stream()
-                .filter(table ->
-                        table.getKeyspace().equals(keyspace) && table.getName().equals(name))
-                .findFirst();
+        try {
+            return readSchema(backup).getTablesList().stream()
+                    .filter(table -> table.getKeyspace().equals(keyspace)
+                            && table.getName().equals(name))
+                    .findFirst();
+        } catch (ObjectNotFoundException | CorruptObjectException | RestoreRefusedException e) {
+            LoggerFactory.getLogger(SchemaHistory.class)
+                    .warn("Backup {} is left out, because its schema is unreadable: {}", backup.id(), e.getMessage());
+            return Optional.empty();
+        }
     }
 
     private ClusterSchema readSchema(BackupEntry backup) {

@@ -1,0 +1,120 @@
+package io.schemafence.cli.startup;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import io.schemafence.cli.Main;
+import io.schemafence.cli.command.ExitCode;
+import io.schemafence.manager.api.ApiJson;
+import io.schemafence.manager.certificate.CertificateAuthority;
+import io.schemafence.manager.history.AuditLog;
+import io.schemafence.protocol.tls.MutualTls;
+import io.schemafence.protocol.tls.TlsFiles;
+import io.schemafence.repository.Repository;
+import io.schemafence.repository.RepositorySettings;
+import io.schemafence.repository.catalog.CatalogEvent;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Runs commands against loopback servers in this JVM, so that bin/schemafence can record which classes they load.
+ * Only the class names are kept.
+ */
+public final class TrainingRun {
+    private static final InetSocketAddress ANY_LOOPBACK_PORT = new InetSocketAddress("127.0.0.1", 0);
+    private static final String BACKUP_RESPONSE = """
+            {"status": "restorable", "started_at": "2027-01-01T00:00:00.000Z", "total_bytes": 2048, "nodes": [null, true]}""";
+
+    private final Path directory;
+
+    private TrainingRun(Path directory) {
+        this.directory = directory;
+    }
+
+    /** The argument is {@code client} for the commands that call a manager, or {@code full} for the others. */
+    public static void main(String[] arguments) throws IOException {
+        TrainingRun training = new TrainingRun(Files.createTempDirectory("schemafence-training"));
+        try {
+            if (arguments[0].equals("client")) {
+                training.callManager();
+            } else {
+                training.readRepository();
+            }
+        } finally {
+            MoreFiles.deleteRecursively(training.directory, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+
+    private void callManager() throws IOException {
+        Preloader.startPreloading();
+        TlsFiles files = CertificateAuthority.create(directory)
+                .issueManagerCertificate(directory, List.of(), Duration.ofDays(1));
+        HttpsServer server = HttpsServer.create(ANY_LOOPBACK_PORT, 0);
+        try (MutualTls tls = MutualTls.load(files)) {
+            server.setHttpsConfigurator(new HttpsConfigurator(tls.createSslContext()));
+            server.createContext("/", exchange -> sendResponse(exchange, 200, BACKUP_RESPONSE));
+            runCommand(
+                    server,
+                    "backup",
+                    "tls: {directory: .}\nclient:\n  token_file: secret\n  managers:\n  - '127.0.0.1:%s'");
+        }
+    }
+
+    private void readRepository() throws IOException {
+        RepositorySettings settings = RepositorySettings.forDirectory(directory.resolve("repository"));
+        try (Repository repository = Repository.openForWriting(settings)) {
+            repository.getCatalog().append("training", new CatalogEvent.SchedulePauseChanged(true));
+            ApiJson.toTree(AuditLog.readEntries(repository.getCatalog(), 1, Long.MAX_VALUE));
+        }
+        HttpServer server = HttpServer.create(ANY_LOOPBACK_PORT, 0);
+        server.createContext(
+                "/",
+                exchange -> sendResponse(
+                        exchange, 200, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"));
+        server.createContext(
+                "/bucket/prefix", exchange -> sendResponse(exchange, 404, "<Error><Code>NoSuchKey</Code></Error>"));
+        runCommand(server, "list", """
+                repository:
+                  uri: s3://bucket/prefix
+                  s3: {endpoint: 'http://127.0.0.1:%s', region: us-east-1, access_key_id: a, secret_access_key_file: secret}
+                """);
+    }
+
+    /** Runs {@code command} with text and with JSON output. The server's port replaces {@code %s} in the configuration. */
+    private void runCommand(HttpServer server, String command, String configuration) throws IOException {
+        server.start();
+        try {
+            Files.writeString(directory.resolve("secret"), "training");
+            Path configFile = Files.writeString(
+                    directory.resolve("schemafence.yaml"),
+                    configuration.formatted(server.getAddress().getPort()));
+            PrintWriter log = new PrintWriter(System.err, true, StandardCharsets.UTF_8);
+            for (String format : List.of("--json", "--json=false")) {
+                if (Main.executeCommand(log, log, command, format, "--config", configFile.toString())
+                        != ExitCode.SUCCESS) {
+                    throw new IllegalStateException("The training run of command " + command + " failed");
+                }
+            }
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    private static void sendResponse(HttpExchange exchange, int status, String body) throws IOException {
+        try (exchange) {
+            exchange.getResponseHeaders()
+                    .add("Content-Type", body.startsWith("{") ? "application/json" : "application/xml");
+            exchange.sendResponseHeaders(status, body.length());
+            exchange.getResponseBody().write(body.getBytes(StandardCharsets.US_ASCII));
+        }
+    }
+}
