@@ -21,7 +21,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Checks an uploaded snapshot against a schema and writes its node manifest. Thread-safe. */
 final class AttemptFinisher {
@@ -59,12 +59,15 @@ final class AttemptFinisher {
             }
         }
 
-        UploadResult result = attempt.awaitUpload();
-        checkHeaders(result.headers(), tables, manifest);
-        long uploadedBytes = manifest.getUploadedBytes() + result.manifest().getUploadedBytes();
+        UploadResult result = attempt.awaitUpload()
+                .omitTables(request.getOmittedTableIdsList().stream()
+                        .map(TableId::fromBytes)
+                        .collect(Collectors.toSet()));
+        checkHeaders(result.listDistinctHeaders(), tables, manifest);
+        long uploadedBytes = manifest.getUploadedBytes() + result.uploadedBytes();
         return NodeManifests.write(
                 store,
-                manifest.mergeFrom(result.manifest())
+                manifest.mergeFrom(result.toManifest())
                         .setUploadedBytes(uploadedBytes)
                         .build());
     }
@@ -100,7 +103,7 @@ final class AttemptFinisher {
     }
 
     private static void checkHeaders(
-            Set<TableHeader> headers, Map<TableId, TableDefinition> tables, NodeManifest.Builder manifest) {
+            List<TableHeader> headers, Map<TableId, TableDefinition> tables, NodeManifest.Builder manifest) {
         for (TableHeader header : headers) {
             TableDefinition table = tables.get(header.tableId());
             List<String> mismatches = table == null

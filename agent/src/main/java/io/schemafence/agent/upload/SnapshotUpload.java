@@ -79,7 +79,11 @@ final class SnapshotUpload implements EntryUploader.Listener {
                     "the snapshot has %s entries, but %s were stored",
                     snapshot.listHandles().size(),
                     entries.size());
-            return UploadResult.of(entries, corruptSstables, counters);
+            return new UploadResult(
+                    entries,
+                    List.copyOf(corruptSstables),
+                    counters.uploadedBytes().get(),
+                    counters.repackedBytes().get());
         }
     }
 

@@ -7,25 +7,43 @@ import io.schemafence.agent.reuse.TableHeader;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.SegmentReference;
 import io.schemafence.protocol.format.TableFinding;
+import io.schemafence.protocol.id.TableId;
 import io.schemafence.repository.manifest.ReferencedObjects;
-import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/**
- * A snapshot whose files and segments are all stored.
- *
- * @param manifest the fields of the node manifest that describe the data
- * @param headers every distinct serialization header of every table
- */
-public record UploadResult(NodeManifest manifest, Set<TableHeader> headers) {
-    static UploadResult of(
-            List<StoredEntry> entries, Collection<TableFinding> corruptSstables, UploadCounters counters) {
+/** A snapshot whose files and segments are all stored. */
+public record UploadResult(
+        List<StoredEntry> entries, List<TableFinding> corruptSstables, long uploadedBytes, long repackedBytes) {
+    /** Returns this result without the entries and findings of {@code tableIds}. */
+    public UploadResult omitTables(Set<TableId> tableIds) {
+        return new UploadResult(
+                entries.stream()
+                        .filter(entry -> !tableIds.contains(
+                                entry.getSummary().tableHeader().tableId()))
+                        .toList(),
+                corruptSstables.stream()
+                        .filter(finding -> !tableIds.contains(TableId.fromBytes(finding.getTableId())))
+                        .toList(),
+                uploadedBytes,
+                repackedBytes);
+    }
+
+    /** Returns the headers that the schema must describe. A legacy index has its own layout, and a restore rebuilds it. */
+    public List<TableHeader> listDistinctHeaders() {
+        return entries.stream()
+                .map(entry -> entry.getSummary().tableHeader())
+                .filter(header -> !header.legacyIndex())
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the fields of the node manifest that describe the data. */
+    public NodeManifest toManifest() {
         NodeManifest.Builder manifest = NodeManifest.newBuilder()
                 .addAllCorruptSstables(corruptSstables)
-                .setUploadedBytes(counters.uploadedBytes().get())
-                .setRepackedBytes(counters.repackedBytes().get());
+                .setUploadedBytes(uploadedBytes)
+                .setRepackedBytes(repackedBytes);
         ReferencedObjects objects = new ReferencedObjects();
         StoredEntry.groupBySegment(entries).forEach((segment, entryBits) -> {
             entryBits.flip(0, segment.getEntries().size());
@@ -34,14 +52,14 @@ public record UploadResult(NodeManifest manifest, Set<TableHeader> headers) {
                     .setDeadEntries(ByteString.copyFrom(entryBits.toByteArray())));
             objects.add(segment.getIndex().getKey());
         });
-        Set<TableHeader> headers = new HashSet<>();
+
         for (StoredEntry entry : entries) {
             EntrySummary summary = entry.getSummary();
             summary.packs().forEach(usage -> objects.add(usage.pack()));
-            headers.add(summary.tableHeader());
+
             manifest.setTotalBytes(manifest.getTotalBytes() + summary.size())
                     .setFileCount(manifest.getFileCount() + summary.fileCount());
         }
-        return new UploadResult(manifest.addAllObjects(objects.toSeries()).build(), headers);
+        return manifest.addAllObjects(objects.toSeries()).build();
     }
 }

@@ -15,6 +15,7 @@ import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.TableId;
 import io.schemafence.repository.manifest.NodeManifestReader;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.manifest.ReferencedObjects;
@@ -32,6 +33,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,6 +46,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** A generated node, the real uploader and a store in memory. It applies the catalog's rules on what may be reused. */
 final class UploadFixture implements AutoCloseable {
     final DirectoryNode node;
+    final Set<TableId> omittedTables = new HashSet<>();
     final MemoryObjectStore rawStore = new MemoryObjectStore();
 
     private final Path directory = Files.createTempDirectory("upload-test");
@@ -103,7 +106,8 @@ final class UploadFixture implements AutoCloseable {
         try {
             NodeManifest manifest = uploader
                     .uploadSnapshot(scope, uploader.loadReuseIndex(scope), snapshot, throttle, new UploadCounters())
-                    .manifest()
+                    .omitTables(omittedTables)
+                    .toManifest()
                     .toBuilder()
                     .setHostId(hostId.toBytes())
                     .setBackupId(scope.backupId().value())

@@ -198,6 +198,22 @@ class UploaderTest {
         fixture.assertRestoresNode(fixture.backUp());
     }
 
+    @Test
+    void omittedTableHasNoEntryAndReturnsInTheNextBackup() throws Exception {
+        writeSstables(3, 100);
+        fixture.backUp();
+        fixture.omittedTables.add(DirectoryNode.getTableId("s1"));
+
+        Backup backup = fixture.backUp();
+        fixture.cleanUp(backup);
+
+        assertThat(fixture.restoreFiles(backup))
+                .containsKeys("s0-Data.db", "s2-Data.db")
+                .doesNotContainKey("s1-Data.db");
+        fixture.omittedTables.clear();
+        fixture.assertRestoresNode(fixture.backUp());
+    }
+
     private void writeSstables(int count, int dataBytes) throws IOException {
         for (int i = 0; i < count; i++) {
             node.writeSstable("s" + i, dataBytes);
