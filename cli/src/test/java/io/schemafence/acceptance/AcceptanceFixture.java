@@ -69,7 +69,7 @@ public final class AcceptanceFixture implements AfterAllCallback, TestWatcher {
         return registerResource(SubnetReservation.reserveSubnet()).getSubnet();
     }
 
-    /** Returns a new empty directory whose path is short enough to hold Unix sockets. */
+    /** Returns a new empty directory. */
     public synchronized Path createDirectory() {
         if (rootDirectory == null) {
             rootDirectory = Unchecked.call(() -> Files.createTempDirectory("schemafence-it"));

@@ -7,16 +7,19 @@ import io.schemafence.testkit.process.JvmProfile;
 import io.schemafence.testkit.process.ManagedProcess;
 import io.schemafence.testkit.process.Polling;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One Cassandra process, usable with or without a {@link LocalCluster}. Message filters end when it exits. */
 public final class CassandraNode extends ManagedProcess {
+    private static final int MAX_SOCKET_PARENT_BYTES = 64;
     private static final String MESSAGE_FILTER = "io.schemafence.testkit:type=MessageFilter";
 
     private final NodeSettings settings;
@@ -73,8 +76,12 @@ public final class CassandraNode extends ManagedProcess {
         return getStorageDirectory().resolve("data");
     }
 
+    /** Returns a path under /tmp if the node directory is too deep for a Unix socket, whose path has at most 107 bytes. */
     public Path getPluginSocket() {
-        return getDirectory().resolve("plugin/plugin.sock");
+        byte[] directoryBytes = getDirectory().toString().getBytes(StandardCharsets.UTF_8);
+        return directoryBytes.length <= MAX_SOCKET_PARENT_BYTES
+                ? getDirectory().resolve("plugin/plugin.sock")
+                : Path.of("/tmp", "schemafence-" + UUID.nameUUIDFromBytes(directoryBytes), "plugin.sock");
     }
 
     /** Runs the stock nodetool against this node, in a new JVM. */

@@ -30,10 +30,12 @@ public final class ServiceProcess extends ManagedProcess {
         overrides.put(subcommand + ".port", port);
     }
 
-    /** Describes the agent of {@code node} without starting it. */
+    /** Describes the agent of {@code node} without starting it. It attaches the plugin if the node has none. */
     public static ServiceProcess createAgent(Path directory, CassandraNode node, Cli cli) {
         ServiceProcess agent = new ServiceProcess("agent", directory, node.getAddress(), AGENT_PORT, cli);
-        agent.putConfig("agent.plugin_socket", node.getPluginSocket().toString());
+        if (node.getSettings().pluginEnabled()) {
+            agent.putConfig("agent.plugin_socket", node.getPluginSocket().toString());
+        }
         agent.putConfig("agent.state_directory", agent.getStateDirectory().toString());
         return agent;
     }

@@ -193,7 +193,7 @@ public final class FaultCampaign {
         long messageCount = injector.getMessageCount() - initialMessageCount;
         messagesPerRestore = messagesPerRestore == 0 ? messageCount : Math.min(messagesPerRestore, messageCount);
         log.addCount("restores under faults " + status, 1);
-        if (status.equals("restored")) {
+        if (status.equals("completed")) {
             auditor.checkRows(backup, session, prefix);
         }
         BackupAuditor.dropKeyspace(session, prefix + KEYSPACE);
