@@ -56,10 +56,7 @@ final class TableLayout {
         return metadata;
     }
 
-    /**
-     * Resolves a file's header. A dropped column gets the type that the header records, because the schema records a
-     * dropped user type as a tuple, which has another encoding unless it is frozen.
-     */
+    /** Resolves a file's header. A dropped column gets the kind and type that the header records. */
     SerializationHeader resolveHeader(SerializationHeader.Component header) throws IOException {
         TableMetadata.Builder builder = metadata.unbuild().offline();
         findDroppedColumns(header.getStaticColumns()).forEach(builder::addStaticColumn);
@@ -79,7 +76,7 @@ final class TableLayout {
                     keyMetadata,
                     ByteBufferUtil.bytes(dropped.getName()),
                     BytesType.instance,
-                    ColumnMetadata.NO_UNIQUE_ID);
+                    keyMetadata.columns().size() + drops.size());
             boolean addedAgain = metadata.getColumn(column.name.bytes) != null;
             drops.put(
                     column.name.bytes,

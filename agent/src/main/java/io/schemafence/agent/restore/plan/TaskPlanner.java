@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableRangeSet;
 import io.schemafence.protocol.format.ColumnKind;
-import io.schemafence.protocol.format.DataType;
 import io.schemafence.protocol.format.HeaderColumn;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.id.HostId;
@@ -66,18 +65,14 @@ public final class TaskPlanner {
         return tasks;
     }
 
-    /**
-     * Cassandra cannot read a dropped column whose name a key column now has, nor a dropped user type that was not
-     * frozen, since the schema records it as a tuple.
-     */
+    /** Cassandra cannot read a file with a dropped column whose name a key column now has. */
     private static boolean isReadableAsSaved(TableDefinition table, SourceEntry source) {
         Map<String, ColumnKind> liveKinds = new HashMap<>();
         table.getColumnsList().forEach(column -> liveKinds.put(column.getName(), column.getKind()));
         for (HeaderColumn column : source.entry().getHeader().getColumnsList()) {
             ColumnKind liveKind = liveKinds.get(column.getName());
-            boolean multiCellUserType = column.getType().getKind() == DataType.Kind.USER
-                    && column.getType().getMultiCell();
-            if (liveKind == null ? multiCellUserType : liveKind != column.getKind()) {
+
+            if (liveKind != null && liveKind != column.getKind()) {
                 return false;
             }
         }
