@@ -2,7 +2,6 @@ package io.schemafence.repository.cleanup;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Futures;
-import com.google.common.util.concurrent.ListenableFuture;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogEvent;
@@ -16,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -91,7 +91,7 @@ public final class Cleanup {
     }
 
     private <T, R> List<R> mapConcurrently(List<T> inputs, Function<T, R> function) {
-        List<ListenableFuture<R>> tasks = new ArrayList<>();
+        List<Future<R>> tasks = new ArrayList<>();
         try {
             for (T input : inputs) {
                 if (tasks.size() >= MAX_CONCURRENT_TASKS) {
@@ -99,7 +99,11 @@ public final class Cleanup {
                 }
                 tasks.add(Futures.submit(() -> function.apply(input), executor));
             }
-            return Futures.allAsList(tasks).get();
+            List<R> results = new ArrayList<>();
+            for (Future<R> task : tasks) {
+                results.add(task.get());
+            }
+            return results;
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new StoreException("Cleanup was interrupted");
