@@ -1,0 +1,66 @@
+package io.schemafence.manager.simulation;
+
+import io.schemafence.repository.store.ObjectStore;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+
+/** What the parts of one simulation share. Random faults are off until {@link #setFaultRate} is called. */
+public final class Environment implements AutoCloseable {
+    public final SimulationScheduler scheduler = new SimulationScheduler();
+    public final SimulatedCluster cluster;
+    public final PromiseChecker checker;
+    /** The repository without faults or delays. Every change to it is checked. */
+    public final ObjectStore store;
+
+    final SplittableRandom random;
+    final PlantedBug bug;
+    private final Map<String, Long> counts = new TreeMap<>();
+    private double faultRate;
+
+    public Environment(long seed, PlantedBug bug) {
+        this.random = new SplittableRandom(seed);
+        this.bug = bug;
+        cluster = new SimulatedCluster(this);
+        checker = new PromiseChecker(this);
+        store = checker;
+    }
+
+    /** Sets the probability of each kind of fault, per store request or agent call. */
+    void setFaultRate(double rate) {
+        faultRate = rate;
+    }
+
+    boolean drawFault(String name) {
+        boolean isInjected = random.nextDouble() < faultRate;
+        if (isInjected) {
+            incrementCount(name);
+        }
+        return isInjected;
+    }
+
+    long drawLatencyMillis() {
+        return drawFault("slow request") ? random.nextInt(5_000) : 1 + random.nextInt(20);
+    }
+
+    <T> Optional<T> selectAny(Collection<T> items) {
+        return items.isEmpty()
+                ? Optional.empty()
+                : items.stream().skip(random.nextInt(items.size())).findFirst();
+    }
+
+    void incrementCount(String name) {
+        counts.merge(name, 1L, Long::sum);
+    }
+
+    Map<String, Long> getCounts() {
+        return new TreeMap<>(counts);
+    }
+
+    @Override
+    public void close() {
+        scheduler.close();
+    }
+}

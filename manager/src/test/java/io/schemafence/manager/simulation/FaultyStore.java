@@ -1,0 +1,122 @@
+package io.schemafence.manager.simulation;
+
+import io.schemafence.repository.store.ForwardingObjectStore;
+import io.schemafence.repository.store.ObjectContent;
+import io.schemafence.repository.store.StoreException;
+import io.schemafence.repository.store.StoredObject;
+import io.schemafence.repository.store.UnknownOutcomeException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** One process's view of the store. Any request may fail, lose its reply or land late, or crash or pause the process. */
+final class FaultyStore extends ForwardingObjectStore {
+    static final int MAX_DELAY_MILLIS = 15_000;
+
+    private final Environment environment;
+    private final SimulatedProcess process;
+
+    FaultyStore(Environment environment, SimulatedProcess process) {
+        super(environment.store);
+        this.environment = environment;
+        this.process = process;
+    }
+
+    @Override
+    public void put(String key, ObjectContent content) {
+        executeWrite(key, () -> {
+            super.put(key, content);
+            return true;
+        });
+    }
+
+    @Override
+    public boolean createIfAbsent(String key, byte[] content) {
+        boolean isCreated = executeWrite(key, () -> super.createIfAbsent(key, content));
+        if (!isCreated && environment.bug == PlantedBug.RETRY_WITHOUT_VALIDATION) {
+            CatalogBugs.appendWithoutValidation(environment.store, content);
+            throw new UnknownOutcomeException(key, new IOException("Written at a later position"));
+        }
+        return isCreated;
+    }
+
+    @Override
+    public Optional<byte[]> find(String key) {
+        return executeRead(() -> super.find(key));
+    }
+
+    @Override
+    public InputStream openRange(String key, long offset, long length) {
+        return executeRead(() -> super.openRange(key, offset, length));
+    }
+
+    @Override
+    public OptionalLong findSize(String key) {
+        return executeRead(() -> super.findSize(key));
+    }
+
+    @Override
+    public Stream<StoredObject> list(String prefix) {
+        return executeRead(() -> super.list(prefix).toList()).stream();
+    }
+
+    @Override
+    public List<String> listDirectories(String prefix) {
+        return executeRead(() -> super.listDirectories(prefix));
+    }
+
+    @Override
+    public void delete(Collection<String> keys) {
+        keys.forEach(key -> executeWrite(key, () -> {
+            super.delete(List.of(key));
+            return true;
+        }));
+    }
+
+    private <T> T executeRead(Supplier<T> request) {
+        beginRequest();
+        T result = request.get();
+        injectProcessFault();
+        return result;
+    }
+
+    private <T> T executeWrite(String key, Supplier<T> request) {
+        beginRequest();
+        if (environment.drawFault("late write")) {
+            environment.scheduler.schedule(
+                    environment.random.nextInt(MAX_DELAY_MILLIS), () -> Objects.requireNonNull(request.get()));
+            throw new UnknownOutcomeException(key, new IOException("Simulated timeout"));
+        }
+        T result = request.get();
+        injectProcessFault();
+        if (environment.drawFault("lost store reply")) {
+            throw new UnknownOutcomeException(key, new IOException("Simulated lost reply"));
+        }
+        return result;
+    }
+
+    private void beginRequest() {
+        process.checkAlive();
+        injectProcessFault();
+        process.sleep(environment.drawLatencyMillis());
+        if (environment.drawFault("store error")) {
+            throw new StoreException("Simulated store error");
+        }
+    }
+
+    private void injectProcessFault() {
+        if (environment.drawFault("manager crash")) {
+            process.crash();
+            process.checkAlive();
+        }
+        if (environment.drawFault("thread pause")) {
+            process.sleep(environment.random.nextInt(MAX_DELAY_MILLIS));
+        }
+    }
+}

@@ -1,0 +1,18 @@
+package io.schemafence.manager.simulation;
+
+/** Bugs that the simulation must catch. Each is planted at a boundary of the product code, which has no switch for it. */
+public enum PlantedBug {
+    NONE,
+    /** An agent reports its upload as done, and writes its manifest, while packs are still being written. */
+    MANIFEST_BEFORE_DATA,
+    /** Cleanup reads a catalog from which the pins of backups and restores are removed. */
+    CLEANUP_IGNORES_PINS,
+    /** An agent numbers the packs of each attempt from 0 under the same prefix. */
+    KEY_USED_TWICE,
+    /** A record that loses its position is written to the next free one unchanged. */
+    RETRY_WITHOUT_VALIDATION,
+    /** The barrier answers with the epoch from before the coordinator's snapshot. */
+    BARRIER_BEFORE_SNAPSHOT,
+    /** The placement history holds only the last placement. */
+    COVERAGE_FROM_ONE_PLACEMENT
+}

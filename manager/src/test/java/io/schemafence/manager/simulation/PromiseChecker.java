@@ -1,0 +1,179 @@
+package io.schemafence.manager.simulation;
+
+import static com.google.common.base.Verify.verify;
+
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.OperationId;
+import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.catalog.BackupParameters;
+import io.schemafence.repository.catalog.BackupStatus;
+import io.schemafence.repository.catalog.Catalog;
+import io.schemafence.repository.catalog.CatalogEvent;
+import io.schemafence.repository.catalog.CatalogRecord;
+import io.schemafence.repository.catalog.ScheduleSlot;
+import io.schemafence.repository.store.ForwardingObjectStore;
+import io.schemafence.repository.store.MemoryObjectStore;
+import io.schemafence.repository.store.ObjectContent;
+import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.repository.store.StoredObject;
+import java.time.Clock;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The repository's true contents. It checks the promises at every write and deletion, from its own reading of the
+ * catalog's records: it uses neither the catalog's rules nor cleanup's reference tracking.
+ */
+public final class PromiseChecker extends ForwardingObjectStore {
+    private final Environment environment;
+    private final BackupChecker backupChecker;
+    private final Map<String, byte[]> everWritten = new HashMap<>();
+    private final Map<BackupId, BackupParameters> startedBackups = new LinkedHashMap<>();
+    private final Set<BackupId> runningBackups = new HashSet<>();
+    private final Set<BackupId> restorableBackups = new HashSet<>();
+    private final Set<BackupId> heldBackups = new HashSet<>();
+    private final Set<ScheduleSlot> satisfiedSlots = new HashSet<>();
+    /** For each listed, committed backup and each running restore. */
+    private final Map<OperationId, Set<String>> neededKeys = new HashMap<>();
+
+    private long position;
+
+    PromiseChecker(Environment environment) {
+        super(new MemoryObjectStore());
+        this.environment = environment;
+        backupChecker = new BackupChecker(getDelegate(), environment.cluster);
+    }
+
+    /** Opens the catalog without faults, delays or a cached state. */
+    public Catalog openCatalog() {
+        return new Catalog(this, Clock.systemUTC(), Runnable::run);
+    }
+
+    @Override
+    public void put(String key, ObjectContent content) {
+        super.put(key, content);
+        byte[] earlier = everWritten.putIfAbsent(key, get(key));
+        runCheck(() -> verify(
+                earlier == null || Arrays.equals(earlier, get(key)), "key %s was used again with other bytes", key));
+    }
+
+    @Override
+    public boolean createIfAbsent(String key, byte[] content) {
+        boolean isCreated = super.createIfAbsent(key, content);
+        if (isCreated && everWritten.putIfAbsent(key, content) == null) {
+            runCheck(() -> checkRecord(openCatalog().readRecord(++position)));
+        }
+        return isCreated;
+    }
+
+    @Override
+    public void delete(Collection<String> keys) {
+        for (String key : keys) {
+            environment.incrementCount("deletion");
+            runCheck(() -> {
+                verify(!key.startsWith("catalog/records/"), "record %s was deleted", key);
+                neededKeys.forEach((id, needed) ->
+                        verify(!needed.contains(key), "promise 5: %s was deleted, but %s needs it", key, id));
+            });
+        }
+        super.delete(keys);
+    }
+
+    void recordRequest(BackupId id) {
+        backupChecker.recordRequest(id);
+    }
+
+    void recordSnapshot(String attemptId) {
+        backupChecker.recordSnapshot(attemptId);
+    }
+
+    /** Checks that exactly the needed objects are stored. It holds after a cleanup while nothing else runs. */
+    void checkNoGarbage() {
+        List<String> garbage = list("").map(StoredObject::key)
+                .filter(key -> !key.startsWith(ObjectKeys.CATALOG_PREFIX)
+                        && neededKeys.values().stream().noneMatch(keys -> keys.contains(key)))
+                .toList();
+        verify(garbage.isEmpty(), "cleanup left %s", garbage);
+    }
+
+    private void checkRecord(CatalogRecord record) {
+        CatalogEvent event = record.event();
+        environment.incrementCount(event.getTypeName());
+        if (event instanceof CatalogEvent.BackupStarted start) {
+            verify(
+                    neededKeys.keySet().containsAll(start.pins().backups()),
+                    "invalid record: %s pins an expired backup",
+                    start.id());
+            verify(
+                    startedBackups.put(start.id(), start.parameters()) == null,
+                    "invalid record: %s started twice",
+                    start.id());
+            runningBackups.add(start.id());
+        } else if (event instanceof CatalogEvent.BackupCommitted commit) {
+            checkCommit(commit);
+        } else if (event instanceof CatalogEvent.BackupAborted abort) {
+            verify(runningBackups.remove(abort.id()), "invalid record: %s ended twice", abort.id());
+            verify(!abort.reason().code().equals("internal_error"), "%s failed with %s", abort.id(), abort.reason());
+        } else if (event instanceof CatalogEvent.BackupsExpired expiry) {
+            checkExpiry(expiry, record.header().actor());
+        } else if (event instanceof CatalogEvent.HoldChanged hold) {
+            heldBackups.remove(hold.id());
+            if (hold.held()) {
+                heldBackups.add(hold.id());
+            }
+        } else if (event instanceof CatalogEvent.RestoreStarted restore) {
+            verify(
+                    neededKeys.containsKey(restore.backupId()),
+                    "invalid record: %s pins an expired backup",
+                    restore.id());
+            neededKeys.put(restore.id(), neededKeys.get(restore.backupId()));
+        } else if (event instanceof CatalogEvent.RestoreEnded restore) {
+            neededKeys.remove(restore.id());
+        }
+    }
+
+    private void checkCommit(CatalogEvent.BackupCommitted commit) {
+        verify(runningBackups.remove(commit.id()), "invalid record: %s ended twice", commit.id());
+        neededKeys.put(commit.id(), backupChecker.checkBackup(commit.id(), commit.result()));
+        environment.incrementCount(
+                commit.result().status() + " with coverage " + commit.result().coverage());
+        if (commit.result().status() == BackupStatus.RESTORABLE) {
+            restorableBackups.add(commit.id());
+            ScheduleSlot slot = startedBackups.get(commit.id()).slot();
+            verify(slot == null || satisfiedSlots.add(slot), "%s has two restorable backups", slot);
+        }
+    }
+
+    private void checkExpiry(CatalogEvent.BackupsExpired expiry, String actor) {
+        Map<TableSelection, BackupId> newestRestorable = new HashMap<>();
+        startedBackups.keySet().stream()
+                .filter(restorableBackups::contains)
+                .forEach(id -> newestRestorable.put(startedBackups.get(id).selection(), id));
+        for (BackupId id : expiry.ids()) {
+            verify(
+                    !heldBackups.contains(id) && !runningBackups.contains(id),
+                    "invalid record: %s expired while held or running",
+                    id);
+            verify(
+                    !actor.equals(SimulatedManager.RETENTION_ACTOR) || !newestRestorable.containsValue(id),
+                    "invalid record: retention expired the newest restorable backup %s",
+                    id);
+            neededKeys.remove(id);
+            restorableBackups.remove(id);
+        }
+    }
+
+    private void runCheck(Runnable check) {
+        try {
+            check.run();
+        } catch (RuntimeException e) {
+            environment.scheduler.reportFailure(e);
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package io.schemafence.manager.simulation;
+
+import io.schemafence.manager.cluster.AgentException;
+import io.schemafence.protocol.agent.AwaitProgressRequest;
+import io.schemafence.protocol.agent.EndBackupRequest;
+import io.schemafence.protocol.agent.FinishAttemptRequest;
+import io.schemafence.protocol.agent.FinishAttemptResponse;
+import io.schemafence.protocol.agent.StartAttemptRequest;
+import io.schemafence.protocol.agent.StartAttemptResponse;
+import io.schemafence.protocol.agent.UploadProgress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** A model of the calls in agent.proto. */
+public final class SimulatedAgent {
+    private final Environment environment;
+    private final SimulatedNode node;
+    private final Map<String, SimulatedAttempt> attemptsByBackup = new HashMap<>();
+    private final Map<String, Long> generationsByBackup = new HashMap<>();
+
+    SimulatedAgent(Environment environment, SimulatedNode node) {
+        this.environment = environment;
+        this.node = node;
+    }
+
+    /** Loses all state. A write that is in flight still lands. */
+    public void restart() {
+        attemptsByBackup.values().forEach(SimulatedAttempt::stop);
+        attemptsByBackup.clear();
+        generationsByBackup.clear();
+    }
+
+    CompletableFuture<StartAttemptResponse> startAttempt(StartAttemptRequest request) {
+        if (generationsByBackup.merge(request.getBackupId(), request.getGeneration(), Math::max)
+                > request.getGeneration()) {
+            throw new AgentException(AgentException.Kind.REFUSED, "The generation is stale or the backup has ended");
+        }
+        SimulatedAttempt previous = attemptsByBackup.get(request.getBackupId());
+        if (previous == null || !previous.hasId(request.getAttemptId())) {
+            stopAttempt(request.getBackupId());
+            node.epochBeforeSnapshot = environment.cluster.getEpoch();
+            attemptsByBackup.put(request.getBackupId(), SimulatedAttempt.start(environment, node, request));
+        }
+        return attemptsByBackup.get(request.getBackupId()).getSnapshot();
+    }
+
+    CompletableFuture<UploadProgress> awaitProgress(AwaitProgressRequest request) {
+        CompletableFuture<UploadProgress> progress = getAttempt(request.getBackupId(), request.getAttemptId())
+                .getUpload()
+                .copy();
+        environment.scheduler.schedule(
+                request.getMaxWaitMillis(),
+                () -> progress.complete(UploadProgress.newBuilder()
+                        .setState(UploadProgress.State.UPLOADING)
+                        .build()));
+        return progress;
+    }
+
+    CompletableFuture<FinishAttemptResponse> finishAttempt(FinishAttemptRequest request) {
+        SimulatedAttempt attempt = getAttempt(request.getBackupId(), request.getAttemptId());
+        return attempt.getUpload().thenApply(progress -> {
+            if (progress.getState() != UploadProgress.State.UPLOADED) {
+                throw new AgentException(AgentException.Kind.FAILED, progress.getError());
+            }
+            return FinishAttemptResponse.newBuilder()
+                    .setManifest(attempt.writeManifest(request))
+                    .build();
+        });
+    }
+
+    void endBackup(EndBackupRequest request) {
+        generationsByBackup.put(request.getBackupId(), Long.MAX_VALUE);
+        stopAttempt(request.getBackupId());
+    }
+
+    private void stopAttempt(String backupId) {
+        Optional.ofNullable(attemptsByBackup.remove(backupId)).ifPresent(SimulatedAttempt::stop);
+    }
+
+    private SimulatedAttempt getAttempt(String backupId, String attemptId) {
+        return Optional.ofNullable(attemptsByBackup.get(backupId))
+                .filter(attempt -> attempt.hasId(attemptId))
+                .orElseThrow(() -> new AgentException(AgentException.Kind.FAILED, "The attempt is unknown"));
+    }
+}

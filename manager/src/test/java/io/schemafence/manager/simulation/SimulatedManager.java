@@ -1,0 +1,161 @@
+package io.schemafence.manager.simulation;
+
+import io.schemafence.manager.backup.BackupDependencies;
+import io.schemafence.manager.backup.BackupLifecycle;
+import io.schemafence.manager.backup.BackupProgress;
+import io.schemafence.manager.backup.BackupRequest;
+import io.schemafence.manager.backup.BackupSettings;
+import io.schemafence.manager.cluster.AgentClient;
+import io.schemafence.manager.cluster.Cluster;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.protocol.plugin.ClusterMember;
+import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.catalog.BackupEntry;
+import io.schemafence.repository.catalog.Catalog;
+import io.schemafence.repository.catalog.CatalogEvent;
+import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.ClusterIdentity;
+import io.schemafence.repository.catalog.ScheduleSlot;
+import io.schemafence.repository.cleanup.Cleanup;
+import io.schemafence.repository.cleanup.CleanupOptions;
+import io.schemafence.repository.cleanup.CleanupReport;
+import io.schemafence.repository.retention.Expiry;
+import io.schemafence.repository.retention.RetentionPolicy;
+import io.schemafence.repository.store.ObjectStore;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** One manager process: the real backup procedure, catalog, retention and cleanup on simulated time, store and agents. */
+public final class SimulatedManager {
+    static final String RETENTION_ACTOR = "retention";
+
+    public final SimulatedProcess process;
+    final Catalog catalog;
+
+    private final Environment environment;
+    private final String managerId;
+    private final Clock clock;
+    private final ObjectStore store;
+    private final BackupLifecycle lifecycle;
+
+    /** Starts a manager whose wall clock is wrong by {@code clockSkew}. */
+    public SimulatedManager(Environment environment, BackupSettings settings, Duration clockSkew) {
+        this.environment = environment;
+        process = new SimulatedProcess(environment.scheduler);
+        managerId = "manager-" + Integer.toHexString(environment.random.nextInt());
+        Instant origin = Instant.parse("2027-01-01T00:00:00Z").plus(clockSkew);
+        InstantSource time = () -> origin.plusMillis(environment.scheduler.getTimeMillis());
+        clock = time.withZone(ZoneOffset.UTC);
+        store = new FaultyStore(environment, process);
+        catalog = new Catalog(store, clock, environment.scheduler::startTask);
+        AgentClient agents = new SimulatedNetwork(environment, process);
+        Cluster cluster = new Cluster(
+                environment.cluster.getNodes().stream()
+                        .map(SimulatedNode::getAddress)
+                        .toList(),
+                agents,
+                process::createTaskQueue);
+        lifecycle = new BackupLifecycle(
+                new BackupDependencies(
+                        settings,
+                        store,
+                        catalog,
+                        cluster,
+                        agents,
+                        environment.scheduler::startTask,
+                        process::createTaskQueue),
+                managerId,
+                clock);
+    }
+
+    /** Starts a backup and runs it in the calling task. {@code slot} is null unless the backup is scheduled. */
+    public BackupId runBackup(TableSelection selection, ScheduleSlot slot) throws InterruptedException {
+        BackupId id = BackupId.generate(clock.instant(), environment.random);
+        environment.checker.recordRequest(id);
+        BackupLifecycle.StartedBackup started =
+                lifecycle.startBackup(new BackupRequest("operator", selection, false, id, slot));
+        lifecycle.runBackup(id, started.members(), new BackupProgress());
+        return id;
+    }
+
+    /** Takes over and finishes a running backup, whether or not its manager is still working on it. */
+    public void takeOverBackup() throws InterruptedException {
+        CatalogState state = catalog.read();
+        Optional<BackupId> id = selectBackup(
+                state,
+                backup -> state.findLease(backup.id())
+                        .filter(lease -> !lease.managerId().equals(managerId))
+                        .isPresent());
+        if (id.isPresent()) {
+            List<ClusterMember> members =
+                    lifecycle.findMembersForTakeover(state).orElseThrow();
+            catalog.append(
+                    managerId,
+                    new CatalogEvent.LeaseAcquired(
+                            id.get(),
+                            managerId,
+                            state.findLease(id.get()).orElseThrow().generation()));
+            lifecycle.runBackup(id.get(), members, new BackupProgress());
+        }
+    }
+
+    public void cancelBackup() throws InterruptedException {
+        Optional<BackupId> id = selectBackup(catalog.read(), BackupEntry::isRunning);
+        if (id.isPresent()) {
+            lifecycle.cancelBackup(id.get(), "operator");
+        }
+    }
+
+    void expireBackup() {
+        selectBackup(catalog.read(), backup -> !backup.isRunning())
+                .ifPresent(id -> new Expiry(catalog).expireBackups("operator", List.of(id), false));
+    }
+
+    void applyRetention() {
+        new Expiry(catalog)
+                .applyPolicy(
+                        RETENTION_ACTOR,
+                        new RetentionPolicy(1 + environment.random.nextInt(12), 1, 0, 0, 0, ZoneOffset.UTC),
+                        false);
+    }
+
+    void changeHold() {
+        selectBackup(catalog.read(), backup -> true)
+                .ifPresent(id ->
+                        catalog.append("operator", new CatalogEvent.HoldChanged(id, environment.random.nextBoolean())));
+    }
+
+    /** Pins a backup for a while, as a restore does. The choice comes from a state that may be stale. */
+    void pinBackup() {
+        selectBackup(catalog.getCachedState(), BackupEntry::isCommitted).ifPresent(backupId -> {
+            RestoreId id = RestoreId.generate(clock.instant(), environment.random);
+            catalog.append(
+                    "operator",
+                    new CatalogEvent.RestoreStarted(
+                            id, backupId, new ClusterIdentity("target", List.of()), managerId, Map.of()));
+            process.sleep(environment.random.nextInt(8_000));
+            catalog.append(managerId, new CatalogEvent.RestoreEnded(id, managerId, null, Map.of()));
+        });
+    }
+
+    void runCleanup(boolean full) {
+        Catalog view = environment.bug == PlantedBug.CLEANUP_IGNORES_PINS
+                ? CatalogBugs.copyWithoutPins(environment.checker.openCatalog())
+                : catalog;
+        CleanupReport report = new Cleanup(store, view, Runnable::run).run(managerId, new CleanupOptions(false, full));
+        environment.incrementCount(report.full() ? "full cleanup" : "incremental cleanup");
+    }
+
+    private Optional<BackupId> selectBackup(CatalogState state, Predicate<BackupEntry> filter) {
+        return environment.selectAny(
+                state.listBackups().stream().filter(filter).map(BackupEntry::id).toList());
+    }
+}

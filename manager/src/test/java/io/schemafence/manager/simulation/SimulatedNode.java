@@ -1,0 +1,107 @@
+package io.schemafence.manager.simulation;
+
+import com.google.protobuf.ByteString;
+import io.schemafence.manager.cluster.AgentException;
+import io.schemafence.protocol.format.SchemaLayer;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.plugin.CaptureSchemaRequest;
+import io.schemafence.protocol.plugin.CaptureSchemaResponse;
+import io.schemafence.protocol.plugin.ClusterMember;
+import io.schemafence.protocol.plugin.NodeState;
+import io.schemafence.protocol.plugin.NodeStateRequest;
+import io.schemafence.protocol.plugin.PlacementHistory;
+import io.schemafence.protocol.plugin.ReadBarrierResult;
+import io.schemafence.protocol.plugin.TruncationRecord;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.UUID;
+
+/** A model of one Cassandra node with its plugin. Scenario tests script it through its public fields. */
+public final class SimulatedNode {
+    public final SimulatedAgent agent;
+    public final List<TruncationRecord> truncations = new ArrayList<>();
+    /** If false, the other nodes see this one as down, and its agent answers that it is unavailable. */
+    public boolean running = true;
+    /** If false, calls to the agent time out. */
+    public boolean reachable = true;
+
+    public long snapshotMillis = 50;
+    public long packUploadMillis = 100;
+
+    final int index;
+    final BitSet rowIds = new BitSet();
+    long epoch = 1;
+    long epochBeforeSnapshot;
+    private final Environment environment;
+
+    SimulatedNode(Environment environment, int index) {
+        this.environment = environment;
+        this.index = index;
+        agent = new SimulatedAgent(environment, this);
+    }
+
+    public HostId getHostId() {
+        return new HostId(new UUID(0, index + 1L));
+    }
+
+    public String getAddress() {
+        return "node" + index;
+    }
+
+    ClusterMember describeMember() {
+        return ClusterMember.newBuilder()
+                .setHostId(getHostId().toBytes())
+                .setAddress(getAddress())
+                .setState("JOINED")
+                .setAlive(running)
+                .build();
+    }
+
+    NodeState getState(NodeStateRequest request) {
+        return NodeState.newBuilder()
+                .setHostId(getHostId().toBytes())
+                .setAddress(getAddress())
+                .setClusterName("simulated")
+                .setPartitioner("org.apache.cassandra.dht.Murmur3Partitioner")
+                .setEpoch(epoch)
+                .setReady(true)
+                .setClockMillis(environment.scheduler.getTimeMillis())
+                .setNodeFingerprint(getHostId().toBytes())
+                .addAllTruncations(truncations)
+                .setTruncationDigest(ByteString.copyFrom(
+                        truncations.stream().map(TruncationRecord::toByteString).toList()))
+                .addAllMembers(request.getIncludeMembers() ? environment.cluster.getMembers() : List.of())
+                .build();
+    }
+
+    ReadBarrierResult readBarrier() {
+        if (!environment.cluster.isCmsAvailable()) {
+            throw new AgentException(AgentException.Kind.NODE_UNAVAILABLE, "The CMS has no quorum");
+        }
+        return ReadBarrierResult.newBuilder()
+                .setEpoch(
+                        environment.bug == PlantedBug.BARRIER_BEFORE_SNAPSHOT
+                                ? epochBeforeSnapshot
+                                : environment.cluster.getEpoch())
+                .build();
+    }
+
+    /** Catches up no further than the request demands. */
+    CaptureSchemaResponse captureSchema(CaptureSchemaRequest request) {
+        epoch = Math.max(epoch, request.getMinimumEpoch());
+        long firstEpoch =
+                request.getPlacementHistoryFromEpoch() == 0 || environment.bug == PlantedBug.COVERAGE_FROM_ONE_PLACEMENT
+                        ? epoch
+                        : request.getPlacementHistoryFromEpoch();
+        return CaptureSchemaResponse.newBuilder()
+                .setEpoch(epoch)
+                .setSchemaLayer(SchemaLayer.newBuilder().setSchema(environment.cluster.getSchema(epoch)))
+                .addAllMembers(environment.cluster.getMembers())
+                .setPlacementHistory(
+                        environment.drawFault("unknown placement history")
+                                ? PlacementHistory.getDefaultInstance()
+                                : environment.cluster.getPlacementHistory(firstEpoch, epoch))
+                .build();
+    }
+}
