@@ -1,0 +1,22 @@
+package io.schemafence.testkit.density;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+/**
+ * The size of a generated repository.
+ *
+ * @param fileCount the files of one node in one backup
+ * @param packCount the packs of one node in one backup, of 16 MiB each
+ */
+public record RepositoryShape(int nodeCount, int backupCount, int fileCount, int packCount) {
+    public RepositoryShape {
+        checkArgument(nodeCount > 0, "--nodes must be positive, but is %s", nodeCount);
+        checkArgument(backupCount >= 10, "--backups must be at least 10, but is %s", backupCount);
+        checkArgument(fileCount >= 1_000, "--files must be at least 1000, but is %s", fileCount);
+        checkArgument(
+                packCount >= GeneratedNode.LIVE_UPLOAD_COUNT,
+                "--packs must be at least %s, but is %s",
+                GeneratedNode.LIVE_UPLOAD_COUNT,
+                packCount);
+    }
+}
