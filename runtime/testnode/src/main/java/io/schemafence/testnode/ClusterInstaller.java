@@ -1,13 +1,16 @@
 package io.schemafence.testnode;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.cql3.statements.schema.CreateTableStatement;
 import org.apache.cassandra.db.ColumnFamilyStore;
+import org.apache.cassandra.db.compaction.CompactionManager;
 import org.apache.cassandra.dht.Murmur3Partitioner;
 import org.apache.cassandra.dht.Token;
 import org.apache.cassandra.locator.InetAddressAndPort;
@@ -80,6 +83,8 @@ public final class ClusterInstaller implements ClusterInstallerMBean {
                 .map(table -> table.forceFlush(ColumnFamilyStore.FlushReason.USER_FORCED))
                 .toList());
 
+        awaitCompactions();
+
         int excessCount = tables.stream()
                         .mapToInt(table -> table.getLiveSSTables().size())
                         .sum()
@@ -99,6 +104,12 @@ public final class ClusterInstaller implements ClusterInstallerMBean {
     @Override
     public long getEpoch() {
         return ClusterMetadata.current().epoch.getEpoch();
+    }
+
+    private static void awaitCompactions() {
+        while (CompactionManager.instance.hasOngoingOrPendingTasks()) {
+            Uninterruptibles.sleepUninterruptibly(200, TimeUnit.MILLISECONDS);
+        }
     }
 
     private static void commitWithPlacements(ClusterMetadata next) {

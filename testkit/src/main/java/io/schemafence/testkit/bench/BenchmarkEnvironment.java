@@ -78,11 +78,11 @@ public final class BenchmarkEnvironment implements AutoCloseable {
         });
     }
 
-    BenchmarkSettings getSettings() {
+    public BenchmarkSettings getSettings() {
         return settings;
     }
 
-    Report getReport() {
+    public Report getReport() {
         return report;
     }
 
@@ -90,11 +90,11 @@ public final class BenchmarkEnvironment implements AutoCloseable {
         return dataset;
     }
 
-    LocalCluster getSource() {
+    public LocalCluster getSource() {
         return source;
     }
 
-    List<StreamPrefix> getWrittenRows() {
+    public List<StreamPrefix> getWrittenRows() {
         return List.copyOf(writtenRows);
     }
 
@@ -103,7 +103,7 @@ public final class BenchmarkEnvironment implements AutoCloseable {
                 dataset, nextStreamId++, tableCount, settings.shape().rowBytes());
     }
 
-    void writeRows(int tableCount, long byteCount) {
+    public void writeRows(int tableCount, long byteCount) {
         StreamPrefix rows = new StreamPrefix(
                 createStream(tableCount), byteCount / settings.shape().rowBytes());
         try (RowClient client = TestNodes.openClient(source.getNode(1))) {
@@ -112,7 +112,7 @@ public final class BenchmarkEnvironment implements AutoCloseable {
         writtenRows.add(rows);
     }
 
-    void flushTables() {
+    public void flushTables() {
         source.getNodes().parallelStream().forEach(TestNodes::flushAndCompact);
     }
 
@@ -133,7 +133,7 @@ public final class BenchmarkEnvironment implements AutoCloseable {
     }
 
     /** Times {@code schemafence backup}, which must end as restorable, and returns the backup's ID. */
-    String measureBackup(String name) {
+    public String measureBackup(String name) {
         long startNanos = System.nanoTime();
         JsonNode backup = source.getCli().runJson("backup");
         report.addSample(name + " s", (System.nanoTime() - startNanos) / 1e9);
@@ -149,7 +149,7 @@ public final class BenchmarkEnvironment implements AutoCloseable {
     }
 
     /** Restores {@code backupId} into a new cluster, records the time, and checks every row. */
-    void checkBackup(String backupId, List<StreamPrefix> acknowledgedRows) {
+    public void checkBackup(String backupId, List<StreamPrefix> acknowledgedRows) {
         checkRestore(
                 "restore", acknowledgedRows, (target, client) -> target.getCli().runJson("restore", backupId));
     }
