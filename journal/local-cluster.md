@@ -48,3 +48,11 @@ Packet filters and network namespaces need privileges. Between nodes, a test MBe
 message sinks. That also gives faults that a packet filter cannot: a node that misses only log entries, or only
 mutations. Between managers, agents and the store, a TCP proxy holds bytes and delivers them late, which produces the
 "timed-out PUT lands later" case for free.
+
+## Schema changes that failed without a fault
+
+In the first campaign, DDL timed out for 24 s while only an agent was partitioned, which looked like a violation of
+promise 4. It had begun two seconds before the backup. The nodes were dropping Paxos messages with a constant "cross-node
+latency" of 8.4 s, and the workload's own record had a gap of 9.6 s just before: the virtual machine had been suspended
+and its wall clock had stepped. Cassandra dates internode messages by the wall clock. `internode_timeout: false` makes it
+use the receiver's clock only.

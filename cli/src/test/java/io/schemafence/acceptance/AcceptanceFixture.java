@@ -1,7 +1,6 @@
 package io.schemafence.acceptance;
 
 import io.schemafence.testkit.cluster.ClusterSettings;
-import io.schemafence.testkit.cluster.NodeSettings;
 import io.schemafence.testkit.cluster.SubnetReservation;
 import io.schemafence.testkit.process.Directories;
 import io.schemafence.testkit.process.Unchecked;
@@ -24,7 +23,7 @@ import org.junit.jupiter.api.extension.TestWatcher;
  * test failed or none ran.
  *
  * <p>Declare it as a static field with {@code @RegisterExtension}. Nodes use the batch commit log without sync calls,
- * so a killed node loses no acknowledged write.
+ * so a killed node loses no acknowledged write, and request timeouts that suit a loaded machine.
  */
 public final class AcceptanceFixture implements AfterAllCallback, TestWatcher {
     private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
@@ -49,8 +48,12 @@ public final class AcceptanceFixture implements AfterAllCallback, TestWatcher {
 
     /** Configures a cluster on a free subnet without starting it. */
     public TestCluster createCluster(Consumer<ClusterSettings.Builder> customizer) {
-        ClusterSettings.Builder settings =
-                ClusterSettings.builder().subnet(reserveSubnet()).configureNodes(NodeSettings.Builder::skipSyncCalls);
+        ClusterSettings.Builder settings = ClusterSettings.builder()
+                .subnet(reserveSubnet())
+                .configureNodes(node -> node.skipSyncCalls()
+                        .putYaml("write_request_timeout", "10s")
+                        .putYaml("counter_write_request_timeout", "10s")
+                        .putYaml("read_request_timeout", "10s"));
         customizer.accept(settings);
         return registerResource(new TestCluster(createDirectory(), settings));
     }

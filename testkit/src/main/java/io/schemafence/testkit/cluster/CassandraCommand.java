@@ -144,6 +144,7 @@ final class CassandraCommand {
         yaml.put("progress_barrier_backoff", "100ms");
         yaml.put("cms_commit_retry_initial_delay", "200ms");
         yaml.put("cms_commit_retry_max_delay", "2s");
+        yaml.put("internode_timeout", false);
         yaml.put("cursor_compaction_enabled", false);
         yaml.put("metadata_snapshot_frequency", Integer.MAX_VALUE);
         yaml.put("materialized_views_enabled", true);
