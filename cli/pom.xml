@@ -111,6 +111,12 @@
       </exclusions>
     </dependency>
     <dependency>
+      <groupId>org.seleniumhq.selenium</groupId>
+      <artifactId>selenium-chrome-driver</artifactId>
+      <version>4.53.0</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
       <version>1.5.0</version>
@@ -171,6 +177,11 @@
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <schemafence.distribution>${maven.multiModuleProjectDirectory}/target/schemafence-${project.version}.tar.gz</schemafence.distribution>
+          </systemPropertyVariables>
+        </configuration>
       </plugin>
     </plugins>
   </build>

@@ -30,7 +30,7 @@ public final class Confirmation {
         output.stderr().append(question + " [y/N] ").flush();
         String answer = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)).readLine();
         if (answer == null || !answer.strip().matches("(?i)y|yes")) {
-            throw new ApiException(400, "not_confirmed", "Not confirmed; nothing was changed");
+            throw new ApiException(409, "not_confirmed", "Not confirmed; nothing was changed");
         }
     }
 }

@@ -3,6 +3,7 @@ package io.schemafence.cli.command;
 import io.schemafence.cli.config.ConfigurationException;
 import io.schemafence.cli.output.Output;
 import io.schemafence.manager.api.ApiException;
+import java.net.HttpURLConnection;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
@@ -37,6 +38,6 @@ public final class FailureReporter
         }
         ApiException failure = ApiException.from(exception);
         output.printFailure(failure.getReasonCode(), failure.getReason());
-        return failure.getReasonCode().equals(ApiException.INVALID_REQUEST) ? ExitCode.USAGE : ExitCode.FAILURE;
+        return failure.getHttpStatus() == HttpURLConnection.HTTP_BAD_REQUEST ? ExitCode.USAGE : ExitCode.FAILURE;
     }
 }

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /** A failure as the API and the command line report it: an HTTP status, a stable code and a message. */
 public final class ApiException extends RuntimeException {
-    public static final String INVALID_REQUEST = "invalid_request";
+
     public static final String STORE_ERROR = "store_error";
 
     private final int httpStatus;
@@ -59,7 +59,7 @@ public final class ApiException extends RuntimeException {
         } else if (failure instanceof StoreException) {
             return new ApiException(503, STORE_ERROR, failure.getMessage());
         } else if (failure instanceof IllegalArgumentException) {
-            return new ApiException(400, INVALID_REQUEST, failure.getMessage());
+            return new ApiException(400, "invalid_request", failure.getMessage());
         } else if (failure instanceof IOException ioFailure) {
             return new ApiException(500, "io_error", describeIoFailure(ioFailure));
         }

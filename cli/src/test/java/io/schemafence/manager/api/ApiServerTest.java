@@ -1,0 +1,207 @@
+package io.schemafence.manager.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.schemafence.acceptance.operations.RestClient;
+import io.schemafence.cli.InProcessCli;
+import io.schemafence.cli.client.ApiCall;
+import io.schemafence.cli.client.ClientSettings;
+import io.schemafence.cli.client.ManagerClient;
+import io.schemafence.cli.config.Configuration;
+import io.schemafence.cli.config.ServiceConfiguration;
+import io.schemafence.cli.output.Output;
+import io.schemafence.manager.Manager;
+import io.schemafence.manager.certificate.CertificateAuthority;
+import io.schemafence.manager.token.Role;
+import io.schemafence.manager.token.TokenFile;
+import io.schemafence.protocol.tls.TlsFiles;
+import io.schemafence.testkit.cluster.ConfigFile;
+import io.schemafence.testkit.process.Unchecked;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs a real manager and its API in this JVM. Its one seed agent never answers. */
+class ApiServerTest {
+    private static final InetAddress LOOPBACK = Unchecked.call(() -> InetAddress.getByName("127.0.0.1"));
+
+    @TempDir
+    static Path directory;
+
+    private static ServerSocket silentSocket;
+    private static Configuration configuration;
+    private static Manager manager;
+    private static ApiServer server;
+    private static RestClient client;
+
+    @BeforeAll
+    static void startManager() throws IOException {
+        silentSocket = new ServerSocket(0, 100, LOOPBACK);
+        Path configFile = InProcessCli.initializeDirectory(directory, "127.0.0.1:" + silentSocket.getLocalPort());
+        new ConfigFile(configFile).putValues(Map.of("schedules", List.of(), "manager.name", "test"));
+        configuration = Configuration.load(configFile);
+        manager = Manager.start(new ServiceConfiguration(configuration, Optional.empty()).getManagerSettings());
+        server = startServer(configuration.getTlsDirectory(), "manager");
+        client = RestClient.create(configFile, "https://127.0.0.1:" + server.getPort());
+    }
+
+    @AfterAll
+    static void stopManager() throws IOException {
+        silentSocket.close();
+        server.close();
+        manager.close();
+    }
+
+    @Test
+    void documentsExactlyItsRoutes() {
+        List<String> documented = new ArrayList<>();
+        client.readOpenApiDocument()
+                .path("paths")
+                .forEachEntry((path, item) -> item.forEachEntry((method, operation) -> {
+                    if (operation.has("operationId") && !operation.has("security")) {
+                        documented.add(method.toUpperCase(Locale.ROOT) + " " + path);
+                    }
+                }));
+        assertThat(server.createRoutes())
+                .map(route -> route.method().name() + " " + route.path())
+                .containsExactlyInAnyOrderElementsOf(documented);
+    }
+
+    @Test
+    void requiresTokenOnEveryRouteAndAdministratorForEveryChange() throws IOException {
+        RestClient reader =
+                client.withToken(new TokenFile(configuration.getTokensFile()).createToken("reader", Role.READ_ONLY));
+        assertThat(server.createRoutes()).isNotEmpty().allSatisfy(route -> {
+            String method = route.method().name();
+            String path = route.path().replaceAll("\\{\\w+}", "latest");
+            assertThat(client.withToken(null).sendRequest(method, path, "").statusCode())
+                    .isEqualTo(401);
+            assertThat(client.withToken("wrong").sendRequest(method, path, "").statusCode())
+                    .isEqualTo(401);
+            if (!method.equals("GET")) {
+                assertThat(reader.sendRequest(method, path, "").statusCode()).isEqualTo(403);
+            }
+        });
+        assertThat(reader.sendGet("/api/v1/backups").body()).isEqualTo("[]");
+        new TokenFile(configuration.getTokensFile()).revokeToken("reader");
+        assertThat(reader.sendGet("/api/v1/backups").statusCode()).isEqualTo(401);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/health/live", "/health/ready", "/", "/page.js"})
+    void servesPathWithoutToken(String path) {
+        HttpResponse<String> response = client.withToken(null).sendGet(path);
+        assertThat(response.statusCode()).isEqualTo(200);
+        assertThat(response.headers().firstValue("Content-Security-Policy").orElseThrow())
+                .contains("default-src 'self'");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            POST   | /expirations              | {"dryRun": true}           | 400 | Unknown field 'dryRun'
+            POST   | /expirations?dry_run=true | ``                         | 400 | Unknown query parameter 'dry_run'
+            POST   | /expirations              | {"ids": [null]}            | 400 | Field 'ids'
+            POST   | /backups                  | {"includes": "a.*"}        | 400 | Field 'includes'
+            POST   | /backups                  | {"id": "../x"}             | 400 | is not a backup ID
+            POST   | /backups                  | {                          | 400 | not JSON
+            POST   | /backups                  | null                       | 400 | JSON object
+            POST   | /restores                 | {}                         | 400 | 'backup' is required
+            POST   | /restores                 | {"options": [0]}           | 400 | Field 'options'
+            PUT    | /rate-limit               | {"bytes_per_second": -1}   | 400 | negative
+            PUT    | /schedule                 | {}                         | 400 | 'paused' is required
+            GET    | /audit?limit=10001        | ``                         | 400 | limit must be
+            GET    | /backups/latest           | ``                         | 404 | not_found
+            GET    | /unknown                  | ``                         | 404 | not_found
+            DELETE | /backups                  | ``                         | 405 | method_not_allowed
+            """)
+    void refusesInvalidRequest(String method, String path, String body, int expectedStatus, String expectedReason) {
+        HttpResponse<String> response = client.sendRequest(method, "/api/v1" + path, body);
+        assertThat(response.body()).contains("\"reason_code\"", expectedReason);
+        assertThat(response.statusCode()).isEqualTo(expectedStatus);
+    }
+
+    @Test
+    void refusesOversizedRequest() throws IOException {
+        int size = ApiServer.MAX_BODY_BYTES + 1;
+        assertThat(readStatusLine("Content-Length: " + size + "\r\n\r\n{")).contains("413");
+        assertThat(readStatusLine("Transfer-Encoding: chunked\r\n\r\n" + Integer.toHexString(size) + "\r\n"
+                        + " ".repeat(size) + "\r\n0\r\n\r\n"))
+                .contains("413");
+        assertThat(readStatusLine("X-Padding: " + "a".repeat(10_000) + "\r\n\r\n"))
+                .contains("431");
+    }
+
+    @Test
+    void clientSkipsManagerThatAcceptsButNeverAnswers() throws InterruptedException {
+        assertThat(createManagerClient(silentSocket.getLocalPort(), server.getPort())
+                        .sendRequest(ApiCall.of("GET", "backups"))
+                        .isArray())
+                .isTrue();
+    }
+
+    @Test
+    void clientRefusesAgentCertificateAndForeignAuthority() throws IOException {
+        Path foreignDirectory = directory.resolve("foreign");
+        CertificateAuthority.create(foreignDirectory)
+                .issueManagerCertificate(foreignDirectory, List.of("127.0.0.1"), Duration.ofDays(1));
+        try (ApiServer agent = startServer(configuration.getTlsDirectory(), "agent");
+                ApiServer foreign = startServer(foreignDirectory, "manager")) {
+            assertThatThrownBy(() -> createManagerClient(agent.getPort(), foreign.getPort())
+                            .sendRequest(ApiCall.of("GET", "backups")))
+                    .hasMessageContainingAll("No manager is reachable", "hostname", "PKIX");
+        }
+    }
+
+    private static ApiServer startServer(Path tlsDirectory, String role) throws IOException {
+        TlsFiles files = new TlsFiles(
+                tlsDirectory.resolve(role + ".pem"),
+                tlsDirectory.resolve(role + "-key.pem"),
+                tlsDirectory.resolve("ca.pem"));
+        return ApiServer.start(manager, new ApiSettings("127.0.0.1", 0, files, configuration.getTokensFile()));
+    }
+
+    private static ManagerClient createManagerClient(int... ports) {
+        List<URI> urls = IntStream.of(ports)
+                .mapToObj(port -> URI.create("https://127.0.0.1:" + port))
+                .toList();
+        PrintWriter discarded = new PrintWriter(new StringWriter());
+        return new ManagerClient(
+                new ClientSettings(urls, configuration.getTrustedCertificates(), client.token()),
+                new Output(discarded, discarded, false));
+    }
+
+    private static String readStatusLine(String headersAndBody) throws IOException {
+        try (Socket socket =
+                client.httpClient().sslContext().getSocketFactory().createSocket(LOOPBACK, server.getPort())) {
+            String request = "PUT /api/v1/schedule HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer "
+                    + client.token() + "\r\n" + headersAndBody;
+            socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+            return new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.UTF_8))
+                    .readLine();
+        }
+    }
+}
