@@ -37,26 +37,4 @@ public record AgentSettings(
         checkArgument(
                 minFreeBytes.orElse(0) >= 0, "minFreeBytes must not be negative, but is %s", minFreeBytes.orElse(0));
     }
-
-    /** For a node with the default storage port. */
-    public AgentSettings(
-            Optional<InetAddress> listenAddress,
-            int port,
-            TlsFiles tls,
-            RepositorySettings repository,
-            Path stateDirectory,
-            Optional<Path> pluginSocket,
-            OptionalLong minFreeBytes,
-            boolean adaptiveRate) {
-        this(
-                listenAddress,
-                port,
-                tls,
-                repository,
-                stateDirectory,
-                pluginSocket,
-                minFreeBytes,
-                adaptiveRate,
-                DEFAULT_STORAGE_PORT);
-    }
 }

@@ -53,7 +53,7 @@ public final class ReuseIndexLoader {
 
         Set<String> resumablePrefixes = scope.getResumablePrefixes();
         ObjectListing listing =
-                ObjectListing.read(store, scope.hostId(), bases, resumablePrefixes, scope.damagedKeys());
+                ObjectListing.read(store, scope.hostId(), bases, resumablePrefixes, scope.damagedKeys(), executor);
 
         packIndexCache.retainKeys(key -> resumablePrefixes.stream().anyMatch(key::startsWith));
         List<NumberedKey> packs = resumablePrefixes.stream()

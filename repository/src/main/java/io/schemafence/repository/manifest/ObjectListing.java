@@ -9,18 +9,28 @@ import io.schemafence.repository.pack.Extents;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoredObject;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The packs and segments of one node that exist and are not known to be damaged, at four bytes each. */
 public final class ObjectListing {
-    /** Up to this many backups' prefixes are listed separately, which skips the history that is no longer reused. */
-    private static final int MAX_SEPARATE_LISTINGS = 4;
+    /** Up to this many backups' prefixes are listed separately, which skips the history that is no longer referenced. */
+    private static final int MAX_SEPARATE_LISTINGS = 8;
+
+    /** More prefixes are listed separately if they held this many objects on average, a good part of a listing's page. */
+    private static final int LARGE_PREFIX_OBJECT_COUNT = 250;
+
+    private static final int CONCURRENT_LISTINGS = 16;
 
     private static final int[] NO_SIZES = {};
 
@@ -35,20 +45,36 @@ public final class ObjectListing {
             HostId hostId,
             List<NodeManifest> manifests,
             Set<String> otherPrefixes,
-            Set<String> damagedKeys) {
-        Set<String> backupPrefixes = new HashSet<>(otherPrefixes);
-        manifests.stream()
-                .flatMap(manifest -> manifest.getObjectsList().stream())
-                .map(ObjectSeries::getKeyPrefix)
-                .forEach(prefix -> backupPrefixes.add(prefix.substring(0, prefix.lastIndexOf('/') + 1)));
-        String nodePrefix = ObjectKeys.getNodePrefix(hostId);
+            Set<String> damagedKeys,
+            Executor executor) {
         ObjectListing listing = new ObjectListing();
-        for (String prefix : backupPrefixes.size() <= MAX_SEPARATE_LISTINGS ? backupPrefixes : Set.of(nodePrefix)) {
-            store.list(prefix)
-                    .filter(object -> !damagedKeys.contains(object.key()))
-                    .forEach(listing::addObject);
-        }
+        Queue<String> prefixes = new ConcurrentLinkedQueue<>(selectPrefixes(hostId, manifests, otherPrefixes));
+        Runnable worker = () -> {
+            for (String prefix = prefixes.poll(); prefix != null; prefix = prefixes.poll()) {
+                store.list(prefix)
+                        .filter(object -> !damagedKeys.contains(object.key()))
+                        .forEach(listing::addObject);
+            }
+        };
+        Collections.nCopies(Math.min(CONCURRENT_LISTINGS, prefixes.size()), worker).stream()
+                .map(task -> CompletableFuture.runAsync(task, executor))
+                .toList()
+                .forEach(CompletableFuture::join);
         return listing;
+    }
+
+    private static Set<String> selectPrefixes(HostId hostId, List<NodeManifest> manifests, Set<String> otherPrefixes) {
+        Set<String> prefixes = new HashSet<>(otherPrefixes);
+        long objectCount = 0;
+        for (NodeManifest manifest : manifests) {
+            for (ObjectSeries series : manifest.getObjectsList()) {
+                prefixes.add(
+                        series.getKeyPrefix().substring(0, series.getKeyPrefix().lastIndexOf('/') + 1));
+                objectCount += (long) series.getNumbers().size() * Byte.SIZE;
+            }
+        }
+        boolean separate = prefixes.size() <= MAX_SEPARATE_LISTINGS + objectCount / LARGE_PREFIX_OBJECT_COUNT;
+        return separate ? prefixes : Set.of(ObjectKeys.getNodePrefix(hostId));
     }
 
     /** Returns the size of the object {@code key}, or 0 if it must not be reused. */
@@ -71,7 +97,7 @@ public final class ObjectListing {
                         .mapToObj(number -> new NumberedKey(series.getKey(), number)));
     }
 
-    private void addObject(StoredObject object) {
+    private synchronized void addObject(StoredObject object) {
         NumberedKey.tryParse(object.key()).ifPresent(key -> {
             int[] sizes = Ints.ensureCapacity(
                     sizesByPrefix.getOrDefault(key.prefix(), NO_SIZES), key.number() + 1, key.number() / 2);

@@ -49,7 +49,7 @@ final class NodeVerifier {
 
     void verifyManifest(NodeManifest manifest, VerifyOptions options) {
         ReferencedObjects referenced = ReferencedObjects.of(manifest);
-        ObjectListing listing = ObjectListing.read(store, hostId, List.of(manifest), Set.of(), Set.of());
+        ObjectListing listing = ObjectListing.read(store, hostId, List.of(manifest), Set.of(), Set.of(), readExecutor);
         referenced.streamKeys().forEach(key -> {
             findings.objectCount.increment();
             if (listing.getSize(NumberedKey.parse(key)) == 0) {
