@@ -3,31 +3,41 @@ package io.schemafence.plugin.metadata;
 import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.PluginException;
 import io.schemafence.protocol.plugin.ReadBarrierResult;
+import java.time.Duration;
+import java.util.Set;
 import org.apache.cassandra.cql3.QueryProcessor;
 import org.apache.cassandra.cql3.UntypedResultSet;
 import org.apache.cassandra.db.ConsistencyLevel;
 import org.apache.cassandra.exceptions.RequestExecutionException;
+import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.tcm.Epoch;
 import org.apache.cassandra.tcm.sequences.ReconfigureCMS;
 
 /**
- * Finds an epoch at or after every acknowledged schema change, without contending with new ones. The QUORUM read
+ * Finds an epoch at or after every acknowledged schema change, without contending with new ones. The majority read
  * intersects the quorum that committed each change. The SERIAL read of that already decided entry proves a live Paxos
  * majority. See journal/schema-barrier.md for the alternatives.
  */
 public final class SchemaBarrier {
-    private static final String SELECT_EPOCH = "SELECT epoch FROM system_cluster_metadata.distributed_metadata_log";
+    static final String SELECT_EPOCH = "SELECT epoch FROM system_cluster_metadata.distributed_metadata_log";
+
+    /** For the read and for the catch-up. Applying one DROP TABLE can take 4 s at 9,000 tables. */
+    private static final Duration TIMEOUT = Duration.ofSeconds(7);
 
     private SchemaBarrier() {}
 
-    public static ReadBarrierResult readBarrier() {
+    public static ReadBarrierResult readBarrier() throws InterruptedException {
         checkCmsStable();
+        Set<InetAddressAndPort> members = ClusterMetadata.current().fullCMSMembers();
+        long epoch = MajorityEpochRead.readHighestEpoch(members, TIMEOUT);
         try {
-            // The table's partitioner puts the highest epoch first.
-            long epoch = getEpoch(QueryProcessor.execute(SELECT_EPOCH + " LIMIT 1", ConsistencyLevel.QUORUM));
             long provenEpoch =
                     getEpoch(QueryProcessor.execute(SELECT_EPOCH + " WHERE epoch = ?", ConsistencyLevel.SERIAL, epoch));
+            // Only the metadata at the epoch that was read shows whether these members decide the next entry.
+            if (!LogCatchUp.awaitEpoch(provenEpoch, TIMEOUT).fullCMSMembers().equals(members)) {
+                throw new PluginException(CallStatus.Code.UNAVAILABLE, "The CMS members have changed");
+            }
             checkCmsStable();
             return ReadBarrierResult.newBuilder().setEpoch(provenEpoch).build();
         } catch (RequestExecutionException e) {
@@ -35,7 +45,7 @@ public final class SchemaBarrier {
         }
     }
 
-    /** During a reconfiguration, QUORUM is sized from a replication factor that the members do not match yet. */
+    /** During a reconfiguration, a change can be committed by fewer nodes than a majority of the members. */
     static boolean isCmsReconfiguring(ClusterMetadata metadata) {
         return metadata.inProgressSequences.contains(ReconfigureCMS.SequenceKey.instance);
     }
