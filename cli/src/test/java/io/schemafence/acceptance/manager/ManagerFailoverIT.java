@@ -1,0 +1,185 @@
+package io.schemafence.acceptance.manager;
+
+import static io.schemafence.acceptance.manager.Backups.assertStatus;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.schemafence.acceptance.AcceptanceFixture;
+import io.schemafence.acceptance.TestCluster;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.repository.Repository;
+import io.schemafence.repository.RepositorySettings;
+import io.schemafence.repository.catalog.Catalog;
+import io.schemafence.repository.catalog.CatalogEvent;
+import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.testkit.cluster.ServiceProcess;
+import io.schemafence.testkit.process.CommandResult;
+import io.schemafence.testkit.process.Polling;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Two managers that share one repository: takeover, cancellation, schedules and retention. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class ManagerFailoverIT {
+    @RegisterExtension
+    static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
+
+    private static TestCluster cluster;
+    private static SequenceTable table;
+    private static Catalog catalog;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = FIXTURE.startCluster(settings ->
+                settings.nodeCount(2).cmsCount(1).managerCount(2).putConfig("backup.unreachable_node_timeout", "5m"));
+        table = new SequenceTable(cluster, "failover", 2);
+        cluster.runJson("backup");
+        catalog = FIXTURE.registerResource(
+                        Repository.openForReading(RepositorySettings.forDirectory(cluster.getRepositoryDirectory())))
+                .getCatalog();
+    }
+
+    @AfterEach
+    void recoverProcesses() {
+        cluster.getManagers().forEach(ServiceProcess::resume);
+        cluster.getAgents().forEach(ServiceProcess::resume);
+        cluster.start();
+        removeRateLimit();
+    }
+
+    @Test
+    void waitingCommandFollowsItsBackupToTheOtherManager() {
+        int rowCount = prepareSlowUpload();
+        CompletableFuture<CommandResult> command = cluster.getCli().runAsync("backup", "--json");
+        Polling.waitUntil(
+                "the backup has started", () -> !catalog.read().leases().isEmpty());
+        String id = catalog.read().leases().keySet().iterator().next().value();
+        Backups.awaitStep(cluster, id, "upload");
+
+        findLeaseHolder(id).kill();
+        removeRateLimit();
+
+        JsonNode backup = command.join().requireSuccess().parseJson();
+        assertThat(backup.path("id").asText()).isEqualTo(id);
+        table.assertRestoresRows(cluster, backup, rowCount);
+    }
+
+    @Test
+    void restartedManagerFinishesItsOwnBackup() {
+        cluster.getManager(2).stop();
+        int rowCount = prepareSlowUpload();
+        String id = Backups.startBackup(cluster);
+        Backups.awaitStep(cluster, id, "upload");
+
+        cluster.getManager(1).kill();
+        cluster.getManager(1).start();
+        removeRateLimit();
+
+        table.assertRestoresRows(cluster, Backups.awaitEnd(cluster, id), rowCount);
+    }
+
+    @Test
+    void managerThatResumesAfterATakeoverChangesNothing() {
+        int rowCount = prepareSlowUpload();
+        String id = Backups.startBackup(cluster);
+        Backups.awaitStep(cluster, id, "upload");
+        ServiceProcess pausedManager = findLeaseHolder(id);
+
+        pausedManager.pause();
+        removeRateLimit();
+        JsonNode backup = Backups.awaitEnd(cluster, id);
+        long position = catalog.read().position();
+        pausedManager.resume();
+        Polling.waitUntil(
+                "the resumed manager has stopped running the backup",
+                () -> pausedManager.readLog().contains("Stopped running " + id));
+
+        assertThat(catalog.read().position()).isEqualTo(position);
+        table.assertRestoresRows(cluster, backup, rowCount);
+    }
+
+    @Test
+    void backupIsCancelledDuringSnapshotAndUpload() {
+        cluster.getAgent(2).pause();
+        Backups.cancelAtStep(cluster, "snapshot");
+        cluster.getAgent(2).resume();
+        int rowCount = prepareSlowUpload();
+        Backups.cancelAtStep(cluster, "upload");
+        removeRateLimit();
+
+        JsonNode backup = cluster.runJson("backup");
+        assertThat(cluster.runCli("cancel", backup.path("id").asText()).exitCode())
+                .isEqualTo(1);
+        table.assertRestoresRows(cluster, backup, rowCount);
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void eachSlotGetsOneBackupAndRetentionKeepsTheNewest() {
+        int rowCount = table.appendRows(10, 8);
+        long firstPosition = catalog.read().position() + 1;
+        Backups.restartManagers(
+                cluster,
+                Map.of(
+                        "schedules",
+                        List.of(Map.of("name", "frequent", "cron", "*/2 * * * * *", "time_zone", "Asia/Kolkata")),
+                        "retention.last",
+                        2));
+
+        Polling.waitUntil(
+                "five slots have started", () -> listStartedSlots(firstPosition).size() >= 5);
+        Polling.waitUntil("retention and cleanup have removed the older backups", () -> {
+            CatalogState state = catalog.read();
+            return !state.cleanup().removedBackups().isEmpty()
+                    && state.listBackups().stream()
+                            .allMatch(backup -> backup.start().position() >= firstPosition);
+        });
+        cluster.runJson("schedule", "pause");
+        Polling.waitUntil("no backup runs", () -> catalog.read().leases().isEmpty());
+
+        assertThat(listStartedSlots(firstPosition)).doesNotHaveDuplicates().isSorted();
+        JsonNode latest = cluster.runJson("show", "latest");
+        assertStatus(latest, "restorable");
+        assertThat(latest.path("schedule").asText()).isEqualTo("frequent");
+        table.assertRestoresRows(cluster, latest, rowCount);
+    }
+
+    private static List<Instant> listStartedSlots(long firstPosition) {
+        return LongStream.rangeClosed(firstPosition, catalog.read().position())
+                .mapToObj(position -> catalog.readRecord(position).event())
+                .flatMap(event -> event instanceof CatalogEvent.BackupStarted started
+                        ? Stream.of(started.parameters().slot().time())
+                        : Stream.empty())
+                .toList();
+    }
+
+    /** Writes 8 MiB under a rate limit at which their upload takes minutes, and returns the row count. */
+    private static int prepareSlowUpload() {
+        cluster.runJson("rate-limit", "16KiB/s");
+        return table.appendRows(128, 64 << 10);
+    }
+
+    private static void removeRateLimit() {
+        catalog.append("test", new CatalogEvent.RateLimitChanged(0L));
+    }
+
+    private static ServiceProcess findLeaseHolder(String id) {
+        String managerId =
+                catalog.read().findLease(BackupId.parse(id)).orElseThrow().managerId();
+        return cluster.getManagers().stream()
+                .filter(manager -> managerId.contains(manager.getAddress()))
+                .findFirst()
+                .orElseThrow();
+    }
+}
