@@ -16,6 +16,7 @@ import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.Reason;
+import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.StoreException;
 import java.time.Clock;
 import java.time.Duration;
@@ -132,15 +133,15 @@ public final class BackupLifecycle {
      */
     public CatalogState cancelBackup(BackupId id, String actor) throws InterruptedException {
         List<ClusterMember> members = readMembersIfReachable();
+        List<HostId> partialNodes = members.isEmpty()
+                ? dependencies.store().listDirectories(ObjectKeys.NODES_PREFIX).stream()
+                        .map(HostId::parse)
+                        .toList()
+                : getHostIds(members);
         CatalogState cancelled = catalog.append(
                 actor,
                 state -> new CatalogEvent.BackupAborted(
-                        state.getBackup(id).id(),
-                        null,
-                        new Reason(CANCELLED, "Cancelled by " + actor),
-                        members.isEmpty()
-                                ? List.copyOf(state.reuse().memberSince().keySet())
-                                : getHostIds(members)));
+                        state.getBackup(id).id(), null, new Reason(CANCELLED, "Cancelled by " + actor), partialNodes));
         releaseNodes(id, members);
         return cancelled;
     }

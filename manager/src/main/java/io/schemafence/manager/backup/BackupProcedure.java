@@ -2,16 +2,12 @@ package io.schemafence.manager.backup;
 
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.protocol.format.SchemaReference;
-import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.repository.catalog.BackupStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,7 +18,6 @@ import org.slf4j.LoggerFactory;
 final class BackupProcedure {
     private static final Logger LOGGER = LoggerFactory.getLogger(BackupProcedure.class);
     private static final int MAX_TRUNCATION_RETRY_COUNT = 10;
-    private static final Duration TRUNCATION_POLL_INTERVAL = Duration.ofMillis(100);
 
     private final BackupContext context;
     private final EventLoop loop;
@@ -49,7 +44,7 @@ final class BackupProcedure {
         while (true) {
             progress.beginStep("snapshot");
             List<NodeSnapshot> snapshots = nodes.awaitSnapshots();
-            nodes.requestTruncations(snapshots);
+            TruncationWatch truncationWatch = TruncationWatch.start(context, nodes, snapshots);
 
             progress.beginStep("barrier");
             SchemaFence fence = awaitBarrier(snapshots);
@@ -60,12 +55,12 @@ final class BackupProcedure {
             nodes.addMembers(metadata.response().getMembersList());
 
             progress.beginStep("check");
-            Set<TableId> truncatedTables = awaitTruncatedTables(snapshots, metadata);
-            if (!truncatedTables.isEmpty() && truncationRetryCount++ < MAX_TRUNCATION_RETRY_COUNT) {
+            TruncationWatch.Result truncations = truncationWatch.awaitResult(metadata);
+            if (!truncations.mixedTables().isEmpty() && truncationRetryCount++ < MAX_TRUNCATION_RETRY_COUNT) {
                 LOGGER.info(
                         "Backup {} repeats its snapshots, because tables {} were truncated",
                         context.id,
-                        truncatedTables);
+                        truncations.mixedTables());
                 nodes.repeatSnapshots();
                 continue;
             }
@@ -76,7 +71,7 @@ final class BackupProcedure {
 
             progress.beginStep("upload");
             Optional<BackupOutcome> outcome = collectManifests(new FencedSnapshots(
-                    snapshots, metadata, proof, fence.getLastFailure().orElse(""), truncatedTables));
+                    snapshots, metadata, proof, fence.getLastFailure().orElse(""), truncations));
             if (outcome.isPresent()) {
                 return outcome.get();
             }
@@ -93,32 +88,6 @@ final class BackupProcedure {
         // Consecutive failed barriers share one timeout.
         barrierStartTime = fence.getProvenSchema().isPresent() ? Optional.empty() : Optional.of(startTime);
         return fence;
-    }
-
-    /** Waits for any {@code TRUNCATE} that only some nodes have applied, which makes it visible on the others. */
-    private Set<TableId> awaitTruncatedTables(List<NodeSnapshot> snapshots, CapturedMetadata metadata)
-            throws InterruptedException {
-        while (true) {
-            List<TruncationCheck.NodeStates> states = nodes.awaitTruncations(snapshots);
-            Set<TableId> truncatedTables = retainSelectedTables(TruncationCheck.findTruncatedTables(states), metadata);
-            if (!truncatedTables.isEmpty()
-                    || retainSelectedTables(TruncationCheck.findPendingTruncations(states), metadata)
-                            .isEmpty()) {
-                return truncatedTables;
-            }
-            Duration pollTime = loop.getTime();
-            loop.runUntil(() -> loop.hasElapsed(TRUNCATION_POLL_INTERVAL, pollTime));
-            nodes.requestTruncations(snapshots);
-        }
-    }
-
-    private Set<TableId> retainSelectedTables(Set<TableId> tableIds, CapturedMetadata metadata) {
-        return tableIds.isEmpty() || metadata.schema().getTablesCount() == 0
-                ? tableIds
-                : metadata.streamTables(context.parameters.selection())
-                        .map(table -> TableId.fromBytes(table.getId()))
-                        .filter(tableIds::contains)
-                        .collect(Collectors.toCollection(TreeSet::new));
     }
 
     private FencedSnapshots.Proof storeSchema(ProvenSchema proven) throws InterruptedException {
@@ -144,8 +113,8 @@ final class BackupProcedure {
         boolean requireAllReplicas = context.parameters.requireAllReplicas();
         boolean saveNodeSchemas = fenced.proof().isEmpty();
         while (true) {
-            List<StoredNode> stored = nodes.awaitManifests(
-                    fenced.snapshots(), fenced.proof().map(FencedSnapshots.Proof::schema), saveNodeSchemas);
+            List<StoredNode> stored =
+                    nodes.awaitManifests(fenced.snapshots(), fenced.createFinishArguments(saveNodeSchemas));
             if (nodes.hasSnapshotOutside(fenced.snapshots())) {
                 return Optional.empty();
             }

@@ -8,7 +8,6 @@ import io.schemafence.protocol.agent.FinishAttemptRequest;
 import io.schemafence.protocol.agent.StartAttemptRequest;
 import io.schemafence.protocol.agent.UploadProgress;
 import io.schemafence.protocol.format.BlobReference;
-import io.schemafence.protocol.format.SchemaReference;
 import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
@@ -37,6 +36,7 @@ final class NodeDriver {
     private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(20);
 
     private static final int MAX_FAILED_ATTEMPT_COUNT = 6;
+    private static final int MAX_AWAITED_ATTEMPT_COUNT = 3;
 
     /** In the order of progress. */
     enum Phase {
@@ -60,6 +60,7 @@ final class NodeDriver {
 
     private int failedAttemptCount;
     private UploadProgress progress = UploadProgress.getDefaultInstance();
+    private Optional<NodeState> firstState = Optional.empty();
     private Optional<NodeSnapshot> snapshot = Optional.empty();
     private Optional<NodeState> stateAfter = Optional.empty();
     private Optional<FinishAttemptRequest> finishRequest = Optional.empty();
@@ -79,6 +80,11 @@ final class NodeDriver {
 
     NodeLiveness getLiveness() {
         return liveness;
+    }
+
+    /** Returns whether to wait for the node although coverage may hold without it. */
+    boolean isLikelyToFinish() {
+        return failedAttemptCount < MAX_AWAITED_ATTEMPT_COUNT && liveness.isAwaited();
     }
 
     Phase getPhase() {
@@ -120,13 +126,11 @@ final class NodeDriver {
     }
 
     /** Has the node check its headers and write its manifest once its upload is done. Idempotent. */
-    void finishAttempt(Optional<SchemaReference> schema, boolean saveNodeSchema) {
-        FinishAttemptRequest.Builder builder = FinishAttemptRequest.newBuilder()
+    void finishAttempt(FinishAttemptRequest arguments) {
+        Optional<FinishAttemptRequest> request = Optional.of(arguments.toBuilder()
                 .setBackupId(context.id.value())
                 .setAttemptId(attemptId.value())
-                .setSaveNodeSchema(saveNodeSchema);
-        schema.ifPresent(builder::setSchema);
-        Optional<FinishAttemptRequest> request = Optional.of(builder.build());
+                .build());
         if (!request.equals(finishRequest)) {
             finishRequest = request;
             if (phase.compareTo(Phase.UPLOADED) >= 0) {
@@ -162,6 +166,7 @@ final class NodeDriver {
 
     private void takeSnapshot(NodeState stateBefore) {
         phase = Phase.SNAPSHOTTING;
+        firstState = firstState.or(() -> Optional.of(stateBefore));
         probeDuringPhase(Phase.SNAPSHOTTING);
         StartAttemptRequest request = context.createStartRequest(HostId.fromBytes(member.getHostId()), attemptId);
         // A repeated call could reach a restarted agent and capture other data under the same ID.
@@ -169,8 +174,13 @@ final class NodeDriver {
                 agents.startAttempt(getEndpoint(), request),
                 response -> {
                     snapshot = Optional.of(new NodeSnapshot(
-                            getEndpoint(), attemptId, new Epoch(response.getSnapshotEpoch()), stateBefore));
+                            getEndpoint(),
+                            attemptId,
+                            new Epoch(response.getSnapshotEpoch()),
+                            firstState.orElseThrow(),
+                            stateBefore));
                     phase = Phase.UPLOADING;
+                    probeDuringPhase(Phase.UPLOADING);
                     pollProgress();
                 },
                 message -> handleFailure(AgentException.Kind.FAILED, message));
@@ -242,7 +252,10 @@ final class NodeDriver {
         loop.onCompletion(
                 call,
                 answer -> runForAttempt(caller, () -> {
-                    liveness.recordAnswer();
+                    // An agent whose node is paused still answers, but with the same progress.
+                    if (!(answer instanceof UploadProgress current && isStalled(current))) {
+                        liveness.recordAnswer();
+                    }
                     onAnswer.accept(answer);
                 }),
                 failure -> runForAttempt(caller, () -> {
@@ -255,6 +268,11 @@ final class NodeDriver {
                         handleFailure(kind, message);
                     }
                 }));
+    }
+
+    private boolean isStalled(UploadProgress current) {
+        return current.getState() == UploadProgress.State.UPLOADING
+                && current.getPendingBytes() == progress.getPendingBytes();
     }
 
     private void handleFailure(AgentException.Kind kind, String message) {

@@ -1,7 +1,7 @@
 package io.schemafence.manager.backup;
 
 import io.schemafence.manager.backup.NodeDriver.Phase;
-import io.schemafence.protocol.format.SchemaReference;
+import io.schemafence.protocol.agent.FinishAttemptRequest;
 import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.plugin.ClusterMember;
@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -98,6 +97,7 @@ final class NodeGroup {
                 .forEach(NodeDriver::abandonAttempt);
         return streamDrivers(snapshots)
                 .map(driver -> new TruncationCheck.NodeStates(
+                        driver.getSnapshot().orElseThrow().firstState(),
                         driver.getSnapshot().orElseThrow().stateBefore(),
                         driver.getStateAfter().orElseThrow()))
                 .toList();
@@ -111,10 +111,9 @@ final class NodeGroup {
      * Has each node of {@code snapshots} write its manifest as soon as its upload is done, and waits for the nodes that
      * answer.
      */
-    List<StoredNode> awaitManifests(
-            List<NodeSnapshot> snapshots, Optional<SchemaReference> schema, boolean saveNodeSchemas)
+    List<StoredNode> awaitManifests(List<NodeSnapshot> snapshots, FinishAttemptRequest arguments)
             throws InterruptedException {
-        streamDrivers(snapshots).forEach(driver -> driver.finishAttempt(schema, saveNodeSchemas));
+        streamDrivers(snapshots).forEach(driver -> driver.finishAttempt(arguments));
         context.loop.runUntil(() -> haveUploadsSettled()
                 && drivers.values().stream()
                         .noneMatch(driver -> driver.getPhase() == Phase.FINISHING
@@ -128,8 +127,8 @@ final class NodeGroup {
     boolean awaitStraggler(int savedNodeCount) throws InterruptedException {
         BooleanSupplier hasArrived =
                 () -> countDrivers(Phase.SAVED) > savedNodeCount || countDrivers(Phase.UPLOADED) > 0;
-        context.loop.runUntil(
-                () -> hasArrived.getAsBoolean() || !isAnyPending(Phase.SAVED, NodeLiveness::isAwaitedIfRequired));
+        context.loop.runUntil(() -> hasArrived.getAsBoolean()
+                || !isAnyPending(Phase.SAVED, driver -> driver.getLiveness().isAwaitedIfRequired()));
         return hasArrived.getAsBoolean();
     }
 
@@ -181,15 +180,17 @@ final class NodeGroup {
     /** A step waits for the nodes that answer until the deadline, and in any case for its first node. */
     private boolean hasSettled(Phase phase) {
         return drivers.values().stream().anyMatch(driver -> hasReached(driver, phase))
-                ? context.isPastDeadline() || !isAnyPending(phase, NodeLiveness::isAwaited)
-                : !isAnyPending(phase, liveness -> liveness.isAwaited() || liveness.isAwaitedIfRequired());
+                ? context.isPastDeadline() || !isAnyPending(phase, NodeDriver::isLikelyToFinish)
+                : !isAnyPending(
+                        phase,
+                        driver -> driver.getLiveness().isAwaited()
+                                || driver.getLiveness().isAwaitedIfRequired());
     }
 
-    private boolean isAnyPending(Phase phase, Predicate<NodeLiveness> isAwaited) {
+    private boolean isAnyPending(Phase phase, Predicate<NodeDriver> isAwaited) {
         return drivers.values().stream()
-                .anyMatch(driver -> driver.getPhase() != Phase.FAILED
-                        && !hasReached(driver, phase)
-                        && isAwaited.test(driver.getLiveness()));
+                .anyMatch(driver ->
+                        driver.getPhase() != Phase.FAILED && !hasReached(driver, phase) && isAwaited.test(driver));
     }
 
     private long countDrivers(Phase phase) {

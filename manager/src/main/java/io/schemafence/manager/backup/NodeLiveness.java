@@ -63,7 +63,7 @@ final class NodeLiveness {
         return isAwaitedIfRequired() ? Duration.ofMillis(250) : Duration.ofSeconds(2);
     }
 
-    /** Returns whether to wait for the node although coverage may hold without it. */
+    /** Returns whether the node has answered within the timeout and is not known to be down. */
     boolean isAwaited() {
         return !knownDown && !loop.hasElapsed(markedDown ? MARKED_DOWN_TIMEOUT : timeout, lastAnswerTime);
     }

@@ -11,8 +11,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Runs the barrier and then captures the schema, for snapshots that have ended. Tries start through one node after
- * another at growing intervals, whether or not the earlier ones have returned, since a read that picked a paused CMS
- * member hangs for 10 s. Runs on the event loop.
+ * another at growing intervals, whether or not the earlier ones have returned, since their coordinator may be
+ * paused or cut off. Runs on the event loop.
  */
 final class SchemaFence {
     private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(250);

@@ -38,7 +38,8 @@ final class TableProblems {
         tables.stream()
                 .filter(table -> !table.getFillingRestoreId().isEmpty())
                 .forEach(table -> found.addFillingTable(table.getId(), table.getFillingRestoreId()));
-        fenced.truncatedTables()
+        fenced.truncations()
+                .mixedTables()
                 .forEach(tableId -> found.addProblem(
                         tableId.toBytes(),
                         Kind.TRUNCATED_DURING_SNAPSHOT,

@@ -1,5 +1,6 @@
 package io.schemafence.manager.backup;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.NodeState;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Finds the tables whose snapshots may be from before a {@code TRUNCATE} on one node and from after it on another. The
@@ -21,24 +23,35 @@ final class TruncationCheck {
     /** Cassandra's default {@code truncate_request_timeout}. A statement that is unfinished after it has failed. */
     private static final long TRUNCATE_TIMEOUT_MILLIS = 60_000;
 
-    /** One node's state before its own snapshot, and after the last snapshot of any node. */
-    record NodeStates(NodeState before, NodeState after) {}
+    /** One node's first state after the request, its state before its own snapshot, and after the last snapshot of any node. */
+    record NodeStates(NodeState first, NodeState before, NodeState after) {}
 
     private TruncationCheck() {}
 
-    /** Returns the tables that some node truncated between its two states. */
+    /** Returns the tables that some node truncated between the start of its snapshot and the end of the last one. */
     static Set<TableId> findTruncatedTables(List<NodeStates> nodes) {
         Set<TableId> tableIds = new TreeSet<>();
-        for (NodeStates node : nodes) {
-            if (!node.before().getTruncationsList().equals(node.after().getTruncationsList())) {
-                Set<TruncationRecord> earlierRecords =
-                        new HashSet<>(node.before().getTruncationsList());
-                node.after().getTruncationsList().stream()
-                        .filter(truncation -> !earlierRecords.contains(truncation))
-                        .forEach(truncation -> tableIds.add(TableId.fromBytes(truncation.getTableId())));
-            }
-        }
+        nodes.forEach(node -> tableIds.addAll(findChangedRecords(node.before(), node.after())));
         return tableIds;
+    }
+
+    /** Returns the tables that every node has truncated since the request. */
+    static Set<TableId> findEmptiedTables(List<NodeStates> nodes) {
+        return nodes.stream()
+                .map(node -> findChangedRecords(node.first(), node.after()))
+                .reduce((common, next) -> Sets.intersection(common, next).immutableCopy())
+                .orElse(Set.of());
+    }
+
+    private static Set<TableId> findChangedRecords(NodeState earlier, NodeState later) {
+        if (earlier.getTruncationsList().equals(later.getTruncationsList())) {
+            return Set.of();
+        }
+        Set<TruncationRecord> earlierRecords = new HashSet<>(earlier.getTruncationsList());
+        return later.getTruncationsList().stream()
+                .filter(truncation -> !earlierRecords.contains(truncation))
+                .map(truncation -> TableId.fromBytes(truncation.getTableId()))
+                .collect(Collectors.toSet());
     }
 
     /**

@@ -64,16 +64,21 @@ public final class Cluster {
      */
     public ClusterView discover() throws InterruptedException {
         NodeState contact = readMembers();
+        return readStates(contact, contact.getMembersList(), STATE_TIMEOUT);
+    }
+
+    private ClusterView readStates(NodeState contact, List<ClusterMember> members, Duration timeout)
+            throws InterruptedException {
         EventLoop loop = new EventLoop(taskQueues.get());
         List<ClusterView.Node> nodes = new ArrayList<>();
-        for (ClusterMember member : contact.getMembersList()) {
+        for (ClusterMember member : members) {
             String endpoint = getEndpoint(member);
             loop.onCompletion(
-                    readNodeState(member, member.getAlive() ? STATE_TIMEOUT : DOWN_NODE_TIMEOUT),
+                    readNodeState(member, member.getAlive() ? timeout : DOWN_NODE_TIMEOUT),
                     state -> nodes.add(new ClusterView.Node(member, endpoint, state, null)),
                     failure -> nodes.add(new ClusterView.Node(member, endpoint, null, failure.getMessage())));
         }
-        loop.runUntil(() -> nodes.size() == contact.getMembersCount());
+        loop.runUntil(() -> nodes.size() == members.size());
         nodes.sort(Comparator.comparing(ClusterView.Node::getHostId));
         return new ClusterView(contact.getClusterName(), contact.getPartitioner(), nodes);
     }
@@ -147,10 +152,18 @@ public final class Cluster {
         if (!knownFingerprints.contains(formatFingerprint(contact))) {
             // The cached states may be those of another cluster that had the same addresses.
             lastStates.clear();
+            // A new repository accepts any identity, so it is not worth waiting for a slow node.
+            ClusterView view = owner == null
+                    ? readStates(
+                            contact,
+                            contact.getMembersList().stream()
+                                    .filter(ClusterMember::getAlive)
+                                    .toList(),
+                            DOWN_NODE_TIMEOUT)
+                    : readStates(contact, contact.getMembersList(), STATE_TIMEOUT);
             return createIdentity(
                     contact.getClusterName(),
-                    Stream.concat(Stream.of(contact), discover().getStates().stream())
-                            .toList());
+                    Stream.concat(Stream.of(contact), view.getStates().stream()).toList());
         }
         Stream<NodeState> unknownNodes =
                 lastStates.values().stream().filter(state -> !knownFingerprints.contains(formatFingerprint(state)));

@@ -22,13 +22,13 @@ public final class BackupScheduler {
     private static final Logger LOGGER = LoggerFactory.getLogger(BackupScheduler.class);
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
-    private final List<BackupSchedule> schedules;
+    private final List<SlotSelection> selections;
     private final Catalog catalog;
     private final BackupService backups;
     private final Clock clock;
 
     public BackupScheduler(List<BackupSchedule> schedules, Catalog catalog, BackupService backups, Clock clock) {
-        this.schedules = List.copyOf(schedules);
+        selections = schedules.stream().map(SlotSelection::new).toList();
         this.catalog = catalog;
         this.backups = backups;
         this.clock = clock;
@@ -37,14 +37,14 @@ public final class BackupScheduler {
     /** Starts the backups that are due, and returns the delay after which to call this again. */
     public Duration startDueBackups() throws InterruptedException {
         Instant now = clock.instant();
-        for (BackupSchedule schedule : schedules) {
-            Optional<ScheduleSlot> slot = SlotSelection.findDueSlot(schedule, catalog.getCachedState(), now);
+        for (SlotSelection selection : selections) {
+            Optional<ScheduleSlot> slot = selection.findDueSlot(catalog.getCachedState(), now);
             if (slot.isPresent()) {
-                startBackup(schedule, slot.get());
+                startBackup(selection.getSchedule(), slot.get());
             }
         }
-        Instant nextPollTime = schedules.stream()
-                .flatMap(schedule -> schedule.findNextSlotStart(now).stream())
+        Instant nextPollTime = selections.stream()
+                .flatMap(selection -> selection.getSchedule().findNextSlotStart(now).stream())
                 .reduce(now.plus(POLL_INTERVAL), BinaryOperator.minBy(Comparator.naturalOrder()));
         return Duration.between(clock.instant(), nextPollTime);
     }

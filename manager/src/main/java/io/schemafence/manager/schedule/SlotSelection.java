@@ -10,23 +10,49 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 
-/** Decides from the catalog alone whether a schedule needs a backup, so that every manager decides alike. */
+/** Decides from the catalog whether one schedule needs a backup, and for which slot. */
 final class SlotSelection {
     private static final Duration FIRST_RETRY_DELAY = Duration.ofSeconds(5);
     /** The delay doubles up to about 10 minutes. */
     private static final int MAX_RETRY_DOUBLING_COUNT = 7;
 
-    private SlotSelection() {}
+    private final BackupSchedule schedule;
+    private Instant lastSlotTime = Instant.MIN;
+    private Instant lastSlotObservedAt = Instant.MIN;
+
+    SlotSelection(BackupSchedule schedule) {
+        this.schedule = schedule;
+    }
+
+    BackupSchedule getSchedule() {
+        return schedule;
+    }
 
     /** Returns the slot that contains {@code now} if it needs a backup. Earlier slots that got none are skipped. */
-    static Optional<ScheduleSlot> findDueSlot(BackupSchedule schedule, CatalogState state, Instant now) {
+    Optional<ScheduleSlot> findDueSlot(CatalogState state, Instant now) {
+        SlotState last = state.slots().get(schedule.name());
         return schedule.findSlotStart(now)
+                .map(time ->
+                        last != null && last.time().isAfter(time) ? followFutureSlot(last.time(), time, now) : time)
+                .filter(time -> last == null || !last.time().equals(time) || isRetryDue(last, state, now))
                 .map(time -> new ScheduleSlot(schedule.name(), time))
-                .filter(state::isSlotAvailable)
-                .filter(slot -> {
-                    SlotState last = state.slots().get(schedule.name());
-                    return last == null || !last.time().equals(slot.time()) || isRetryDue(last, state, now);
-                });
+                .filter(state::isSlotAvailable);
+    }
+
+    /**
+     * A manager whose clock was ahead has claimed a future slot, and the catalog accepts no earlier one. Once that slot
+     * has been the newest for longer than a slot lasts, the millisecond after it serves as the next.
+     */
+    private Instant followFutureSlot(Instant futureTime, Instant currentSlotStart, Instant now) {
+        if (!futureTime.equals(lastSlotTime) || now.isBefore(lastSlotObservedAt)) {
+            lastSlotTime = futureTime;
+            lastSlotObservedAt = now;
+        }
+        Duration slotLength = Duration.between(
+                currentSlotStart, schedule.findNextSlotStart(now).orElseThrow());
+        return now.isAfter(lastSlotObservedAt.plus(slotLength).plus(FIRST_RETRY_DELAY))
+                ? futureTime.plusMillis(1)
+                : futureTime;
     }
 
     /** An operator who cancels a backup does not expect it to start again before the next slot. */

@@ -18,11 +18,14 @@ class TruncationCheckTest {
 
     @Test
     void newOrChangedRecordIsATruncationButARemovedOneIsADrop() {
-        assertThat(TruncationCheck.findTruncatedTables(List.of(new NodeStates(NEVER_TRUNCATED, createState(5, 0)))))
+        assertThat(TruncationCheck.findTruncatedTables(
+                        List.of(new NodeStates(NEVER_TRUNCATED, NEVER_TRUNCATED, createState(5, 0)))))
                 .containsExactly(TABLE);
-        assertThat(TruncationCheck.findTruncatedTables(List.of(new NodeStates(createState(9, 0), createState(5, 0)))))
+        assertThat(TruncationCheck.findTruncatedTables(
+                        List.of(new NodeStates(NEVER_TRUNCATED, createState(9, 0), createState(5, 0)))))
                 .containsExactly(TABLE);
-        assertThat(TruncationCheck.findTruncatedTables(List.of(new NodeStates(createState(5, 0), NEVER_TRUNCATED))))
+        assertThat(TruncationCheck.findTruncatedTables(
+                        List.of(new NodeStates(NEVER_TRUNCATED, createState(5, 0), NEVER_TRUNCATED))))
                 .isEmpty();
     }
 
@@ -40,8 +43,9 @@ class TruncationCheckTest {
     }
 
     private static Set<TableId> findPending(NodeState... states) {
-        return TruncationCheck.findPendingTruncations(
-                Stream.of(states).map(state -> new NodeStates(state, state)).toList());
+        return TruncationCheck.findPendingTruncations(Stream.of(states)
+                .map(state -> new NodeStates(NEVER_TRUNCATED, state, state))
+                .toList());
     }
 
     private static NodeState createState(long truncatedAtMillis, long ageMillis) {

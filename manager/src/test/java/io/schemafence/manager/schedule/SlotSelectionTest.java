@@ -29,6 +29,7 @@ class SlotSelectionTest {
             new BackupSchedule("hourly", "0 * * * *", ZoneId.of("Asia/Kolkata"), TableSelection.ALL);
     private static final Instant SLOT_START = Instant.parse("2027-01-08T02:30:00Z");
 
+    private final SlotSelection selection = new SlotSelection(HOURLY);
     private final Catalog catalog =
             new Catalog(new MemoryObjectStore(), Clock.fixed(SLOT_START, ZoneOffset.UTC), Runnable::run);
 
@@ -78,6 +79,15 @@ class SlotSelectionTest {
     }
 
     @Test
+    void slotFromAClockThatWasAheadDoesNotSuspendTheSchedule() {
+        abortBackup(startBackup(), BackupLifecycle.CANCELLED);
+        Duration skew = Duration.ofDays(-30);
+        assertThat(findDueTime(skew)).isEmpty();
+        assertThat(findDueTime(skew.plusMinutes(60))).isEmpty();
+        assertThat(findDueTime(skew.plusMinutes(61))).contains(SLOT_START.plusMillis(1));
+    }
+
+    @Test
     void invalidCronIsRefused() {
         for (String cron : List.of("61 * * * *", "hourly", "0 0 31 2 *")) {
             assertThatThrownBy(() -> new BackupSchedule("name", cron, ZoneOffset.UTC, TableSelection.ALL))
@@ -86,8 +96,7 @@ class SlotSelectionTest {
     }
 
     private Optional<Instant> findDueTime(Duration offset) {
-        return SlotSelection.findDueSlot(HOURLY, catalog.read(), SLOT_START.plus(offset))
-                .map(ScheduleSlot::time);
+        return selection.findDueSlot(catalog.read(), SLOT_START.plus(offset)).map(ScheduleSlot::time);
     }
 
     private BackupId startBackup() {

@@ -1,0 +1,71 @@
+package io.schemafence.manager.backup;
+
+import com.google.common.collect.Sets;
+import io.schemafence.manager.eventloop.EventLoop;
+import io.schemafence.protocol.id.TableId;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** Reads the nodes' truncation records after the last snapshot, until {@link TruncationCheck} can decide every table. */
+final class TruncationWatch {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    /** Bounds the wait when the statements of different tables keep overlapping. */
+    private static final Duration MAX_WAIT = Duration.ofSeconds(90);
+
+    /**
+     * The tables whose snapshots may be a mix of before and after a truncation.
+     *
+     * @param emptiedTables those that every node has truncated since the request, so that the backup needs none of
+     *     their rows
+     * @param mixedTables the others
+     */
+    record Result(Set<TableId> emptiedTables, Set<TableId> mixedTables) {}
+
+    private final BackupContext context;
+    private final NodeGroup nodes;
+    private final List<NodeSnapshot> snapshots;
+
+    private TruncationWatch(BackupContext context, NodeGroup nodes, List<NodeSnapshot> snapshots) {
+        this.context = context;
+        this.nodes = nodes;
+        this.snapshots = snapshots;
+    }
+
+    /** Sends the first reads, which overlap with the barrier. */
+    static TruncationWatch start(BackupContext context, NodeGroup nodes, List<NodeSnapshot> snapshots) {
+        nodes.requestTruncations(snapshots);
+        return new TruncationWatch(context, nodes, snapshots);
+    }
+
+    /** Waits for any {@code TRUNCATE} of a selected table that only some nodes have applied. */
+    Result awaitResult(CapturedMetadata metadata) throws InterruptedException {
+        EventLoop loop = context.loop;
+        Duration startTime = loop.getTime();
+        while (true) {
+            List<TruncationCheck.NodeStates> states = nodes.awaitTruncations(snapshots);
+            Set<TableId> pendingTables = retainSelectedTables(TruncationCheck.findPendingTruncations(states), metadata);
+            Set<TableId> affectedTables = Sets.union(
+                    retainSelectedTables(TruncationCheck.findTruncatedTables(states), metadata), pendingTables);
+            Set<TableId> emptiedTables = Sets.intersection(affectedTables, TruncationCheck.findEmptiedTables(states));
+            if (emptiedTables.containsAll(pendingTables) || loop.hasElapsed(MAX_WAIT, startTime)) {
+                return new Result(emptiedTables, Sets.difference(affectedTables, emptiedTables));
+            }
+            Duration pollTime = loop.getTime();
+            loop.runUntil(() -> loop.hasElapsed(POLL_INTERVAL, pollTime));
+            nodes.requestTruncations(snapshots);
+        }
+    }
+
+    /** Without a captured schema, any table may be selected. */
+    private Set<TableId> retainSelectedTables(Set<TableId> tableIds, CapturedMetadata metadata) {
+        return tableIds.isEmpty() || metadata.schema().getTablesCount() == 0
+                ? tableIds
+                : metadata.streamTables(context.parameters.selection())
+                        .map(table -> TableId.fromBytes(table.getId()))
+                        .filter(tableIds::contains)
+                        .collect(Collectors.toCollection(TreeSet::new));
+    }
+}

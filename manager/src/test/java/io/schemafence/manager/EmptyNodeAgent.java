@@ -1,0 +1,117 @@
+package io.schemafence.manager;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import io.grpc.stub.StreamObserver;
+import io.schemafence.protocol.agent.AwaitProgressRequest;
+import io.schemafence.protocol.agent.EndBackupRequest;
+import io.schemafence.protocol.agent.EndBackupResponse;
+import io.schemafence.protocol.agent.FinishAttemptRequest;
+import io.schemafence.protocol.agent.FinishAttemptResponse;
+import io.schemafence.protocol.agent.NodeBackupGrpc;
+import io.schemafence.protocol.agent.StartAttemptRequest;
+import io.schemafence.protocol.agent.StartAttemptResponse;
+import io.schemafence.protocol.agent.UploadProgress;
+import io.schemafence.protocol.format.ClusterSchema;
+import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.protocol.format.SchemaLayer;
+import io.schemafence.protocol.plugin.CaptureSchemaRequest;
+import io.schemafence.protocol.plugin.CaptureSchemaResponse;
+import io.schemafence.protocol.plugin.NodeState;
+import io.schemafence.protocol.plugin.NodeStateRequest;
+import io.schemafence.protocol.plugin.ReadBarrierResult;
+import io.schemafence.repository.manifest.NodeManifests;
+import io.schemafence.repository.store.ObjectStore;
+import java.util.List;
+
+/** The agent service of a node without data. It answers at once, so a backup's time is the manager's. */
+final class EmptyNodeAgent extends NodeBackupGrpc.NodeBackupImplBase {
+    private final CaptureSchemaResponse metadata;
+    private final ByteString hostId;
+    private final ObjectStore store;
+
+    EmptyNodeAgent(CaptureSchemaResponse metadata, ByteString hostId, ObjectStore store) {
+        this.metadata = metadata;
+        this.hostId = hostId;
+        this.store = store;
+    }
+
+    @Override
+    public void getNodeState(NodeStateRequest request, StreamObserver<NodeState> observer) {
+        sendResponse(
+                observer,
+                NodeState.newBuilder()
+                        .setHostId(hostId)
+                        .setNodeFingerprint(hostId)
+                        .setReady(true)
+                        .setEpoch(GeneratedRing.EPOCH)
+                        .addAllMembers(request.getIncludeMembers() ? metadata.getMembersList() : List.of())
+                        .build());
+    }
+
+    @Override
+    public void readBarrier(Empty request, StreamObserver<ReadBarrierResult> observer) {
+        sendResponse(
+                observer,
+                ReadBarrierResult.newBuilder().setEpoch(GeneratedRing.EPOCH).build());
+    }
+
+    @Override
+    public void captureSchema(CaptureSchemaRequest request, StreamObserver<CaptureSchemaResponse> observer) {
+        sendResponse(
+                observer,
+                request.getKnownCaptureId().isEmpty()
+                        ? metadata
+                        : metadata.toBuilder()
+                                .setIsDelta(true)
+                                .setSchemaLayer(SchemaLayer.newBuilder()
+                                        .setSchema(ClusterSchema.newBuilder().setEpoch(GeneratedRing.EPOCH)))
+                                .build());
+    }
+
+    @Override
+    public void startAttempt(StartAttemptRequest request, StreamObserver<StartAttemptResponse> observer) {
+        sendResponse(
+                observer,
+                StartAttemptResponse.newBuilder()
+                        .setSnapshotEpoch(GeneratedRing.EPOCH)
+                        .build());
+    }
+
+    @Override
+    public void awaitProgress(AwaitProgressRequest request, StreamObserver<UploadProgress> observer) {
+        sendResponse(
+                observer,
+                UploadProgress.newBuilder()
+                        .setState(UploadProgress.State.UPLOADED)
+                        .build());
+    }
+
+    @Override
+    public void finishAttempt(FinishAttemptRequest request, StreamObserver<FinishAttemptResponse> observer) {
+        NodeManifest manifest = NodeManifest.newBuilder()
+                .setFormatVersion(NodeManifests.FORMAT_VERSION)
+                .setBackupId(request.getBackupId())
+                .setAttemptId(request.getAttemptId())
+                .setHostId(hostId)
+                .setNodeReady(true)
+                .setSnapshotEpoch(GeneratedRing.EPOCH)
+                .setCheckedSchema(request.getSchema())
+                .build();
+        sendResponse(
+                observer,
+                FinishAttemptResponse.newBuilder()
+                        .setManifest(NodeManifests.write(store, manifest))
+                        .build());
+    }
+
+    @Override
+    public void endBackup(EndBackupRequest request, StreamObserver<EndBackupResponse> observer) {
+        sendResponse(observer, EndBackupResponse.getDefaultInstance());
+    }
+
+    private static <T> void sendResponse(StreamObserver<T> observer, T response) {
+        observer.onNext(response);
+        observer.onCompleted();
+    }
+}

@@ -1,0 +1,120 @@
+package io.schemafence.manager;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.grpc.Server;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.schemafence.manager.backup.BackupRequest;
+import io.schemafence.manager.backup.BackupService;
+import io.schemafence.manager.backup.BackupSettings;
+import io.schemafence.manager.certificate.CertificateAuthority;
+import io.schemafence.manager.cluster.AgentConnectionSettings;
+import io.schemafence.protocol.plugin.CaptureSchemaResponse;
+import io.schemafence.protocol.plugin.ClusterMember;
+import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.protocol.tls.MutualTls;
+import io.schemafence.repository.Repository;
+import io.schemafence.repository.RepositorySettings;
+import io.schemafence.repository.backup.BackupView;
+import io.schemafence.repository.catalog.BackupStatus;
+import io.schemafence.repository.catalog.Coverage;
+import io.schemafence.repository.store.MemoryObjectStore;
+import io.schemafence.repository.store.ObjectStore;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * A real manager against agent services over mutual TLS. With {@code -Dschemafence.agents=1000}, it is the benchmark of
+ * journal/manager-scaling.md.
+ */
+class ManagerTest {
+    private static final int AGENT_COUNT = Integer.getInteger("schemafence.agents", 12);
+    private static final int TABLE_COUNT = Integer.getInteger("schemafence.tables", 60);
+    private static final int BACKUP_COUNT = Integer.getInteger("schemafence.backups", 2);
+    private static final Duration TIMEOUT = Duration.ofMinutes(5);
+    private static final String ADDRESS = System.getenv().getOrDefault("SCHEMAFENCE_TEST_NETWORK", "127.99") + ".0.1";
+
+    private final List<Server> servers = new ArrayList<>();
+    private final ExecutorService agentExecutor = Executors.newFixedThreadPool(8);
+    private MutualTls agentTls;
+    private Manager manager;
+
+    @TempDir
+    private Path directory;
+
+    @AfterEach
+    void stopProcesses() {
+        manager.close();
+        servers.forEach(Server::shutdownNow);
+        agentExecutor.shutdownNow();
+        agentTls.close();
+    }
+
+    @Test
+    void backsUpAgentsThatShareAnAddress() throws IOException, InterruptedException {
+        startManager(Repository.openStore(getRepositorySettings()));
+        for (int index = 0; index < BACKUP_COUNT; index++) {
+            long startNanos = System.nanoTime();
+            BackupView backup = runBackup(TableSelection.ALL);
+            System.out.println("Backup of " + AGENT_COUNT + " agents: "
+                    + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) + " ms");
+            assertThat(backup.status()).as(backup.reason()).isEqualTo(BackupStatus.RESTORABLE);
+            assertThat(backup.coverage()).isEqualTo(Coverage.ALL);
+            assertThat(backup.nodes()).hasSize(AGENT_COUNT);
+        }
+        assertThat(runBackup(new TableSelection(List.of("absent.*"), List.of())).reasonCode())
+                .isEqualTo("no_matching_tables");
+    }
+
+    @Test
+    void failsWhenAgentsWriteToAnotherRepository() throws IOException, InterruptedException {
+        startManager(new MemoryObjectStore());
+        BackupView backup = runBackup(TableSelection.ALL);
+        assertThat(backup.status()).isEqualTo(BackupStatus.FAILED);
+        assertThat(backup.reason()).contains("same repository");
+    }
+
+    private BackupView runBackup(TableSelection selection) throws InterruptedException {
+        BackupService backups = manager.getBackupService();
+        return backups.await(backups.start(new BackupRequest("test", selection)), TIMEOUT);
+    }
+
+    private void startManager(ObjectStore agentStore) throws IOException {
+        CertificateAuthority authority = CertificateAuthority.create(directory);
+        agentTls = MutualTls.load(authority.issueAgentCertificate(directory, CertificateAuthority.DEFAULT_VALIDITY));
+        CaptureSchemaResponse metadata = GeneratedRing.generateMetadata(ADDRESS, AGENT_COUNT, TABLE_COUNT);
+        for (ClusterMember member : metadata.getMembersList()) {
+            servers.add(
+                    NettyServerBuilder.forAddress(new InetSocketAddress(ADDRESS, 0), agentTls.createServerCredentials())
+                            .executor(agentExecutor)
+                            .addService(new EmptyNodeAgent(metadata, member.getHostId(), agentStore))
+                            .build()
+                            .start());
+        }
+        AgentConnectionSettings agents = new AgentConnectionSettings(
+                servers.stream().map(server -> ADDRESS + ":" + server.getPort()).toList(),
+                servers.get(0).getPort(),
+                authority.issueManagerCertificate(directory, List.of(ADDRESS), CertificateAuthority.DEFAULT_VALIDITY));
+        manager = Manager.start(new ManagerSettings(
+                "test",
+                getRepositorySettings(),
+                agents,
+                new BackupSettings(TIMEOUT, TIMEOUT, TIMEOUT, true),
+                List.of(),
+                null));
+    }
+
+    private RepositorySettings getRepositorySettings() {
+        return RepositorySettings.forDirectory(directory.resolve("repository"));
+    }
+}
