@@ -89,6 +89,10 @@ final class BackupAuditor {
     }
 
     static void dropKeyspace(CqlSession session, String keyspace) {
-        RETRY.run(() -> session.execute("DROP KEYSPACE IF EXISTS " + keyspace));
+        executeWithRetries(session, "DROP KEYSPACE IF EXISTS " + keyspace);
+    }
+
+    static void executeWithRetries(CqlSession session, String statement) {
+        RETRY.run(() -> session.execute(statement));
     }
 }

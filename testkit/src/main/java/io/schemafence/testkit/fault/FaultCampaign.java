@@ -100,6 +100,9 @@ public final class FaultCampaign {
         try (workload) {
             workload.createSchema(3);
             source.awaitSchemaAgreement();
+            // Tables 0 and 1 are flushed between rounds, table 2 during snapshots too, and the others stay in memory.
+            BackupAuditor.executeWithRetries(
+                    session, "ALTER TABLE " + KEYSPACE + ".table2 WITH memtable_flush_period_in_ms = 1000");
             workload.sendWrites(3000);
             workload.start();
             runFaultFreeBackup();
@@ -212,6 +215,9 @@ public final class FaultCampaign {
     private void awaitFaultDuration(Round round, Future<?> operation) {
         long initialChangeCount = workload.getAcknowledgedSchemaChangeCount();
         Instant start = Instant.now();
+        log.addCount(
+                "faults before the client had its result",
+                operation.isDone() ? 0 : round.faults().size());
         BooleanSupplier isBlocked =
                 () -> !round.affectsDatabase() && workload.getAcknowledgedSchemaChangeCount() == initialChangeCount;
         Polling.waitUntil(

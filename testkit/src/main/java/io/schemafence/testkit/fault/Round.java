@@ -42,7 +42,7 @@ record Round(boolean restores, List<Fault> faults, double progress, Duration fau
             rounds.add(new Round(
                     rounds.size() % ROUNDS_PER_RESTORE == 2,
                     removeCompatibleFaults(pending, 1 + random.nextInt(MAX_SIMULTANEOUS_FAULTS)),
-                    Math.max(0, random.nextDouble(-0.25, 0.95)),
+                    Math.max(0, random.nextDouble(-0.2, 0.8)),
                     Duration.ofMillis(
                             random.nextLong(settings.maxFaultDuration().toMillis())),
                     random.nextInt(12) == 0));

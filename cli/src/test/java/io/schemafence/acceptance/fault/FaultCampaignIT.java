@@ -1,0 +1,59 @@
+package io.schemafence.acceptance.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemafence.acceptance.AcceptanceFixture;
+import io.schemafence.acceptance.TestCluster;
+import io.schemafence.testkit.cluster.ClusterSettings;
+import io.schemafence.testkit.cluster.NodeSettings;
+import io.schemafence.testkit.fault.CampaignLog;
+import io.schemafence.testkit.fault.CampaignSettings;
+import io.schemafence.testkit.fault.FaultCampaign;
+import io.schemafence.testkit.fault.FaultInjector;
+import io.schemafence.testkit.s3.S3Server;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A short seeded campaign. docs/reliability.md lists the system properties that make it a long one. */
+class FaultCampaignIT {
+    @RegisterExtension
+    static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
+
+    @Test
+    void keepsEveryPromiseUnderFaults() throws IOException {
+        CampaignSettings campaign = new CampaignSettings(
+                Long.getLong("campaign.seed", 1),
+                Integer.getInteger("campaign.faults", 8),
+                Duration.ofSeconds(Long.getLong("campaign.fault.seconds", 8)));
+        Optional<S3Server> store =
+                Boolean.getBoolean("campaign.directory") ? Optional.empty() : Optional.of(FIXTURE.startS3Proxy());
+        URI directoryRepository = FIXTURE.createDirectory().toUri();
+        Consumer<ClusterSettings.Builder> sharedSettings = settings -> {
+            settings.repository(directoryRepository).configureNodes(node -> node.putYaml("auto_snapshot", false));
+            store.ifPresent(server -> server.configureCluster(settings, "campaign"));
+        };
+        CompletableFuture<TestCluster> target = FIXTURE.startClusterAsync(sharedSettings.andThen(
+                settings -> settings.nodeCount(1).configureNodes(NodeSettings.Builder::skipSchemaFlushes)));
+        // Without hints a replica never receives the writes that it missed, so each restore must reconcile replicas.
+        TestCluster source = FIXTURE.createCluster(sharedSettings.andThen(
+                settings -> settings.nodeCount(Integer.getInteger("campaign.nodes", 3))
+                        .managerCount(2)
+                        .putConfig("backup.barrier_timeout", Long.getLong("campaign.barrier.seconds", 60) + "s")
+                        .configureNodes(node -> node.putYaml("hinted_handoff_enabled", false))));
+        FaultInjector injector = FIXTURE.registerResource(new FaultInjector(source, store));
+        source.start();
+
+        CampaignLog log = FaultCampaign.runCampaign(source, injector, target.join(), campaign);
+
+        log.getCounts().forEach((name, count) -> System.out.println(name + ": " + count));
+        assertThat(log.getViolations()).isEmpty();
+        assertThat(log.getCounts().get("faults")).isEqualTo(campaign.faultCount());
+        assertThat(log.getCounts().get("rows checked")).isPositive();
+    }
+}
