@@ -1,5 +1,6 @@
 package io.schemafence.plugin;
 
+import io.schemafence.plugin.ddl.BulkEntryRecorder;
 import io.schemafence.plugin.ddl.SchemaHandlers;
 import io.schemafence.plugin.metadata.PlacementLog;
 import io.schemafence.plugin.metadata.SchemaBarrier;
@@ -85,6 +86,7 @@ public final class Plugin implements AutoCloseable {
         Snapshots snapshots = Snapshots.start(instanceId, directory.resetSpoolDirectory(), converter);
         resources.push(snapshots);
 
+        resources.push(BulkEntryRecorder.start());
         SchemaHandlers.register(methods, converter);
         snapshots.register(methods);
         methods.register(PluginMethods.GET_NODE_STATE, new NodeStateReader(directory.loadFingerprint())::readState);

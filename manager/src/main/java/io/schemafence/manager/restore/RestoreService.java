@@ -221,7 +221,8 @@ public final class RestoreService {
 
     private void runRestore(RestoreLog log) throws InterruptedException {
         RestoreEntry entry = log.getEntry();
-        RestoreRun run = new RestoreRun(log, cluster, () -> isBackupExpired(entry.backupId()));
+        RestoreRun run = new RestoreRun(
+                log, cluster, () -> readOnlyRestores.containsKey(entry.id()) && isBackupExpired(entry.backupId()));
         localRuns.put(entry.id(), run);
         try {
             run.runRestore();

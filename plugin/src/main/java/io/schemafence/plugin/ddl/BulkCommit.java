@@ -1,13 +1,16 @@
 package io.schemafence.plugin.ddl;
 
 import io.schemafence.protocol.schema.SchemaChange;
+import java.time.Duration;
 import java.util.List;
 import org.apache.cassandra.config.CassandraRelevantProperties;
 import org.apache.cassandra.exceptions.ExceptionCode;
+import org.apache.cassandra.metrics.TCMMetrics;
 import org.apache.cassandra.schema.Keyspaces;
 import org.apache.cassandra.schema.SchemaTransformation;
 import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.tcm.ClusterMetadataService;
+import org.apache.cassandra.tcm.Retry;
 import org.apache.cassandra.tcm.Transformation;
 import org.apache.cassandra.tcm.transformations.AlterSchema;
 import org.apache.cassandra.tcm.transformations.ForceSnapshot;
@@ -22,6 +25,7 @@ import org.apache.cassandra.tcm.transformations.ForceSnapshot;
  */
 final class BulkCommit {
     private static final int MAX_ATTEMPT_COUNT = 5;
+    private static final Duration COMMIT_TIMEOUT = Duration.ofMinutes(2);
 
     private final SerializationCheck serializationCheck = new SerializationCheck();
 
@@ -59,13 +63,17 @@ final class BulkCommit {
         return !metadata.schema.hasAccordKeyspaces()
                 && !ClusterMetadata.current().schema.hasAccordKeyspaces()
                 && metadata.inProgressSequences.isEmpty()
+                && !ClusterMetadataService.instance().commitsPaused()
                 && !CassandraRelevantProperties.UNSAFE_SYSTEM.getBoolean()
                 && serializationCheck.isLossless(metadata);
     }
 
     private static boolean commitSuccessor(ClusterMetadata successor) {
+        Retry retry = Retry.untilElapsed(COMMIT_TIMEOUT.toNanos(), TCMMetrics.instance.commitRetries);
         return ClusterMetadataService.instance()
-                .commit(new SuccessorSnapshot(successor), metadata -> true, (code, reason) -> false);
+                .processor()
+                .commit(BulkEntryRecorder.generateEntryId(), new SuccessorSnapshot(successor), null, retry)
+                .isSuccess();
     }
 
     /** Gives up as soon as its epoch is taken; a plain snapshot would retry that epoch until the commit timeout. */

@@ -9,7 +9,10 @@ import io.schemafence.protocol.format.MaskDefinition;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import org.apache.cassandra.cql3.constraints.AbstractFunctionConstraint;
 import org.apache.cassandra.cql3.constraints.ColumnConstraint;
+import org.apache.cassandra.cql3.constraints.FunctionColumnConstraint;
 import org.apache.cassandra.cql3.constraints.ScalarColumnConstraint;
 import org.apache.cassandra.cql3.functions.masking.ColumnMask;
 import org.apache.cassandra.schema.ColumnMetadata;
@@ -69,11 +72,24 @@ final class ColumnConverter {
                         .build());
     }
 
-    /** Cassandra's own rendering of a scalar constraint does not quote the column name. */
+    /** Cassandra's own rendering neither quotes the column name nor escapes a string. */
     private static String renderConstraint(ColumnMetadata column, ColumnConstraint<?> constraint) {
-        return constraint instanceof ScalarColumnConstraint scalar
-                ? column.name.toCQLString() + " " + scalar.relationType() + " " + scalar.term()
-                : constraint.toString();
+        if (constraint instanceof ScalarColumnConstraint scalar) {
+            return column.name.toCQLString() + renderComparison(scalar);
+        }
+        if (constraint instanceof FunctionColumnConstraint call) {
+            return call.function().arguments().stream()
+                            .map(OptionConverter::renderText)
+                            .collect(Collectors.joining(", ", call.name() + "(", ")"))
+                    + renderComparison(call);
+        }
+        return constraint.toString();
+    }
+
+    private static String renderComparison(AbstractFunctionConstraint<?> constraint) {
+        String term = constraint.term();
+        return " " + constraint.relationType() + " "
+                + (term.startsWith("'") ? OptionConverter.renderText(term.substring(1, term.length() - 1)) : term);
     }
 
     private static MaskDefinition convertMask(ColumnMask mask) {

@@ -57,7 +57,7 @@ final class OptionConverter {
         return strategy.kind() == FastPathStrategy.Kind.PARAMETERIZED ? renderMap(strategy.asMap()) : strategy.asCQL();
     }
 
-    private static String renderText(Object value) {
+    static String renderText(Object value) {
         return new CqlBuilder().appendWithSingleQuotes(value.toString()).toString();
     }
 

@@ -9,10 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Quotes identifiers and literals, so that users' text is never interpreted as CQL. */
 final class CqlText {
+    private static final Pattern STRING_LITERAL = Pattern.compile("'((?:[^']|'')*+)'");
     private static final Pattern UNQUOTED_IDENTIFIER = Pattern.compile("[a-z][a-z0-9_]*");
     /** The lexer reads a name such as {@code p1d} or {@code pt} as an ISO 8601 duration. */
     private static final Pattern DURATION = Pattern.compile("p(\\d+[ymwd]){0,4}(t(\\d+[hms]){0,3})?");
@@ -46,6 +48,13 @@ final class CqlText {
 
     static String quoteText(String text) {
         return "'" + text.replace("'", "''") + "'";
+    }
+
+    /** Cassandra parses mask arguments and INITCOND twice, and does not escape their strings in between. */
+    static String escapeForSecondParse(String literal) {
+        return STRING_LITERAL
+                .matcher(literal)
+                .replaceAll(string -> Matcher.quoteReplacement(quoteText(string.group(1))));
     }
 
     static String renderMap(Map<String, String> map) {

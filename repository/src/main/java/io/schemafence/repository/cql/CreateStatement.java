@@ -81,9 +81,9 @@ final class CreateStatement {
                 + (clustering.isEmpty() ? "" : ", " + joinNames(clustering)) + ")";
     }
 
-    private static String renderMask(TableDefinition table, MaskDefinition mask) {
+    static String renderMask(TableDefinition table, MaskDefinition mask) {
         return qualifyName(mask.getUserDefined() ? table.getKeyspace() : "system", mask.getFunctionName()) + "("
-                + String.join(", ", mask.getArgumentsList()) + ")";
+                + CqlText.escapeForSecondParse(String.join(", ", mask.getArgumentsList())) + ")";
     }
 
     private static String renderProperties(TableDefinition table, List<ColumnDefinition> columns) {

@@ -101,6 +101,8 @@ public final class KeyspaceStatements {
                 + (aggregate.getFinalFunction().isEmpty()
                         ? ""
                         : " FINALFUNC " + quoteIdentifier(aggregate.getFinalFunction()))
-                + (aggregate.getInitialCondition().isEmpty() ? "" : " INITCOND " + aggregate.getInitialCondition());
+                + (aggregate.getInitialCondition().isEmpty()
+                        ? ""
+                        : " INITCOND " + CqlText.escapeForSecondParse(aggregate.getInitialCondition()));
     }
 }

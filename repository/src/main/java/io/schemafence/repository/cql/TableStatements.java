@@ -18,8 +18,8 @@ import java.util.TreeMap;
 
 /**
  * Generates the statements that give a table or view its definition. A table can need several: it is created with its
- * dropped columns, which are then dropped at their original timestamps. Constraints are added afterwards, because
- * CREATE TABLE rejects some that ALTER TABLE accepts.
+ * dropped columns, which are then dropped at their original timestamps. Masks and constraints are added afterwards:
+ * nodes log their own rendering of CREATE TABLE, which does not escape those, and then cannot replay it.
  */
 public final class TableStatements {
     private TableStatements() {}
@@ -53,7 +53,9 @@ public final class TableStatements {
             ColumnDefinition column = expected.getColumns(index);
             ColumnDefinition existing = isKey(column) ? current.getColumns(index) : liveColumns.get(column.getName());
             if (existing == null) {
-                statements.add(alter + " ADD " + CreateStatement.renderColumn(expected, column));
+                statements.add(alter + " ADD "
+                        + CreateStatement.renderColumn(
+                                expected, column.toBuilder().clearMask().build()));
                 existing = ColumnDefinition.getDefaultInstance();
             } else if (!existing.getName().equals(column.getName())) {
                 statements.add(alter + " RENAME " + quoteIdentifier(existing.getName()) + " TO "
@@ -90,11 +92,15 @@ public final class TableStatements {
 
     private static List<String> renderColumnDetails(
             TableDefinition table, ColumnDefinition current, ColumnDefinition expected) {
-        if (expected.getConstraintsCount() == 0 && !expected.hasAnnotations()) {
+        if (expected.getConstraintsCount() == 0 && !expected.hasMask() && !expected.hasAnnotations()) {
             return List.of();
         }
         String name = quoteIdentifier(expected.getName());
         List<String> statements = new ArrayList<>();
+        if (!current.hasMask() && expected.hasMask()) {
+            statements.add("ALTER TABLE " + qualifyName(table) + " ALTER " + name + " MASKED WITH "
+                    + CreateStatement.renderMask(table, expected.getMask()));
+        }
         if (current.getConstraintsCount() == 0 && expected.getConstraintsCount() > 0) {
             statements.add("ALTER TABLE " + qualifyName(table) + " ALTER " + name + " CHECK "
                     + String.join(" AND ", expected.getConstraintsList()));
@@ -113,7 +119,7 @@ public final class TableStatements {
         initial.getAnnotationsBuilder().clearSecurityLabel();
         for (ColumnDefinition column : table.getColumnsList()) {
             ColumnDefinition.Builder plain =
-                    column.toBuilder().clearConstraints().clearAnnotations();
+                    column.toBuilder().clearMask().clearConstraints().clearAnnotations();
             if (!droppedNames.contains(column.getName())) {
                 initial.addColumns(plain);
             } else if (isKey(column)) {

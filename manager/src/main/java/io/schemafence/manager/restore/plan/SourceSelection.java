@@ -25,6 +25,9 @@ public final class SourceSelection {
     private final Map<String, KeyspaceDefinition> keyspacesByTargetName = new TreeMap<>();
     private final List<SelectedTable> tables = new ArrayList<>();
     private final Set<TableName> targetNames = new HashSet<>();
+    /** The requested tables that were dropped during the backup. */
+    private final Set<String> droppedNames = new HashSet<>();
+
     private final Set<String> usedRenames = new HashSet<>();
 
     /** A table with its views. {@code target} and {@code views} have the target's names and the source's IDs. */
@@ -99,6 +102,7 @@ public final class SourceSelection {
             if (dropped.getTable().hasView() || !requested.matches(name.keyspace(), name.table())) {
                 continue;
             }
+            droppedNames.add(name.toString());
             if (request.hasOption(RestoreOption.DROPPED)) {
                 candidates.put(name, dropped);
             } else {
@@ -207,13 +211,13 @@ public final class SourceSelection {
                 restorableNames.add(TableName.of(table).toString());
             }
         }
-        List<String> unknownGlobs = requested.findUnmatchedIncludes(allNames);
+
         for (String glob : requested.findUnmatchedIncludes(restorableNames)) {
-            findings.addProblem("--include " + glob + " matches no table of backup "
-                    + source.id()
-                    + (unknownGlobs.contains(glob)
-                            ? ""
-                            : "; a view is restored with its base table, and system_auth with --roles"));
+            findings.addProblem(
+                    "--include " + glob + " matches no table of backup " + source.id() + suggestRemedy(glob, allNames));
+        }
+        if (request.hasOption(RestoreOption.DROPPED) && droppedNames.isEmpty()) {
+            findings.addProblem("--dropped: no selected table was dropped during backup " + source.id());
         }
         new TableSelection(request.excludes(), List.of())
                 .findUnmatchedIncludes(allNames)
@@ -226,6 +230,16 @@ public final class SourceSelection {
         if (keyspacesByTargetName.isEmpty() && findings.getProblems().isEmpty() && !requested.isWholeCluster()) {
             findings.addProblem("--exclude removes every table that --include selects");
         }
+    }
+
+    private String suggestRemedy(String glob, List<String> allNames) {
+        TableSelection selection = new TableSelection(List.of(glob), List.of());
+        if (selection.findUnmatchedIncludes(droppedNames).isEmpty()) {
+            return "; it was dropped during the backup, and --dropped restores it";
+        }
+        return selection.findUnmatchedIncludes(allNames).isEmpty() && saved.isWholeCluster()
+                ? "; a view is restored with its base table, and system_auth with --roles"
+                : "";
     }
 
     private boolean isRestorable(TableDefinition table) {
