@@ -64,6 +64,11 @@ public final class ManagerClient {
         }
     }
 
+    /** Sends {@code call} to one manager, without failover. */
+    public JsonNode sendRequestTo(URI manager, ApiCall call) throws IOException {
+        return transport.sendRequest(manager, call, MAX_CONNECT_TIMEOUT);
+    }
+
     /** Asks each manager once, briefly, and returns the first successful response. */
     public Optional<JsonNode> findResponse(ApiCall call) {
         for (URI manager : managers) {

@@ -16,13 +16,9 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "token",
-        description = "Create, list and revoke API tokens in this manager's tokens file.",
-        subcommands = {TokenCommand.CreateToken.class, TokenCommand.ListTokens.class, TokenCommand.RevokeToken.class})
+        description = "Create, list and revoke API tokens.",
+        subcommands = {TokenCommand.CreateToken.class, TokenCommand.ListTokens.class, RevokeTokenCommand.class})
 final class TokenCommand {
-    private static String describeDistribution(Path tokensFile) {
-        return "Updated " + tokensFile
-                + ". Copy it to every other manager: each applies its own copy, without a restart.";
-    }
 
     @Command(name = "create", description = "Create a token and print it once.")
     static final class CreateToken extends Subcommand {
@@ -50,7 +46,9 @@ final class TokenCommand {
                 tokens.createToken(name, parsedRole, outputFile);
                 result.put("token_file", outputFile.toString());
             }
-            getOutput().printMessage(describeDistribution(getConfiguration().getTokensFile()));
+            getOutput()
+                    .printMessage("Updated " + getConfiguration().getTokensFile()
+                            + ". Copy it to any other manager; no restart is needed.");
             getOutput().printResult(result, json -> json.path("token").asText("Wrote " + outputFile));
             return ExitCode.SUCCESS;
         }
@@ -65,20 +63,6 @@ final class TokenCommand {
                 tokens.forEach(token -> table.addRow(token.path("name"), token.path("role")));
                 return table.toString();
             });
-            return ExitCode.SUCCESS;
-        }
-    }
-
-    @Command(name = "revoke", description = "Revoke a token.")
-    static final class RevokeToken extends Subcommand {
-        @Parameters(paramLabel = "NAME", description = "The token's name.")
-        String name = "";
-
-        @Override
-        public Integer call() throws IOException {
-            new TokenFile(getConfiguration().getTokensFile()).revokeToken(name);
-            getOutput().printMessage(describeDistribution(getConfiguration().getTokensFile()));
-            getOutput().printResult(JsonTrees.createObject().put("revoked", name), json -> "Revoked token " + name);
             return ExitCode.SUCCESS;
         }
     }

@@ -24,7 +24,7 @@ final class Browser {
                         "--disable-component-update",
                         "--disable-sync",
                         "--disable-dev-shm-usage",
-                        "--window-size=1280,1240",
+                        "--window-size=1280,1300",
                         "--user-data-dir=" + profileDirectory);
         options.setAcceptInsecureCerts(true);
         if (System.getProperty("user.name").equals("root")) {

@@ -7,7 +7,9 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.cli.InProcessCli;
+import io.schemafence.cli.config.Configuration;
 import io.schemafence.protocol.id.BackupId;
+import io.schemafence.testkit.cluster.ServiceProcess;
 import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Polling;
 import io.schemafence.testkit.process.Unchecked;
@@ -99,7 +101,8 @@ class OperatorIT {
                         "paused=false",
                         "bytes_per_second=1000000000",
                         "admin backups_expired ids=" + id);
-        assertThat(cluster.getManager(1).readLog()).contains(id);
+        assertThat(cluster.getManager(1).readLog() + cluster.getManager(2).readLog())
+                .contains(id);
         assertThat(cluster.getAgent(1).readLog()).contains(id);
     }
 
@@ -127,6 +130,30 @@ class OperatorIT {
                 .isEqualTo(cluster.runJson("show", id));
         assertThat(InProcessCli.runCli("--config", configFile, "backup").stderr())
                 .contains("Token team is read-only");
+    }
+
+    @Test
+    void revokesTokenOnEveryManagerOrFails() throws IOException {
+        RestClient holder = client.withToken(
+                cluster.runJson("token", "create", "former").path("token").asText());
+        Path sharedFile =
+                Configuration.load(cluster.getCli().configFile().path()).getTokensFile();
+        ServiceProcess firstManager = cluster.getManager(1);
+        firstManager.putConfig(
+                "manager.tokens_file",
+                Files.copy(sharedFile, firstManager.getDirectory().resolve("tokens"))
+                        .toString());
+        firstManager.stop();
+        CommandResult partial = cluster.runCli("token", "revoke", "former");
+        firstManager.start();
+        assertThat(partial.exitCode()).isEqualTo(1);
+        assertThat(partial.stderr()).contains(firstManager.getUrl());
+        assertThat(holder.sendGet("/api/v1/backups").statusCode()).isEqualTo(401);
+
+        RestClient holderOnFirst = new RestClient(holder.httpClient(), firstManager.getUrl(), holder.token());
+        assertThat(holderOnFirst.sendGet("/api/v1/backups").statusCode()).isEqualTo(200);
+        cluster.runJson("token", "revoke", "former");
+        assertThat(holderOnFirst.sendGet("/api/v1/backups").statusCode()).isEqualTo(401);
     }
 
     @Test

@@ -92,7 +92,9 @@ public final class ApiServer implements AutoCloseable {
                         new RestoreRoutes(manager.getRestoreService()).getRoutes(),
                         new ControlRoutes(manager).getRoutes(),
                         new StatusRoutes(manager, settings).getRoutes(),
-                        List.of(cleanupRoute.getRoute()))
+                        List.of(
+                                cleanupRoute.getRoute(),
+                                new TokenRoute(new TokenFile(settings.tokensFile())).getRoute()))
                 .flatMap(List::stream)
                 .toList();
     }

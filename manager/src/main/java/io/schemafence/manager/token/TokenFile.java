@@ -15,7 +15,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * The tokens that a manager accepts: one line {@code NAME ROLE SHA256} for each. The file holds no secret. It is read
@@ -40,7 +40,7 @@ public final class TokenFile {
             if (tokens.stream().anyMatch(token -> token.identity().name().equals(name))) {
                 throw new IllegalArgumentException("Token " + name + " already exists in " + file);
             }
-            tokens.add(new StoredToken(identity, hashSecret(secret)));
+            return tokens.add(new StoredToken(identity, hashSecret(secret)));
         });
         return secret;
     }
@@ -57,12 +57,10 @@ public final class TokenFile {
         }
     }
 
-    public void revokeToken(String name) throws IOException {
-        updateTokens(tokens -> {
-            if (!tokens.removeIf(token -> token.identity().name().equals(name))) {
-                throw new IllegalArgumentException("Token " + name + " does not exist in " + file);
-            }
-        });
+    /** Returns whether the token existed. */
+    public boolean revokeToken(String name) throws IOException {
+        return updateTokens(
+                tokens -> tokens.removeIf(token -> token.identity().name().equals(name)));
     }
 
     public List<TokenIdentity> listTokens() throws IOException {
@@ -94,8 +92,12 @@ public final class TokenFile {
         return tokens;
     }
 
-    /** Holds a lock, so that a concurrent creation cannot undo a revocation, and keeps the file's owner and mode. */
-    private void updateTokens(Consumer<List<StoredToken>> update) throws IOException {
+    /**
+     * Stores the list if {@code update} returns that it changed it.
+     *
+     * <p>Holds a lock, so that a concurrent creation cannot undo a revocation, and keeps the file's owner and mode.
+     */
+    private synchronized boolean updateTokens(Predicate<List<StoredToken>> update) throws IOException {
         try (FileChannel lockFile =
                         FileChannel.open(Path.of(file + ".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 FileLock ignored = lockFile.lock()) {
@@ -104,7 +106,9 @@ public final class TokenFile {
                         file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-r--r--")));
             }
             List<StoredToken> tokens = readTokens();
-            update.accept(tokens);
+            if (!update.test(tokens)) {
+                return false;
+            }
             Path newFile = Files.copy(
                     file,
                     Path.of(file + ".new"),
@@ -116,6 +120,7 @@ public final class TokenFile {
                     StandardOpenOption.TRUNCATE_EXISTING,
                     StandardOpenOption.SYNC);
             Files.move(newFile, file, StandardCopyOption.ATOMIC_MOVE);
+            return true;
         }
     }
 

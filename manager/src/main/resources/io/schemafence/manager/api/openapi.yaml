@@ -231,6 +231,16 @@ paths:
             application/json:
               schema: {type: object, properties: {adopted: {type: boolean}, held: {$ref: "#/components/schemas/Strings"}}}
         default: {$ref: "#/components/responses/Failure"}
+  /api/v1/tokens/{id}:
+    parameters: [{name: id, in: path, required: true, description: The token's name, schema: {type: string}}]
+    delete:
+      operationId: revokeToken
+      summary: Revoke a token on this manager only
+      responses:
+        "200":
+          description: Whether this manager had the token
+          content: {application/json: {schema: {type: object, properties: {removed: {type: boolean}}}}}
+        default: {$ref: "#/components/responses/Failure"}
   /api/v1/audit:
     get:
       operationId: readAuditLog

@@ -27,7 +27,9 @@ function renderNode(node, isStraggler) {
 /** Lists the slowest nodes first. A straggler is a node that is still working when half of the nodes are done. */
 function renderNodes(nodes) {
   const halfUploaded = 2 * nodes.filter(isUploaded).length >= nodes.length;
-  const rows = [...nodes].sort((left, right) => getUploadFraction(left) - getUploadFraction(right))
+  const rows = [...nodes]
+    .sort((left, right) => left.address.localeCompare(right.address, 'en', { numeric: true }))
+    .sort((left, right) => getUploadFraction(left) - getUploadFraction(right))
     .map(node => renderNode(node, halfUploaded && !isUploaded(node)));
   return nodes.length === 0 ? [] : [
     createHtml('h3', {}, 'Nodes'),

@@ -9,8 +9,10 @@ import { renderSummary } from './summary.js';
 const TOKEN_KEY = 'schemafence-token';
 const RUNNING_INTERVAL_MS = 1000;
 const IDLE_INTERVAL_MS = 3000;
+const STATUS_INTERVAL_MS = 15000;
 const REQUEST_TIMEOUT_MS = 30000;
 
+let overview;
 let refreshTimer;
 let refreshController;
 
@@ -46,10 +48,24 @@ function showBackups(backups, selected, isChosenByUser) {
   updateChildren('backup', selected ? renderBackup(selected, isChosenByUser) : []);
 }
 
-/** Returns whether a backup is running. The list is read after the status, so it has the backup that the status names. */
-async function loadDashboard(signal) {
+/** A status request calls every agent, so it is repeated only after an interval or when a backup changes its status. */
+async function loadOverview(signal) {
+  const toVersion = backups => backups.map(backup => backup.id + backup.status).join();
+  if (overview && Date.now() - overview.time < STATUS_INTERVAL_MS && overview.status.repository.reachable) {
+    const backups = await fetchJson('backups', signal);
+    if (toVersion(backups) === toVersion(overview.backups)) {
+      return { ...overview, backups };
+    }
+  }
+  // The list is read after the status, so it has the backup that the status names.
   const status = await fetchJson('status', signal);
-  const backups = status.repository.reachable ? await fetchJson('backups', signal) : [];
+  return { status, backups: status.repository.reachable ? await fetchJson('backups', signal) : [], time: Date.now() };
+}
+
+/** Returns whether a backup is running. */
+async function loadDashboard(signal) {
+  overview = await loadOverview(signal);
+  const { status, backups } = overview;
   const chosen = backups.find(backup => `#${backup.id}` === location.hash);
   const running = backups.findLast(backup => backup.status === 'running');
   const selectedId = (chosen ?? running ?? backups.at(-1))?.id;
