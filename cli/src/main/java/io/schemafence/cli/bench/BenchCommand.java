@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
             BenchCommand.Loaded.class,
             BenchCommand.Faults.class,
             BenchCommand.Restore.class,
+            DensityCommand.class,
             RingCommand.class
         })
 public final class BenchCommand {

@@ -1,5 +1,6 @@
 package io.schemafence.cli.bench;
 
+import io.schemafence.testkit.bench.LatencyComparison;
 import io.schemafence.testkit.bench.Peer;
 import io.schemafence.testkit.bench.Report;
 import io.schemafence.testkit.bench.TestNodes;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -50,12 +52,15 @@ final class RingCommand {
             @Option(names = "--nodes-per-machine", paramLabel = "COUNT", defaultValue = "1") int nodesPerMachine,
             @Option(names = "--tokens", paramLabel = "COUNT", defaultValue = "4") int tokenCount,
             @Option(names = "--heap", paramLabel = "SIZE", defaultValue = "256m") String heap,
+            @Option(names = "--full-size-nodes", description = "Keep the default JVM and larger thread pools.")
+                    boolean fullSizeNodes,
             @Option(names = "--tables", paramLabel = "COUNT", defaultValue = "30") int tableCount,
             @Option(names = "--seed", paramLabel = "NUMBER", defaultValue = "1") long seed)
             throws IOException {
         Ring.writePlan(
                 options.ringDirectory,
-                new RingLayout(machines, nodesPerMachine, tokenCount, heap, new Dataset(tableCount, seed)),
+                new RingLayout(
+                        machines, nodesPerMachine, tokenCount, heap, fullSizeNodes, new Dataset(tableCount, seed)),
                 managers,
                 options.config);
     }
@@ -114,6 +119,36 @@ final class RingCommand {
                 System.out.println(Instant.now() + " " + rowCount + " " + client.hasSchemaAgreement());
                 Thread.sleep(1000);
             }
+        }
+    }
+
+    @Command(
+            name = "latency",
+            description = "Write one stream at a fixed rate, and compare client latency during and between backups.")
+    void compareLatency(
+            @Mixin RingOptions options,
+            @Parameters(paramLabel = "ID:TABLES:ROW_BYTES:0") String rows,
+            @Option(names = "--write-rate", paramLabel = "COUNT", defaultValue = "1000") int writeRate,
+            @Option(names = "--runs", paramLabel = "COUNT", defaultValue = "3") int runCount,
+            @Option(names = "--window-seconds", paramLabel = "SECONDS", defaultValue = "30") int windowSeconds)
+            throws IOException {
+        Ring ring = options.openRing();
+        try (RowClient client = ring.openClient();
+                Traffic traffic =
+                        new Traffic(client, StreamPrefix.parse(ring.getDataset(), rows).stream(), writeRate)) {
+            new LatencyComparison(traffic, report).compareWindows(runCount, Duration.ofSeconds(windowSeconds), name -> {
+                report.addSample("rows acknowledged at the request", (double)
+                        traffic.getAcknowledgedPrefix().rowCount());
+                report.measureSeconds(
+                        name,
+                        () -> report.addSample(
+                                "uploaded MB",
+                                ring.getCli()
+                                                .runJson("backup")
+                                                .path("uploaded_bytes")
+                                                .asLong()
+                                        / 1e6));
+            });
         }
     }
 

@@ -9,18 +9,15 @@ import io.schemafence.testkit.dataset.RowClient;
 import io.schemafence.testkit.dataset.RowStream;
 import io.schemafence.testkit.dataset.StreamPrefix;
 import io.schemafence.testkit.dataset.Traffic;
-import io.schemafence.testkit.dataset.Traffic.RequestKind;
 import io.schemafence.testkit.process.ManagedProcess;
 import io.schemafence.testkit.process.Polling;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.HdrHistogram.Histogram;
 
 /** Times backups under writes, reads and schema changes, and measures what they do to client latency. */
 final class LoadBenchmark {
@@ -31,7 +28,6 @@ final class LoadBenchmark {
     private final Report report;
     private final LocalCluster source;
     private final Map<String, List<StreamPrefix>> uncheckedBackups = new LinkedHashMap<>();
-    private final Map<String, Histogram> pooledLatencies = new HashMap<>();
 
     LoadBenchmark(BenchmarkEnvironment environment) {
         this.environment = environment;
@@ -40,25 +36,9 @@ final class LoadBenchmark {
         source = environment.getSource();
     }
 
-    /** Compares the requests that end while {@code schemafence backup} runs with those of the window before it. */
     String measureLatency() {
-        runUnderTraffic(traffic -> {
-            for (int run = 0; run < settings.runCount(); run++) {
-                sleepForWindow();
-                recordLatencies(traffic, "control");
-                measureBackup(traffic, "backup under load");
-                recordLatencies(traffic, "backup");
-            }
-        });
-        for (RequestKind kind : RequestKind.values()) {
-            Histogram duringBackups = getPooledLatencies(kind, "backup");
-            report.addSample(kind + " requests during backups", (double) duringBackups.getTotalCount());
-            if (duringBackups.getTotalCount() > 0) {
-                report.addSample(
-                        kind + " pooled p99 ratio",
-                        getP99Millis(duringBackups) / getP99Millis(getPooledLatencies(kind, "control")));
-            }
-        }
+        runUnderTraffic(traffic -> new LatencyComparison(traffic, report)
+                .compareWindows(settings.runCount(), settings.window(), name -> measureBackup(traffic, name)));
         return "backup under load s";
     }
 
@@ -90,9 +70,7 @@ final class LoadBenchmark {
         RowStream stream = environment.createStream(settings.shape().changedTableCount());
         try (RowClient client = TestNodes.openClient(source.getNode(1));
                 Traffic traffic = new Traffic(client, stream, writeRate)) {
-            sleepForWindow();
-            measureBackup(traffic, "warm-up backup");
-            recordLatencies(traffic, "warm-up");
+
             measurement.accept(traffic);
         }
         source.close();
@@ -113,7 +91,7 @@ final class LoadBenchmark {
     }
 
     private void measureFault(Traffic traffic, String name, Runnable fault) {
-        sleepForWindow();
+        Uninterruptibles.sleepUninterruptibly(settings.window());
         List<StreamPrefix> acknowledgedRows = getAcknowledgedRows(traffic);
         Instant requestTime = Instant.now();
         String backupId =
@@ -147,27 +125,5 @@ final class LoadBenchmark {
     private List<StreamPrefix> getAcknowledgedRows(Traffic traffic) {
         return Stream.concat(environment.getWrittenRows().stream(), Stream.of(traffic.getAcknowledgedPrefix()))
                 .toList();
-    }
-
-    private void recordLatencies(Traffic traffic, String window) {
-        for (RequestKind kind : RequestKind.values()) {
-            Histogram latencies = traffic.drainLatencies(kind);
-            getPooledLatencies(kind, window).add(latencies);
-            if (latencies.getTotalCount() > 0) {
-                report.addSample(kind + " p99 in " + window + " window ms", getP99Millis(latencies));
-            }
-        }
-    }
-
-    private Histogram getPooledLatencies(RequestKind kind, String window) {
-        return pooledLatencies.computeIfAbsent(kind + window, key -> new Histogram(3));
-    }
-
-    private static double getP99Millis(Histogram latencies) {
-        return latencies.getValueAtPercentile(99) / 1e6;
-    }
-
-    private void sleepForWindow() {
-        Uninterruptibles.sleepUninterruptibly(settings.window());
     }
 }

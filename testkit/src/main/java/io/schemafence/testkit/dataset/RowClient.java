@@ -5,15 +5,19 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
 import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
 import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
+import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.cql.Statement;
 import dev.failsafe.Failsafe;
 import dev.failsafe.FailsafeExecutor;
 import dev.failsafe.RetryPolicy;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
@@ -24,18 +28,21 @@ import java.util.function.LongPredicate;
 /**
  * Reads and writes generated rows at {@code QUORUM}. Every request is idempotent and retried.
  *
- * <p>The session keeps no schema metadata and prepares nothing, since both cost the driver time for each table and node.
+ * <p>The session keeps no schema metadata and prepares statements only for the busiest tables,
+ * since both cost the driver time for each table and node.
  */
 public final class RowClient implements AutoCloseable {
     private static final int WRITE_CONCURRENCY = 128;
+    private static final int PREPARED_TABLE_COUNT = 100;
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     private final ScheduledExecutorService retryExecutor = Executors.newScheduledThreadPool(2);
-    private final FailsafeExecutor<AsyncResultSet> retries = Failsafe.with(RetryPolicy.<AsyncResultSet>builder()
+    private final FailsafeExecutor<Object> retries = Failsafe.with(RetryPolicy.builder()
                     .withBackoff(Duration.ofMillis(100), Duration.ofSeconds(5))
                     .withMaxAttempts(30)
                     .build())
             .with(retryExecutor);
+    private final Map<String, CompletableFuture<PreparedStatement>> preparedStatements = new ConcurrentHashMap<>();
     private final CqlSession session;
 
     public RowClient(InetSocketAddress contactPoint) {
@@ -81,22 +88,24 @@ public final class RowClient implements AutoCloseable {
     }
 
     public CompletableFuture<AsyncResultSet> writeRow(RowStream stream, long sequence) {
-        String table = Dataset.getQualifiedName(stream.getTableIndex(sequence));
-        return executeWithRetries(SimpleStatement.newInstance(
-                "INSERT INTO " + table + " (key, stream, sequence, payload) VALUES (?, ?, ?, ?)",
+        return executeOnTable(
+                stream.getTableIndex(sequence),
+                "INSERT INTO ",
+                " (key, stream, sequence, payload) VALUES (?, ?, ?, ?)",
                 stream.getKey(sequence),
                 stream.getId(),
                 sequence,
-                stream.getPayload(sequence)));
+                stream.getPayload(sequence));
     }
 
     public CompletableFuture<AsyncResultSet> readRow(RowStream stream, long sequence) {
-        String table = Dataset.getQualifiedName(stream.getTableIndex(sequence));
-        return executeWithRetries(SimpleStatement.newInstance(
-                "SELECT payload FROM " + table + " WHERE key = ? AND stream = ? AND sequence = ?",
+        return executeOnTable(
+                stream.getTableIndex(sequence),
+                "SELECT payload FROM ",
+                " WHERE key = ? AND stream = ? AND sequence = ?",
                 stream.getKey(sequence),
                 stream.getId(),
-                sequence));
+                sequence);
     }
 
     /** Executes an idempotent statement. */
@@ -124,7 +133,18 @@ public final class RowClient implements AutoCloseable {
         } while (statement.getPagingState() != null);
     }
 
-    private CompletableFuture<AsyncResultSet> executeWithRetries(SimpleStatement statement) {
+    private CompletableFuture<AsyncResultSet> executeOnTable(
+            int tableIndex, String prefix, String suffix, Object... values) {
+        String query = prefix + Dataset.getQualifiedName(tableIndex) + suffix;
+        if (tableIndex >= PREPARED_TABLE_COUNT) {
+            return executeWithRetries(SimpleStatement.newInstance(query, values));
+        }
+        return preparedStatements
+                .computeIfAbsent(query, key -> retries.getStageAsync(() -> session.prepareAsync(query)))
+                .thenCompose(prepared -> executeWithRetries(prepared.bind(values)));
+    }
+
+    private CompletableFuture<AsyncResultSet> executeWithRetries(Statement<?> statement) {
         return session.executeAsync(statement)
                 .toCompletableFuture()
                 .exceptionallyCompose(failure -> retries.getStageAsync(() -> session.executeAsync(statement)));

@@ -52,6 +52,10 @@ public final class Ring {
         new ObjectMapper().writeValue(ringDirectory.resolve(LAYOUT_FILE).toFile(), layout);
     }
 
+    public Cli getCli() {
+        return cli;
+    }
+
     public Dataset getDataset() {
         return layout.dataset();
     }

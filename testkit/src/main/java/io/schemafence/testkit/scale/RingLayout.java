@@ -8,6 +8,7 @@ import io.schemafence.testkit.bench.TestNodes;
 import io.schemafence.testkit.cluster.NodeSettings;
 import io.schemafence.testkit.cluster.ServiceProcess;
 import io.schemafence.testkit.dataset.Dataset;
+import io.schemafence.testkit.process.JvmProfile;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -16,8 +17,15 @@ import java.util.stream.LongStream;
  * Assigns the nodes of a ring to machines, ports, racks and tokens. Node 0 is the seed, on the first machine.
  *
  * @param heap the maximum heap of each node, such as {@code 3g}
+ * @param fullSizeNodes whether nodes keep the JVM and thread pools of one-machine benchmarks, for latency measurements
  */
-public record RingLayout(List<String> machines, int nodesPerMachine, int tokensPerNode, String heap, Dataset dataset) {
+public record RingLayout(
+        List<String> machines,
+        int nodesPerMachine,
+        int tokensPerNode,
+        String heap,
+        boolean fullSizeNodes,
+        Dataset dataset) {
     private static final int MAX_NODES_PER_MACHINE = 190;
     private static final int RACK_COUNT = 3;
 
@@ -67,23 +75,26 @@ public record RingLayout(List<String> machines, int nodesPerMachine, int tokensP
                         defaults.storage() + portOffset, defaults.cql() + portOffset, defaults.jmx() + portOffset))
                 .rack("rack" + (nodeIndex % RACK_COUNT + 1))
                 .heap(heap)
-                .addJvmFlags(
-                        "-Dcassandra.approximate_time_precision_ms=100",
-                        "-Dcassandra.test.flush_local_schema_changes=false",
-                        "-Xss512k")
+                .profile(fullSizeNodes ? JvmProfile.STANDARD : JvmProfile.LIGHT)
                 .putYaml("num_tokens", tokensPerNode)
-                .putYaml("initial_token", Joiner.on(',').join(computeTokens(nodeIndex)))
-                .putYaml("concurrent_reads", 2)
-                .putYaml("concurrent_writes", 2)
-                .putYaml("native_transport_max_threads", 8)
-                .putYaml("concurrent_compactors", 1)
-                .putYaml("memtable_flush_writers", 4)
-                .putYaml("key_cache_size", "0MiB")
-                .putYaml("counter_cache_size", "0MiB")
-                .putYaml("networking_cache_size", "16MiB")
-                .putYaml("index_summary_resize_interval", null)
-                .putYaml("request_timeout", "60s")
-                .putYaml("internode_application_send_queue_reserve_global_capacity", "1536MiB");
+                .putYaml("initial_token", Joiner.on(',').join(computeTokens(nodeIndex)));
+        if (!fullSizeNodes) {
+            node.addJvmFlags(
+                            "-Dcassandra.approximate_time_precision_ms=100",
+                            "-Dcassandra.test.flush_local_schema_changes=false",
+                            "-Xss512k")
+                    .putYaml("concurrent_reads", 2)
+                    .putYaml("concurrent_writes", 2)
+                    .putYaml("native_transport_max_threads", 8)
+                    .putYaml("concurrent_compactors", 1)
+                    .putYaml("memtable_flush_writers", 4)
+                    .putYaml("key_cache_size", "0MiB")
+                    .putYaml("counter_cache_size", "0MiB")
+                    .putYaml("networking_cache_size", "16MiB")
+                    .putYaml("index_summary_resize_interval", null)
+                    .putYaml("request_timeout", "60s")
+                    .putYaml("internode_application_send_queue_reserve_global_capacity", "1536MiB");
+        }
         return (nodeIndex == 0 ? node : node.addJvmFlags("-Dschemafence.testnode.id=" + (nodeIndex + 1))).build();
     }
 }
