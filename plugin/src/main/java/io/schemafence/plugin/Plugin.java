@@ -1,5 +1,6 @@
 package io.schemafence.plugin;
 
+import com.google.protobuf.ByteString;
 import io.schemafence.plugin.ddl.BulkEntryRecorder;
 import io.schemafence.plugin.ddl.SchemaHandlers;
 import io.schemafence.plugin.metadata.PlacementLog;
@@ -58,10 +59,9 @@ public final class Plugin implements AutoCloseable {
     private void activateWhenNodeStarts() {
         try {
             NodeSupport.checkVersion();
-            while (!closed && !NodeSupport.hasStarted()) {
+            while (!closed && !(NodeSupport.hasStarted() && tryActivate())) {
                 Thread.sleep(START_POLL_MILLIS);
             }
-            activate();
         } catch (PluginException e) {
             refuseCalls(e.getCode(), String.valueOf(e.getMessage()));
         } catch (Exception | LinkageError e) {
@@ -70,26 +70,34 @@ public final class Plugin implements AutoCloseable {
         }
     }
 
-    private synchronized void activate() throws IOException {
-        if (!closed) {
-            NodeSupport.checkPartitioner();
-            registerHandlers();
-            methods.setRefusal(MethodTable::createUnimplementedError);
+    /** Returns false while the data directory is not writable, for example because its disk is full. */
+    private synchronized boolean tryActivate() {
+        if (closed) {
+            return false;
         }
+        NodeSupport.checkPartitioner();
+        try {
+            PluginDirectory directory = PluginDirectory.open();
+            registerHandlers(directory.loadFingerprint(), directory.resetSpoolDirectory(instanceId));
+        } catch (IOException e) {
+            refuseCalls(CallStatus.Code.UNAVAILABLE, "The plugin cannot write to the data directory: " + e);
+            return false;
+        }
+        methods.setRefusal(MethodTable::createUnimplementedError);
+        return true;
     }
 
-    private void registerHandlers() throws IOException {
+    private void registerHandlers(ByteString fingerprint, Path spoolDirectory) {
         SchemaConverter converter = new SchemaConverter();
-        PluginDirectory directory = PluginDirectory.open();
         PlacementLog placements = PlacementLog.start();
         resources.push(placements);
-        Snapshots snapshots = Snapshots.start(instanceId, directory.resetSpoolDirectory(), converter);
+        Snapshots snapshots = Snapshots.start(instanceId, spoolDirectory, converter);
         resources.push(snapshots);
 
         resources.push(BulkEntryRecorder.start());
         SchemaHandlers.register(methods, converter);
         snapshots.register(methods);
-        methods.register(PluginMethods.GET_NODE_STATE, new NodeStateReader(directory.loadFingerprint())::readState);
+        methods.register(PluginMethods.GET_NODE_STATE, new NodeStateReader(fingerprint)::readState);
         methods.register(PluginMethods.READ_BARRIER, request -> SchemaBarrier.readBarrier());
         methods.register(PluginMethods.CAPTURE_SCHEMA, new SchemaCapture(converter, placements)::captureSchema);
         methods.register(PluginMethods.SAMPLE_CLIENT_LATENCY, request -> ClientLatency.readSample());

@@ -12,6 +12,7 @@ import io.schemafence.protocol.plugin.PluginException;
 import io.schemafence.protocol.plugin.PluginMethods;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -107,6 +108,10 @@ public final class PluginAttacher implements AutoCloseable {
     }
 
     private long findNodeProcess() throws IOException {
+        if (InetAddress.getByName(settings.nodeAddress()).isAnyLocalAddress()) {
+            throw new IOException("address %s selects no node; set agent.listen_address to Cassandra's listen_address"
+                    .formatted(settings.nodeAddress()));
+        }
         String endpoint = settings.nodeAddress() + " port " + settings.storagePort();
         long processId = NodeProcesses.findListener(
                         new InetSocketAddress(settings.nodeAddress(), settings.storagePort()))

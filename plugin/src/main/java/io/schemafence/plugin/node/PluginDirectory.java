@@ -37,12 +37,21 @@ public final class PluginDirectory {
     }
 
     /** Returns an empty directory for temporary files, having deleted what an earlier plugin instance left there. */
-    public Path resetSpoolDirectory() throws IOException {
+    public Path resetSpoolDirectory(String instanceId) throws IOException {
         Path spoolDirectory = path.resolve("spool");
         if (Files.exists(spoolDirectory)) {
             MoreFiles.deleteRecursively(spoolDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
         }
-        return Files.createDirectory(spoolDirectory);
+        return Files.createDirectories(spoolDirectory.resolve(instanceId));
+    }
+
+    /** Only logs a failure, since the next plugin instance deletes the file. */
+    public static void deleteTemporaryFile(Path file) {
+        try {
+            Files.deleteIfExists(file);
+        } catch (IOException e) {
+            PluginThreads.logFailure("Cannot delete " + file, e);
+        }
     }
 
     /** Returns the random identity of the node's disk, which is created on first use. */

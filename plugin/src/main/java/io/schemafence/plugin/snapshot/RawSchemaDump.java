@@ -1,6 +1,7 @@
 package io.schemafence.plugin.snapshot;
 
 import io.schemafence.plugin.memtable.MemtableFlush;
+import io.schemafence.plugin.node.PluginDirectory;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.plugin.PinnedSstable;
 import io.schemafence.protocol.plugin.RawSchema;
@@ -11,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.Keyspace;
-import org.apache.cassandra.io.util.PathUtils;
 import org.apache.cassandra.io.util.WrappedDataOutputStreamPlus;
 import org.apache.cassandra.schema.SchemaConstants;
 import org.apache.cassandra.tcm.ClusterMetadata;
@@ -33,7 +33,7 @@ final class RawSchemaDump {
     RawSchema dumpSchema(Snapshot snapshot) throws Exception {
         ClusterMetadata metadata = ClusterMetadata.current();
         RawSchema.Builder result = RawSchema.newBuilder().setSchema(converter.convertSchema(metadata));
-        Path dump = Files.createTempFile(spoolDirectory, "cluster-metadata", ".bin");
+        Path dump = Files.createTempFile(Files.createDirectories(spoolDirectory), "cluster-metadata", ".bin");
         List<Pin> pins = new ArrayList<>();
         try {
             try (var output = new WrappedDataOutputStreamPlus(new BufferedOutputStream(Files.newOutputStream(dump)))) {
@@ -50,7 +50,7 @@ final class RawSchemaDump {
         } finally {
             snapshot.runAtEnd(() -> {
                 pins.forEach(Pin::release);
-                PathUtils.tryDelete(dump);
+                PluginDirectory.deleteTemporaryFile(dump);
             });
         }
         snapshot.checkActive();

@@ -1,5 +1,6 @@
 package io.schemafence.plugin.snapshot;
 
+import io.schemafence.plugin.node.PluginThreads;
 import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.CreateSnapshotRequest;
 import io.schemafence.protocol.plugin.PinnedEntry;
@@ -49,6 +50,10 @@ final class Snapshot {
     boolean isLeaseExpired() {
         return result.isDone()
                 && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - renewedAtNanos) > request.getLeaseMillis();
+    }
+
+    boolean isActive() {
+        return endReason == null;
     }
 
     /** Throws the reason for which the snapshot has ended, if it has. */
@@ -110,7 +115,18 @@ final class Snapshot {
             definitions.clear();
             endActions.forEach(Runnable::run);
             endActions.clear();
+            result.complete(PinnedSnapshot.getDefaultInstance());
         }
+    }
+
+    void fail(Throwable cause) {
+        if (endReason == null) {
+            PluginThreads.logFailure("Snapshot " + request.getAttemptId() + " failed", cause);
+        }
+        end(
+                cause instanceof PluginException e
+                        ? e
+                        : new PluginException(CallStatus.Code.INTERNAL, "The snapshot failed: " + cause, cause));
     }
 
     private <T> T requireFound(@Nullable T value, String kind, Object key) {

@@ -1,9 +1,11 @@
 package io.schemafence.plugin.snapshot;
 
 import com.google.protobuf.Empty;
+import io.schemafence.plugin.memtable.MemtableCapture;
 import io.schemafence.plugin.node.PluginDirectory;
 import io.schemafence.plugin.node.PluginThreads;
 import io.schemafence.plugin.schema.SchemaConverter;
+import io.schemafence.plugin.spool.Spool;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.CreateSnapshotRequest;
@@ -22,6 +24,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /** Serves the snapshot calls, and ends a snapshot whose lease expires or whose node runs low on disk space. */
 public final class Snapshots implements AutoCloseable {
@@ -30,14 +33,17 @@ public final class Snapshots implements AutoCloseable {
             Executors.newSingleThreadScheduledExecutor(PluginThreads.createFactory("lease"));
     private final String instanceId;
     private final SchemaConverter converter;
+    private final CaptureWorkers workers;
     private final SnapshotProcedure procedure;
     private final RawSchemaDump rawSchema;
 
     private Snapshots(String instanceId, Path spoolDirectory, SchemaConverter converter) {
         this.instanceId = instanceId;
         this.converter = converter;
-        SstablePinner sstables = new SstablePinner(new AtomicLong()::incrementAndGet);
-        procedure = new SnapshotProcedure(sstables, converter);
+        LongSupplier handles = new AtomicLong()::incrementAndGet;
+        SstablePinner sstables = new SstablePinner(handles);
+        workers = new CaptureWorkers(new MemtableCapture(new Spool(spoolDirectory), handles), sstables);
+        procedure = new SnapshotProcedure(workers, converter);
         rawSchema = new RawSchemaDump(sstables, converter, spoolDirectory);
     }
 
@@ -84,22 +90,18 @@ public final class Snapshots implements AutoCloseable {
     }
 
     private void fillSnapshot(Snapshot snapshot) {
-        PinnedSnapshot result = PinnedSnapshot.getDefaultInstance();
         try {
             if (monitor.isShutdown()) {
                 throw new PluginException(CallStatus.Code.UNAVAILABLE, "The plugin is being replaced");
             }
             endIfDiskIsLow(snapshot);
             snapshot.checkActive();
-            result = procedure.pinTables(snapshot).setInstanceId(instanceId).build();
-        } catch (PluginException e) {
-            snapshot.end(e);
-        } catch (RuntimeException | Error e) {
-            snapshot.end(new PluginException(CallStatus.Code.INTERNAL, "The snapshot failed: " + e, e));
-            throw e;
-        } finally {
+            PinnedSnapshot result =
+                    procedure.pinTables(snapshot).setInstanceId(instanceId).build();
             snapshot.renewLease();
             snapshot.getResult().complete(result);
+        } catch (RuntimeException | Error e) {
+            snapshot.fail(e);
         }
     }
 
@@ -149,21 +151,23 @@ public final class Snapshots implements AutoCloseable {
             snapshots.forEach((attemptId, snapshot) -> {
                 if (snapshot.isLeaseExpired()) {
                     endSnapshot(attemptId);
-                } else {
+                } else if (snapshot.isActive()) {
                     endIfDiskIsLow(snapshot);
                 }
             });
+            workers.removeUnusedImages();
         } catch (RuntimeException | Error e) {
             // An exception would cancel the periodic task.
             PluginThreads.logFailure("Cannot check the snapshots' leases", e);
         }
     }
 
-    private static void endIfDiskIsLow(Snapshot snapshot) {
+    private void endIfDiskIsLow(Snapshot snapshot) {
         long minimumBytes = snapshot.getRequest().getMinimumFreeBytes();
         for (Path directory : PluginDirectory.getDataDirectories()) {
             long usableBytes = directory.toFile().getUsableSpace();
             if (usableBytes < minimumBytes) {
+                workers.invalidateImages();
                 snapshot.end(new PluginException(
                         CallStatus.Code.RESOURCE_EXHAUSTED,
                         "Data directory %s has %d bytes of free space, below the minimum of %d"
@@ -182,5 +186,6 @@ public final class Snapshots implements AutoCloseable {
     public void close() {
         monitor.shutdown();
         snapshots.keySet().forEach(this::endSnapshot);
+        workers.close();
     }
 }

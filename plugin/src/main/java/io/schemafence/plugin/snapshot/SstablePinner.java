@@ -12,6 +12,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.lifecycle.SSTableSet;
+import org.apache.cassandra.db.lifecycle.View;
 import org.apache.cassandra.index.SecondaryIndexManager;
 import org.apache.cassandra.io.sstable.Component;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
@@ -39,25 +40,31 @@ final class SstablePinner {
         this.handles = handles;
     }
 
-    /** Adds to {@code pins} the complete SSTables of a table and its legacy indexes, each set as of one instant. */
-    void pinTable(ColumnFamilyStore table, List<Pin> pins) throws TimeoutException {
-        for (ColumnFamilyStore store : table.concatWithIndexes()) {
-            long deadlineNanos = System.nanoTime() + REFERENCE_TIMEOUT.toNanos();
-            while (!tryPinStore(table.metadata.id, store, pins)) {
-                if (System.nanoTime() - deadlineNanos > 0) {
-                    throw new TimeoutException(
-                            "A live SSTable stayed unavailable for " + REFERENCE_TIMEOUT.toSeconds() + " s");
-                }
-                LockSupport.parkNanos(RETRY_DELAY.toNanos());
-            }
+    /** Adds the complete SSTables of a table and its legacy indexes to {@code pins}. Returns the table's pinned view. */
+    View pinTable(ColumnFamilyStore table, List<Pin> pins) throws TimeoutException {
+        for (ColumnFamilyStore index : table.indexManager.getAllIndexColumnFamilyStores()) {
+            pinStore(table.metadata.id, index, pins);
         }
+        return pinStore(table.metadata.id, table, pins);
+    }
+
+    private View pinStore(TableId tableId, ColumnFamilyStore store, List<Pin> pins) throws TimeoutException {
+        long startNanos = System.nanoTime();
+        do {
+            View view = store.getTracker().getView();
+            if (tryPinView(tableId, store, view, pins)) {
+                return view;
+            }
+            LockSupport.parkNanos(RETRY_DELAY.toNanos());
+        } while (System.nanoTime() - startNanos < REFERENCE_TIMEOUT.toNanos());
+        throw new TimeoutException("A live SSTable stayed unavailable for " + REFERENCE_TIMEOUT.toSeconds() + " s");
     }
 
     /** Fails if a compaction has released an SSTable since the view was read. */
-    private boolean tryPinStore(TableId tableId, ColumnFamilyStore store, List<Pin> pins) {
+    private boolean tryPinView(TableId tableId, ColumnFamilyStore store, View view, List<Pin> pins) {
         String indexName = store.isIndex() ? SecondaryIndexManager.getIndexName(store) : "";
         List<Pin> storePins = pins.subList(pins.size(), pins.size());
-        for (SSTableReader sstable : store.getTracker().getView().select(SSTableSet.CANONICAL)) {
+        for (SSTableReader sstable : view.select(SSTableSet.CANONICAL)) {
             long handle = getHandle(sstable);
             Ref<SSTableReader> reference = sstable.tryRef();
             if (reference == null) {

@@ -1,0 +1,123 @@
+package io.schemafence.acceptance.plugin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import io.schemafence.acceptance.AcceptanceFixture;
+import io.schemafence.agent.attach.AttachSettings;
+import io.schemafence.agent.attach.PluginAttacher;
+import io.schemafence.protocol.plugin.PluginBuild;
+import io.schemafence.protocol.plugin.PluginMethods;
+import io.schemafence.protocol.plugin.SnapshotAttemptRequest;
+import io.schemafence.testkit.cluster.CassandraNode;
+import io.schemafence.testkit.process.Installation;
+import io.schemafence.testkit.process.Polling;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Optional;
+import java.util.jar.JarOutputStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Loads the plugin into a node that was started without it. */
+class AttachIT {
+    @RegisterExtension
+    static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
+
+    private static final Path INSTALLED_JARS =
+            Installation.getCurrent().getPluginJar().getParent();
+
+    @Test
+    void attachesAgainAfterUpgradeAndRestart() throws IOException {
+        CassandraNode node = FIXTURE.startCluster(settings -> settings.nodeCount(1)
+                        .cmsCount(1)
+                        .disableServices()
+                        .configureNodes(nodeSettings -> nodeSettings.pluginEnabled(false)))
+                .getNode(1);
+        PluginProbe plugin = new PluginProbe(node);
+        ByteString fingerprint;
+        try (PluginAttacher attacher = startAttacher(node, INSTALLED_JARS)) {
+            fingerprint = plugin.awaitReady().getNodeFingerprint();
+        }
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(node.getPluginSocket())))
+                .isEqualTo("rw-------");
+        PluginProbe.OpenSnapshot oldSnapshot = plugin.openSnapshot("*.*");
+
+        Path upgradedJars = createUpgrade();
+        String upgradedBuildId = PluginBuild.computeId(upgradedJars);
+        assertThat(getBuildId(plugin)).isNotEqualTo(upgradedBuildId);
+        try (PluginAttacher attacher = startAttacher(node, upgradedJars)) {
+            await().atMost(Polling.TIMEOUT).ignoreExceptions().until(() -> getBuildId(plugin), upgradedBuildId::equals);
+            plugin.awaitReady();
+            assertThatThrownBy(() -> plugin.client()
+                            .call(
+                                    PluginMethods.RENEW_SNAPSHOT,
+                                    SnapshotAttemptRequest.newBuilder()
+                                            .setAttemptId(oldSnapshot.attemptId())
+                                            .build()))
+                    .hasMessageContaining("does not exist");
+
+            node.kill();
+            node.start();
+
+            assertThat(plugin.awaitReady().getNodeFingerprint()).isEqualTo(fingerprint);
+            long epoch = node.getEpoch();
+            assertThat(plugin.client()
+                            .call(PluginMethods.READ_BARRIER, Empty.getDefaultInstance())
+                            .getEpoch())
+                    .isGreaterThanOrEqualTo(epoch);
+        }
+    }
+
+    @Test
+    void namesRemedyWhenAddressSelectsNoNode() throws IOException {
+        String address = FIXTURE.reserveSubnet() + ".1";
+        int port;
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getByName(address))) {
+            port = listener.getLocalPort();
+            assertThat(awaitProblem(address, port)).contains("is not Cassandra");
+            assertThat(awaitProblem("0.0.0.0", port)).contains("agent.listen_address");
+        }
+        assertThat(awaitProblem(address, port)).contains("start Cassandra");
+    }
+
+    private static String awaitProblem(String address, int port) {
+        Path socket = FIXTURE.createDirectory().resolve("plugin.sock");
+        try (PluginAttacher attacher =
+                PluginAttacher.start(new AttachSettings(address, port, socket, INSTALLED_JARS))) {
+            return await().atMost(Polling.TIMEOUT)
+                    .until(attacher::getProblem, Optional::isPresent)
+                    .orElseThrow();
+        }
+    }
+
+    private static PluginAttacher startAttacher(CassandraNode node, Path jars) {
+        return PluginAttacher.start(new AttachSettings(
+                node.getAddress(), node.getSettings().ports().storage(), node.getPluginSocket(), jars));
+    }
+
+    private static String getBuildId(PluginProbe plugin) {
+        return plugin.client()
+                .call(PluginMethods.GET_INFO, Empty.getDefaultInstance())
+                .getBuildId();
+    }
+
+    private static Path createUpgrade() throws IOException {
+        Path directory = FIXTURE.createDirectory();
+        try (Stream<Path> jars = Files.list(INSTALLED_JARS)) {
+            for (Path jar : jars.toList()) {
+                Files.copy(jar, directory.resolve(jar.getFileName()));
+            }
+        }
+        new JarOutputStream(Files.newOutputStream(directory.resolve("added.jar"))).close();
+        return directory;
+    }
+}

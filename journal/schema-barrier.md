@@ -1,0 +1,37 @@
+# The schema barrier
+
+## Problem
+
+After the last snapshot, the manager needs an epoch at or after every schema change that was acknowledged so far. A
+node's own epoch is not that: a lagging node is behind, and answers without any quorum. The barrier must also not slow or
+disturb schema changes, and must fail when no CMS quorum exists, because that is what makes a backup `data_only`.
+
+## Options
+
+All figures are from an earlier spike on 5 nodes with a 3-member CMS and 10 to 20 schema changes a second. The rejected
+options were not built again here.
+
+| Barrier | Stale results on a lagging node | Effect on schema changes | Verdict |
+| --- | --- | --- | --- |
+| `fetchLogFromCMS(local epoch)` | 252 of 252 | | Not a barrier. It returns at once, even without a quorum |
+| A: `SERIAL` reads of the next epoch until one is absent | 0 of 654 | In a tight loop, 21 of 245 statements were committed twice. With 5 loops 39 of 93, and p99 rose from at most 186 ms to 1,353 ms | Rejected. It also stops at a gap in the epochs: it returned 10 when the true epoch was 1,014 |
+| B: `fetchLogAndWait` | 0 of 590 | None seen | Rejected. It is a quorum read despite its `SERIAL` label, and on a non-member it was still blocked 25 s into a 10 s deadline |
+| C: the newest epoch at `QUORUM` | 0 of 710 | | Rejected. It succeeded with 2 of 3 members stopped while the CMS was shrinking |
+| **D: C, then that entry at `SERIAL`** | 0 of 838 | No duplicate in 140 statements under 5 tight loops; p99 126 ms | **Chosen.** 9 ms on an idle cluster, about 30 ms under schema changes |
+
+A looks like the textbook answer, a linearizable read of the end of the log. But a Paxos read of an undecided partition
+supersedes the ballot of whoever is appending there. The appender times out and executes its statement again at the next
+epoch. D reads only a decided partition, so it competes with nobody. Its freshness comes from quorum intersection, and
+its `SERIAL` read shows that a Paxos majority is alive.
+
+## Limits of D, and what covers them
+
+| Limit | Measure |
+| --- | --- |
+| It can miss a change whose commit reached one replica only | The schema is captured at the maximum of the barrier's and all snapshots' epochs |
+| During a CMS reconfiguration, `QUORUM` is sized from a replication factor that the members do not match yet | The barrier fails if the local metadata shows a reconfiguration. A lagging node may not know of one, so the captured metadata reports it too |
+| The range read can choose an unresponsive member and wait 10 s | The plugin makes one attempt, and the manager repeats it through other nodes |
+| After an upgrade from 5.0 there is no log | An epoch below 1 fails with the name of the command that creates it |
+
+Waiting for the local node to reach the barrier's epoch polls every 2 ms, and asks a live CMS member for the log after
+50 ms and then each second. Cassandra's `awaitAtLeast` used 0.75 of a core in the spike, and has no overall timeout.

@@ -1,0 +1,44 @@
+package io.schemafence.plugin.memtable;
+
+import io.schemafence.plugin.spool.SpoolRegion;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.cassandra.db.ColumnFamilyStore;
+import org.apache.cassandra.db.SerializationHeader;
+
+/**
+ * The images that together hold a memtable's first {@code operationCount} operations. It has no reference to the
+ * memtable, whose memory is therefore reclaimed as usual.
+ *
+ * @param header the header under which the row hashes were computed
+ * @param contentBytes the size that a single image of the content would have
+ */
+record CapturedMemtable(
+        ColumnFamilyStore store,
+        long operationCount,
+        List<MemtableImage> images,
+        SerializationHeader header,
+        SpoolRegion rowHashes,
+        long contentBytes) {
+    private static final int MAXIMUM_IMAGE_COUNT = 24;
+    /** Below this, another image's header and manifest entry outweigh the rows that it omits. */
+    private static final long MINIMUM_INCREMENTAL_BYTES = 1024;
+
+    /** Returns whether the next capture should add an image of the changed rows instead of replacing all images. */
+    boolean isWorthExtending() {
+        long imageBytes =
+                images.stream().mapToLong(image -> image.region().getLength()).sum();
+        return images.size() < MAXIMUM_IMAGE_COUNT
+                && contentBytes >= MINIMUM_INCREMENTAL_BYTES
+                && imageBytes < 2 * contentBytes;
+    }
+
+    Stream<SpoolRegion> streamRegions() {
+        return Stream.concat(Stream.of(rowHashes), images.stream().map(MemtableImage::region));
+    }
+
+    List<MemtableImage> retainImages() {
+        images.forEach(image -> image.region().retain());
+        return images;
+    }
+}

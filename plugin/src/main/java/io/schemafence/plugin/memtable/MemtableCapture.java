@@ -1,0 +1,105 @@
+package io.schemafence.plugin.memtable;
+
+import io.schemafence.plugin.spool.Spool;
+import io.schemafence.plugin.spool.SpoolRegion;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.apache.cassandra.db.ColumnFamilyStore;
+import org.apache.cassandra.db.memtable.Memtable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Captures memtables in place, and keeps their images until they are flushed, so that the next capture writes only the
+ * changed rows. Different tables may be captured concurrently, but not while images are being removed.
+ */
+public final class MemtableCapture {
+    /** Bounds the heap that descriptions take. Above it, a changed memtable is reduced to one image. */
+    private static final int MAXIMUM_IMAGE_COUNT = 40_000;
+
+    private final Map<Long, CapturedMemtable> capturesByMemtableId = new ConcurrentHashMap<>();
+    private final AtomicInteger imageCount = new AtomicInteger();
+    private final Spool spool;
+    private final LongSupplier handles;
+
+    public MemtableCapture(Spool spool, LongSupplier handles) {
+        this.spool = spool;
+        this.handles = handles;
+    }
+
+    public CaptureOutput openOutput() {
+        return new CaptureOutput(spool);
+    }
+
+    /**
+     * Passes retained images to {@code consumer}. Afterwards each write applied before the call is in one of them or in
+     * an SSTable, whether or not its memtable was already being flushed.
+     *
+     * @param cancellationCheck called often; it stops the capture by throwing
+     */
+    public void captureTable(
+            ColumnFamilyStore store, CaptureOutput output, Runnable cancellationCheck, Consumer<MemtableImage> consumer)
+            throws IOException {
+        for (Memtable memtable : store.getTracker().getView().getAllMemtables()) {
+            long operationCount = memtable.operationCount();
+            CapturedMemtable previous = capturesByMemtableId.get(memtable.getMemtableId());
+            if (previous != null && previous.operationCount() == operationCount) {
+                previous.retainImages().forEach(consumer);
+            } else if (operationCount > 0) {
+                scanMemtable(store, memtable, previous, output, cancellationCheck)
+                        .forEach(consumer);
+            }
+        }
+    }
+
+    private List<MemtableImage> scanMemtable(
+            ColumnFamilyStore store,
+            Memtable memtable,
+            @Nullable CapturedMemtable previous,
+            CaptureOutput output,
+            Runnable cancellationCheck)
+            throws IOException {
+        boolean extend = previous != null && previous.isWorthExtending() && imageCount.get() < MAXIMUM_IMAGE_COUNT;
+        CapturedMemtable capture;
+        try (MemtableGuard guard = new MemtableGuard(store, memtable, cancellationCheck)) {
+            guard.acquire();
+            capture = new MemtableScan(store, memtable, guard, output, handles).captureRows(extend ? previous : null);
+        } catch (MemtableGuard.MemtableRemovedException e) {
+            return List.of();
+        }
+        removeCapture(memtable.getMemtableId());
+        capturesByMemtableId.put(memtable.getMemtableId(), capture);
+        imageCount.addAndGet(capture.images().size());
+        return capture.retainImages();
+    }
+
+    /** Removes the images of flushed memtables, and those that keep mostly dead spool files from being deleted. */
+    public void removeObsoleteImages() {
+        if (spool.hasMissingFile()) {
+            removeAllImages();
+        }
+        boolean compact = spool.needsCompaction();
+        capturesByMemtableId.forEach((memtableId, capture) -> {
+            if (!MemtableGuard.containsMemtable(capture.store().getTracker().getView(), memtableId)
+                    || (compact && capture.streamRegions().anyMatch(SpoolRegion::isInSparseFile))) {
+                removeCapture(memtableId);
+            }
+        });
+    }
+
+    public void removeAllImages() {
+        capturesByMemtableId.keySet().forEach(this::removeCapture);
+    }
+
+    private void removeCapture(long memtableId) {
+        CapturedMemtable capture = capturesByMemtableId.remove(memtableId);
+        if (capture != null) {
+            imageCount.addAndGet(-capture.images().size());
+            capture.streamRegions().forEach(SpoolRegion::release);
+        }
+    }
+}

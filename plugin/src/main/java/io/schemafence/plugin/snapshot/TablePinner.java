@@ -1,0 +1,109 @@
+package io.schemafence.plugin.snapshot;
+
+import io.schemafence.plugin.memtable.CaptureOutput;
+import io.schemafence.plugin.memtable.MemtableCapture;
+import io.schemafence.plugin.memtable.MemtableFlush;
+import io.schemafence.protocol.plugin.CallStatus;
+import io.schemafence.protocol.plugin.PluginException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.apache.cassandra.db.ColumnFamilyStore;
+import org.apache.cassandra.db.Keyspace;
+import org.apache.cassandra.db.lifecycle.View;
+import org.apache.cassandra.schema.DistributedSchema;
+import org.apache.cassandra.schema.KeyspaceMetadata;
+import org.apache.cassandra.schema.TableId;
+import org.apache.cassandra.schema.TableMetadata;
+import org.apache.cassandra.tcm.ClusterMetadata;
+import org.jspecify.annotations.Nullable;
+
+/** Adds one table's memtables, SSTables and definition to a snapshot. */
+final class TablePinner {
+    /**
+     * If positive, this many tables are flushed at a time instead of being captured in place, so that a backup holds
+     * only SSTables. It is slower and delays schema changes: set it only to repeat the comparison in
+     * journal/memtable-capture.md.
+     */
+    static final int FLUSH_THREAD_COUNT = Integer.getInteger("schemafence.flush_thread_count", 0);
+
+    private final MemtableCapture memtables;
+    private final SstablePinner sstables;
+
+    TablePinner(MemtableCapture memtables, SstablePinner sstables) {
+        this.memtables = memtables;
+        this.sstables = sstables;
+    }
+
+    /** Returns false if the table is being dropped, in which case a part of its data may already be gone. */
+    boolean pinTable(Snapshot snapshot, TableMetadata table, CaptureOutput output) {
+        List<Pin> pins = new ArrayList<>();
+        try {
+            ColumnFamilyStore store = findStore(table.keyspace, table.id);
+            if (store == null) {
+                return false;
+            }
+            pinData(snapshot, store, output, pins);
+            // Read after the pins, the definition describes every column that they hold.
+            DistributedSchema schema = ClusterMetadata.current().schema;
+            TableMetadata definition = schema.getTableMetadata(table.id);
+            if (definition == null) {
+                return false;
+            }
+            KeyspaceMetadata keyspace = schema.getKeyspaceMetadata(table.keyspace);
+            if (!existsAfterRunningTruncation(keyspace, definition)) {
+                return false;
+            }
+            snapshot.addTable(new Snapshot.PinnedDefinition(keyspace, definition), pins);
+            return true;
+        } catch (Exception | AssertionError e) {
+            snapshot.checkActive();
+            if (findStore(table.keyspace, table.id) == null) {
+                return false;
+            }
+            throw new PluginException(CallStatus.Code.INTERNAL, "Cannot snapshot table " + table + ": " + e, e);
+        } finally {
+            pins.forEach(Pin::release);
+        }
+    }
+
+    /**
+     * TRUNCATE discards SSTables and then saves its record, both under the base table's monitor. Waiting for that
+     * monitor ensures that a snapshot which saw the discard ends only once the record can be read.
+     */
+    private static boolean existsAfterRunningTruncation(KeyspaceMetadata keyspace, TableMetadata table) {
+        TableId baseTableId =
+                keyspace.views.get(table.name).map(view -> view.baseTableId).orElse(table.id);
+        ColumnFamilyStore baseStore = findStore(table.keyspace, baseTableId);
+        if (baseStore == null) {
+            return false;
+        }
+        synchronized (baseStore) {
+            return findStore(table.keyspace, table.id) != null;
+        }
+    }
+
+    /** Memtables come first, because rows move from them to SSTables and never back. */
+    private void pinData(Snapshot snapshot, ColumnFamilyStore store, CaptureOutput output, List<Pin> pins)
+            throws Exception {
+        if (FLUSH_THREAD_COUNT > 0) {
+            MemtableFlush.flushTable(store);
+        } else {
+            memtables.captureTable(
+                    store, output, snapshot::checkActive, image -> pins.add(new ImagePin(store.metadata.id, image)));
+        }
+        View view = sstables.pinTable(store, pins);
+        // After a flush, a compaction can purge a tombstone that shadows rows of the image.
+        for (Iterator<Pin> iterator = pins.iterator(); iterator.hasNext(); ) {
+            if (iterator.next() instanceof ImagePin pin && !pin.image().belongsTo(view)) {
+                iterator.remove();
+                pin.release();
+            }
+        }
+    }
+
+    private static @Nullable ColumnFamilyStore findStore(String keyspaceName, TableId tableId) {
+        Keyspace keyspace = ClusterMetadata.current().schema.getKeyspace(keyspaceName);
+        return keyspace == null ? null : keyspace.getIfExists(tableId);
+    }
+}
