@@ -11,6 +11,7 @@ import io.schemafence.protocol.format.PackIndex;
 import io.schemafence.repository.manifest.NumberedKey;
 import io.schemafence.repository.manifest.ObjectListing;
 import io.schemafence.repository.pack.Blobs;
+import io.schemafence.repository.pack.Extents;
 import io.schemafence.repository.pack.PackIndexes;
 import io.schemafence.repository.store.CorruptObjectException;
 import io.schemafence.repository.store.ObjectNotFoundException;
@@ -88,9 +89,7 @@ final class ResumableExtents {
             NumberedKey pack = packs.get((int) (sortedSlots[i] & PACK_INDEX_MASK));
             Extent extent = parsedIndexes.getUnchecked(pack).get(position);
             if (extent != null) {
-                return Optional.of(extent.toBuilder()
-                        .setBlob(extent.getBlob().toBuilder().setKey(pack.toString()))
-                        .build());
+                return Optional.of(Extents.withKey(extent, pack.toString()));
             }
         }
         return Optional.empty();

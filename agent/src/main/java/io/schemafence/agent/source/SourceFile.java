@@ -2,6 +2,7 @@ package io.schemafence.agent.source;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
 
@@ -30,6 +31,10 @@ public record SourceFile(
 
     /** Returns whether the file still is the version that {@link #fingerprint} identifies. */
     public boolean isUnchanged() throws IOException {
-        return version.isEmpty() || version.get().equals(FileVersion.read(path));
+        try {
+            return version.isEmpty() || version.get().equals(FileVersion.read(path));
+        } catch (NoSuchFileException e) {
+            return false;
+        }
     }
 }

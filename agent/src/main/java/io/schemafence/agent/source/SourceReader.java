@@ -34,42 +34,42 @@ public final class SourceReader {
     private @Nullable Path pathWithoutDirectIo;
 
     /**
-     * Reads {@code length} bytes of {@code file} into the start of {@code target}.
+     * Returns {@code length} bytes of {@code file} in a direct buffer, which is valid until the next call.
      *
      * @param offset a multiple of {@link #MAX_READ_BYTES}
      * @throws EOFException if the file has become shorter
      */
-    public void readFully(SourceFile file, long offset, byte[] target, int length) throws IOException {
+    public ByteBuffer readBlock(SourceFile file, long offset, int length) throws IOException {
         if (file.size() >= MIN_DIRECT_FILE_BYTES
                 && file.version().isPresent()
                 && !file.path().equals(pathWithoutDirectIo)) {
             try {
-                readDirect(file.path(), offset, target, length);
-                return;
+                return readDirect(file.path(), offset, length);
             } catch (IOException | UnsupportedOperationException e) {
                 // tmpfs and some network file systems refuse direct I/O. A real read error recurs below.
                 LOG.debug("Direct I/O on {} failed", file.path(), e);
-                pathWithoutDirectIo = file.path();
+                pathWithoutDirectIo = Thread.currentThread().isInterrupted() ? null : file.path();
             }
         }
         try (FileChannel channel = FileChannel.open(file.path())) {
-            ByteBuffer buffer = ByteBuffer.wrap(target, 0, length);
+            ByteBuffer buffer = alignedBuffer.get().clear().limit(length);
             while (buffer.hasRemaining()) {
                 if (channel.read(buffer, file.offset() + offset + buffer.position()) < 0) {
                     throw new EOFException(
                             file.path() + " is shorter than " + (file.offset() + file.size()) + " bytes");
                 }
             }
+            return buffer.flip();
         }
     }
 
-    private void readDirect(Path path, long offset, byte[] target, int length) throws IOException {
+    private ByteBuffer readDirect(Path path, long offset, int length) throws IOException {
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ, ExtendedOpenOption.DIRECT)) {
             ByteBuffer buffer = alignedBuffer.get().clear().limit(MAX_READ_BYTES);
             if (channel.read(buffer, offset) < length) {
                 throw new EOFException("short direct read at offset " + offset);
             }
-            buffer.get(0, target, 0, length);
+            return buffer.flip().limit(length);
         }
     }
 }

@@ -78,8 +78,10 @@ final class ChangeDetector {
 
     private void matchEntry(SourceEntry entry) {
         Fingerprint fingerprint = entry.computeFingerprint();
-        knownHandles.put(entry.handle(), fingerprint);
         Optional<StoredEntry> stored = reuseIndex.findEntry(fingerprint);
+        knownHandles.put(
+                entry.handle(),
+                stored.map(found -> found.getSummary().fingerprint()).orElse(fingerprint));
         if (stored.isPresent()) {
             storedEntries.put(entry.handle(), stored.get());
             return;

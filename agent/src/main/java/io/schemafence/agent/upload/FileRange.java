@@ -3,6 +3,9 @@ package io.schemafence.agent.upload;
 import io.schemafence.agent.source.SourceFile;
 import io.schemafence.agent.source.SourceReader;
 import io.schemafence.protocol.format.DataEntry;
+import io.schemafence.protocol.format.Extent;
+import io.schemafence.protocol.format.PackIndex;
+import io.schemafence.protocol.format.PackedExtent;
 import io.schemafence.repository.pack.Extents;
 
 /** The part of a source file that becomes one extent. */
@@ -25,6 +28,21 @@ record FileRange(PendingEntry entry, int fileIndex, long offset, int length) {
 
     SourceFile getFile() {
         return entry.getSource().files().get(fileIndex);
+    }
+
+    /** Returns a {@link PackIndex} with this range only. Several of them, concatenated, parse as one. */
+    byte[] serializeIndexEntry(Extent extent) {
+        return PackIndex.newBuilder()
+                .addExtents(PackedExtent.newBuilder()
+                        .setFingerprint(getFile().fingerprint().toBytes())
+                        .setFileOffset(offset)
+                        .setExtent(extent))
+                .build()
+                .toByteArray();
+    }
+
+    void addToEntry(String packKey, Extent extent) {
+        entry.addExtent(fileIndex, offset, Extents.withKey(extent, packKey));
     }
 
     boolean fillsPack() {

@@ -1,10 +1,6 @@
 package io.schemafence.agent.upload;
 
-import com.google.protobuf.ByteString;
-import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.Extent;
-import io.schemafence.protocol.format.PackIndex;
-import io.schemafence.protocol.format.PackedExtent;
 import io.schemafence.repository.pack.Blobs;
 import io.schemafence.repository.pack.PackIndexes;
 import io.schemafence.repository.store.ObjectContent;
@@ -20,7 +16,7 @@ final class PackBuffer {
     private final List<byte[]> pages = new ArrayList<>();
     private final List<PendingEntry.Pin> pins = new ArrayList<>();
 
-    /** Concatenated messages parse as one, so the index is kept in its compact serialized form. */
+    /** Much smaller than the parsed form. */
     private final ByteArrayOutputStream serializedIndex = new ByteArrayOutputStream();
 
     private int length;
@@ -32,39 +28,27 @@ final class PackBuffer {
         this.pagePool = pagePool;
     }
 
-    /** Appends the first {@code count} of {@code bytes} to the current extent. */
-    void appendBytes(byte[] bytes, int count) {
-        int copied = 0;
-        while (copied < count) {
+    /** Appends to the current extent. */
+    void appendBytes(ByteBuffer bytes) {
+        while (bytes.hasRemaining()) {
             int pageOffset = length % PagePool.PAGE_BYTES;
             if (pageOffset == 0) {
                 pages.add(pagePool.acquirePage());
             }
-            int step = Math.min(count - copied, PagePool.PAGE_BYTES - pageOffset);
-            System.arraycopy(bytes, copied, pages.get(pages.size() - 1), pageOffset, step);
-            copied += step;
+            int step = Math.min(bytes.remaining(), PagePool.PAGE_BYTES - pageOffset);
+            bytes.get(pages.get(pages.size() - 1), pageOffset, step);
             length += step;
         }
     }
 
     /** Ends the current extent, which holds {@code range}, and adds it to the range's entry. */
-    void finishExtent(FileRange range, Extent.Builder extent, ByteString sha256) {
-        BlobReference.Builder blob = BlobReference.newBuilder()
-                .setOffset(extentOffset)
-                .setLength(length - extentOffset)
-                .setSha256(sha256);
-        serializedIndex.writeBytes(PackIndex.newBuilder()
-                .addExtents(PackedExtent.newBuilder()
-                        .setFingerprint(range.getFile().fingerprint().toBytes())
-                        .setFileOffset(range.offset())
-                        .setExtent(extent.setBlob(blob)))
-                .build()
-                .toByteArray());
+    void finishExtent(FileRange range, Extent extent) {
+        Extent placed = extent.toBuilder()
+                .setBlob(extent.getBlob().toBuilder().setOffset(extentOffset))
+                .build();
+        serializedIndex.writeBytes(range.serializeIndexEntry(placed));
+        range.addToEntry(key, placed);
         PendingEntry entry = range.entry();
-        entry.addExtent(
-                range.fileIndex(),
-                range.offset(),
-                extent.setBlob(blob.setKey(key)).build());
         entry.getPin().addReference();
         pins.add(entry.getPin());
         repackedBytes += entry.isRepacked() ? length - extentOffset : 0;

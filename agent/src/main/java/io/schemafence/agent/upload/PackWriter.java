@@ -1,8 +1,11 @@
 package io.schemafence.agent.upload;
 
 import io.schemafence.agent.rate.Throttle;
+import io.schemafence.protocol.format.Extent;
+import io.schemafence.repository.pack.Blobs;
 import io.schemafence.repository.pack.Extents;
 import io.schemafence.repository.store.ObjectContent;
+import io.schemafence.repository.store.StoreException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -32,7 +35,7 @@ final class PackWriter {
     private @Nullable PackBuffer sharedPack;
     private int sharedPackCount;
 
-    /** {@code storedListener} receives one pin for each extent of a pack, once the pack is stored. */
+    /** {@code storedListener} receives one pin for each extent of a buffered pack, once the pack is stored. */
     PackWriter(
             UploadResources resources,
             KeySeries keys,
@@ -48,58 +51,89 @@ final class PackWriter {
 
     /** Adds the extent of {@code range} to its entry, unless the file changed. It is stored by {@link #flush} at the latest. */
     void writeRange(FileRange range, ExtentEncoder encoder) throws IOException, InterruptedException {
-        Optional<PackBuffer> fullPack =
-                range.fillsPack() ? fillDedicatedPack(range, encoder) : appendToSharedPack(range, encoder);
+        if (!range.fillsPack()) {
+            appendToSharedPack(range, encoder);
+        } else if (throttle.isSlow()) {
+            bufferDedicatedPack(range, encoder);
+        } else {
+            streamDedicatedPack(range, encoder);
+        }
         counters.pendingBytes().addAndGet(-range.length());
-        fullPack.ifPresent(this::storePack);
     }
 
-    /** Stores the pack that is partly filled. */
-    void flush() {
-        detachSharedPack().ifPresent(this::storePack);
-    }
-
-    private Optional<PackBuffer> fillDedicatedPack(FileRange range, ExtentEncoder encoder)
-            throws IOException, InterruptedException {
-        // Workers that shared a low rate would finish their packs together and send them in one burst.
-        int permitCount = throttle.isSlow() ? 1 : 0;
-        sequentialRead.acquire(permitCount);
-        try {
-            PackBuffer pack = new PackBuffer(keys.createKey(), resources.pagePool());
-            return encoder.encodeRange(range, throttle, pack::appendBytes).map(encoded -> {
-                pack.finishExtent(range, encoded.extent(), encoded.sha256());
-                return pack;
-            });
-        } finally {
-            sequentialRead.release(permitCount);
+    /** Stores the pack that is partly filled. No range may be written concurrently. */
+    synchronized void flush() {
+        if (sharedPack != null) {
+            storePack(sharedPack);
+            sharedPack = null;
         }
     }
 
-    private Optional<PackBuffer> appendToSharedPack(FileRange range, ExtentEncoder encoder)
-            throws IOException, InterruptedException {
-        List<ByteBuffer> storedBytes = new ArrayList<>(1);
-        return encoder.encodeRange(range, throttle, (bytes, count) -> storedBytes.add(ByteBuffer.wrap(bytes, 0, count)))
-                .flatMap(encoded -> appendExtent(range, encoded, storedBytes.get(0)));
+    private void streamDedicatedPack(FileRange range, ExtentEncoder encoder) throws IOException, InterruptedException {
+        throttle.acquireRead(range.length());
+        String key = keys.createKey();
+        try (StreamedPack pack = new StreamedPack(range, encoder.getReader())) {
+            resources.store().put(key, pack);
+            resources
+                    .reuseIndexLoader()
+                    .cachePackIndex(key, Blobs.compress(range.serializeIndexEntry(pack.getExtent())));
+            range.addToEntry(key, pack.getExtent());
+            (range.entry().isRepacked() ? counters.repackedBytes() : counters.uploadedBytes())
+                    .addAndGet(pack.getLength());
+        } catch (StoreException e) {
+            if (range.getFile().isUnchanged()) {
+                throw e;
+            }
+        }
     }
 
-    private synchronized Optional<PackBuffer> appendExtent(
-            FileRange range, ExtentEncoder.EncodedExtent encoded, ByteBuffer storedBytes) {
+    /** A request that waited for a slow read would time out, or be hedged. */
+    private void bufferDedicatedPack(FileRange range, ExtentEncoder encoder) throws IOException, InterruptedException {
+        try (PagePool.Reservation reservation = resources.pagePool().reservePack()) {
+            PackBuffer pack = new PackBuffer(keys.createKey(), resources.pagePool());
+            Optional<Extent> extent;
+            // Workers that shared a low rate would finish their packs together and send them in one burst.
+            sequentialRead.acquire();
+            try {
+                extent = encoder.encodeRange(range, throttle, pack::appendBytes);
+            } finally {
+                sequentialRead.release();
+            }
+            if (extent.isPresent()) {
+                pack.finishExtent(range, extent.get());
+                storePack(pack);
+            }
+        }
+    }
+
+    private void appendToSharedPack(FileRange range, ExtentEncoder encoder) throws IOException, InterruptedException {
+        List<ByteBuffer> storedBytes = new ArrayList<>(1);
+        Optional<Extent> extent = encoder.encodeRange(range, throttle, storedBytes::add);
+        Optional<FullPack> full =
+                extent.isPresent() ? appendExtent(range, extent.get(), storedBytes.get(0)) : Optional.empty();
+        if (full.isPresent()) {
+            try (PagePool.Reservation reservation = full.get().reservation()) {
+                storePack(full.get().pack());
+            }
+        }
+    }
+
+    /** Waits for the reservation with the lock held, so that no worker starts another pack meanwhile. */
+    private synchronized Optional<FullPack> appendExtent(FileRange range, Extent extent, ByteBuffer storedBytes)
+            throws InterruptedException {
         if (sharedPack == null) {
             sharedPack = new PackBuffer(keys.createKey(), resources.pagePool());
             sharedPackCount++;
         }
-        sharedPack.appendBytes(storedBytes.array(), storedBytes.arrayOffset() + storedBytes.limit());
-        sharedPack.finishExtent(range, encoded.extent(), encoded.sha256());
+        sharedPack.appendBytes(storedBytes);
+        sharedPack.finishExtent(range, extent);
         int targetLength = sharedPackCount <= EARLY_PACK_COUNT ? EARLY_PACK_BYTES : Extents.MAX_LENGTH;
-        boolean full =
-                sharedPack.getLength() >= targetLength || sharedPack.getPins().size() >= MAX_EXTENT_COUNT;
-        return full ? detachSharedPack() : Optional.empty();
-    }
-
-    private synchronized Optional<PackBuffer> detachSharedPack() {
-        Optional<PackBuffer> pack = Optional.ofNullable(sharedPack);
+        if (sharedPack.getLength() < targetLength && sharedPack.getPins().size() < MAX_EXTENT_COUNT) {
+            return Optional.empty();
+        }
+        FullPack full = new FullPack(sharedPack, resources.pagePool().reservePack());
         sharedPack = null;
-        return pack;
+        return Optional.of(full);
     }
 
     private void storePack(PackBuffer pack) {
@@ -113,4 +147,6 @@ final class PackWriter {
         counters.uploadedBytes().addAndGet(content.getLength() - repackedBytes);
         storedListener.accept(pack.getPins());
     }
+
+    private record FullPack(PackBuffer pack, PagePool.Reservation reservation) {}
 }

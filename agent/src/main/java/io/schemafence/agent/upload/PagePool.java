@@ -4,11 +4,43 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
 
-/** Recycles the pages of pack buffers. The number of upload workers bounds how many are in use. Thread-safe. */
+/** Recycles the pages of pack buffers, and bounds the number of full packs in memory. Thread-safe. */
 final class PagePool {
     static final int PAGE_BYTES = 256 << 10;
 
+    private static final int MAX_PACK_COUNT = 4;
+
+    /** The index of this many entries takes about as much memory as a pack. */
+    private static final int ENTRIES_PER_PACK_BUFFER = 30_000;
+
     private final Deque<byte[]> freePages = new ConcurrentLinkedDeque<>();
+
+    private int reservedPackCount;
+    private int maxPackCount = MAX_PACK_COUNT;
+
+    /** The right to hold one full pack. */
+    interface Reservation extends AutoCloseable {
+        @Override
+        void close();
+    }
+
+    /** Leaves room in the heap for the index of a node with {@code entryCount} entries. */
+    synchronized void adaptToEntryCount(int entryCount) {
+        maxPackCount = entryCount < ENTRIES_PER_PACK_BUFFER ? MAX_PACK_COUNT : MAX_PACK_COUNT / 2;
+    }
+
+    synchronized Reservation reservePack() throws InterruptedException {
+        while (reservedPackCount >= maxPackCount) {
+            wait();
+        }
+        reservedPackCount++;
+        return this::endReservation;
+    }
+
+    private synchronized void endReservation() {
+        reservedPackCount--;
+        notifyAll();
+    }
 
     byte[] acquirePage() {
         byte[] page = freePages.pollLast();

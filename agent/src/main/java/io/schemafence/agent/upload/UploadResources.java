@@ -3,7 +3,7 @@ package io.schemafence.agent.upload;
 import io.schemafence.agent.reuse.ReuseIndexLoader;
 import io.schemafence.agent.reuse.SegmentCache;
 import io.schemafence.repository.store.ObjectStore;
-import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.BlockingDeque;
 
 /** What all uploads of one agent share. */
 record UploadResources(
@@ -11,4 +11,4 @@ record UploadResources(
         SegmentCache segmentCache,
         ReuseIndexLoader reuseIndexLoader,
         PagePool pagePool,
-        BlockingQueue<ExtentEncoder> encoders) {}
+        BlockingDeque<ExtentEncoder> encoders) {}

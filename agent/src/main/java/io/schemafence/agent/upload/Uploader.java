@@ -14,15 +14,15 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingDeque;
 import java.util.stream.Stream;
 
 /** Stores snapshots of one node incrementally, within fixed buffers. Thread-safe. */
 public final class Uploader {
-    /** Each worker holds at most one pack of about 16 MiB. */
-    private static final int WORKER_COUNT = 6;
+    /** The number of concurrent requests for large files. Each worker has 2 MiB of direct buffers. */
+    private static final int WORKER_COUNT = 8;
 
     private final UploadResources resources;
     private String handleScope = "";
@@ -35,8 +35,8 @@ public final class Uploader {
                 store, segmentCache, new LocalCache(cacheDirectory.resolve("pack-indexes")), executor);
         List<ExtentEncoder> encoders =
                 Stream.generate(ExtentEncoder::new).limit(WORKER_COUNT).toList();
-        resources = new UploadResources(
-                store, segmentCache, loader, new PagePool(), new ArrayBlockingQueue<>(WORKER_COUNT, true, encoders));
+        resources =
+                new UploadResources(store, segmentCache, loader, new PagePool(), new LinkedBlockingDeque<>(encoders));
     }
 
     /** Reads what the repository holds. This needs no snapshot, so it can run while one is taken. */
@@ -55,6 +55,7 @@ public final class Uploader {
             Throttle throttle,
             UploadCounters counters)
             throws IOException, InterruptedException {
+        resources.pagePool().adaptToEntryCount(snapshot.listHandles().size());
         ObjectListing listing = reuseIndex.getListing();
         counters.uploadedBytes()
                 .set(listing.streamKeys(scope.getOwnPrefix())

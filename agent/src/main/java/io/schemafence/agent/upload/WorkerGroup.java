@@ -3,7 +3,7 @@ package io.schemafence.agent.upload;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.io.IOException;
-import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicReference;
  * all uploads together. Only the thread that created the group may call it.
  */
 final class WorkerGroup implements AutoCloseable {
-    private final BlockingQueue<ExtentEncoder> encoders;
+    private final BlockingDeque<ExtentEncoder> encoders;
     private final ExecutorService threads = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
             .setNameFormat("upload-%d")
             .setDaemon(true)
@@ -27,7 +27,7 @@ final class WorkerGroup implements AutoCloseable {
         void run(ExtentEncoder encoder) throws IOException, InterruptedException;
     }
 
-    WorkerGroup(BlockingQueue<ExtentEncoder> encoders) {
+    WorkerGroup(BlockingDeque<ExtentEncoder> encoders) {
         this.encoders = encoders;
     }
 
@@ -42,7 +42,8 @@ final class WorkerGroup implements AutoCloseable {
             } catch (Throwable e) {
                 firstFailure.compareAndSet(null, e);
             } finally {
-                encoders.add(encoder);
+                // An encoder allocates its buffers at its first use, so the most recent one is preferred.
+                encoders.addFirst(encoder);
                 finishedTasks.release();
             }
         });

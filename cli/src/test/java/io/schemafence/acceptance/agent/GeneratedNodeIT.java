@@ -92,7 +92,7 @@ class GeneratedNodeIT {
         agent = cluster.getAgent(1);
         // The launcher's limits, under which a memory leak or an unbounded structure ends the process.
         agent.addJvmFlags(
-                "-Xmx224m",
+                "-Xmx200m",
                 "-Xms32m",
                 "-Xmn24m",
                 "-XX:+UseSerialGC",

@@ -17,6 +17,13 @@ public final class Extents {
                 : Math.toIntExact(extent.getBlob().getLength());
     }
 
+    /** Completes an extent of a pack's own index, which has no key. */
+    public static Extent withKey(Extent extent, String packKey) {
+        return extent.toBuilder()
+                .setBlob(extent.getBlob().toBuilder().setKey(packKey))
+                .build();
+    }
+
     /** Returns the offset in the object of the first byte after {@code blob}. */
     public static long getEndOffset(BlobReference blob) {
         return blob.getOffset() + blob.getLength();
