@@ -14,6 +14,7 @@ import io.schemafence.testkit.s3.S3Server;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -30,12 +31,16 @@ class FaultCampaignIT {
         CampaignSettings campaign = new CampaignSettings(
                 Long.getLong("campaign.seed", 1),
                 Integer.getInteger("campaign.faults", 8),
-                Duration.ofSeconds(Long.getLong("campaign.fault.seconds", 8)));
+                Duration.ofSeconds(Long.getLong("campaign.fault.seconds", 8)),
+                Integer.getInteger("campaign.writes.per.second", 100));
         Optional<S3Server> store =
                 Boolean.getBoolean("campaign.directory") ? Optional.empty() : Optional.of(FIXTURE.startS3Proxy());
         URI directoryRepository = FIXTURE.createDirectory().toUri();
         Consumer<ClusterSettings.Builder> sharedSettings = settings -> {
             settings.repository(directoryRepository).configureNodes(node -> node.putYaml("auto_snapshot", false));
+            if (Boolean.getBoolean("campaign.trie")) {
+                settings.configureNodes(FaultCampaignIT::useTrieFormats);
+            }
             store.ifPresent(server -> server.configureCluster(settings, "campaign"));
         };
         CompletableFuture<TestCluster> target = FIXTURE.startClusterAsync(sharedSettings.andThen(
@@ -55,5 +60,19 @@ class FaultCampaignIT {
         assertThat(log.getViolations()).isEmpty();
         assertThat(log.getCounts().get("faults")).isEqualTo(campaign.faultCount());
         assertThat(log.getCounts().get("rows checked")).isPositive();
+    }
+
+    private static void useTrieFormats(NodeSettings.Builder node) {
+        node.putYaml("memtable", Map.of("configurations", Map.of("default", Map.of("class_name", "TrieMemtable"))))
+                .putYaml("memtable_allocation_type", "offheap_objects")
+                .putYaml("sstable", Map.of("selected_format", "bti"))
+                .putYaml(
+                        "default_compaction",
+                        Map.of(
+                                "class_name",
+                                "UnifiedCompactionStrategy",
+                                "parameters",
+                                Map.of("scaling_parameters", "T4")))
+                .putYaml("uuid_sstable_identifiers_enabled", true);
     }
 }

@@ -23,7 +23,7 @@ public record Violation(Kind kind, String detail) {
         BLOCKED_SCHEMA_CHANGE,
         /** A result that contradicts the interface, or an earlier result for the same backup. */
         INCONSISTENT_RESULT,
-        /** An operation failed although no fault was active. */
+        /** An operation failed with no fault, or with faults that it must tolerate. */
         NO_RECOVERY
     }
 }

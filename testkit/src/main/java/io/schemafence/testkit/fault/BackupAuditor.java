@@ -11,8 +11,10 @@ import io.schemafence.testkit.checker.CheckReport;
 import io.schemafence.testkit.checker.CommandRecord;
 import io.schemafence.testkit.checker.RestoreChecker;
 import io.schemafence.testkit.checker.Violation;
+import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.cluster.LocalCluster;
 import io.schemafence.testkit.cluster.NodeSettings;
+import io.schemafence.testkit.process.Polling;
 import io.schemafence.testkit.workload.History;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -86,6 +88,17 @@ final class BackupAuditor {
                 .filter(violation -> backup.restorable() || !SCHEMA_VIOLATIONS.contains(violation.kind()))
                 .findFirst()
                 .ifPresent(violation -> log.addViolation(violation.kind(), "restore of " + backup + ": " + report));
+    }
+
+    /** Cassandra counts a compacted SSTable that is still pinned in the total size of its table, but not in the live size. */
+    static void awaitReleasedPins(CassandraNode node) {
+        String metricPrefix =
+                "org.apache.cassandra.metrics:type=Table,keyspace=" + FaultCampaign.KEYSPACE + ",scope=table2,name=";
+        Polling.waitUntil(
+                node + " has deleted its compacted SSTables",
+                () -> node.getJmx()
+                        .getAttribute(metricPrefix + "TotalDiskSpaceUsed", "Count")
+                        .equals(node.getJmx().getAttribute(metricPrefix + "LiveDiskSpaceUsed", "Count")));
     }
 
     static void dropKeyspace(CqlSession session, String keyspace) {

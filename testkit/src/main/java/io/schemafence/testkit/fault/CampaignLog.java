@@ -3,12 +3,14 @@ package io.schemafence.testkit.fault;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ObjectArrays;
 import io.schemafence.testkit.checker.CommandRecord;
+import io.schemafence.testkit.checker.ResultChecker;
 import io.schemafence.testkit.checker.Violation;
 import io.schemafence.testkit.cluster.Cli;
 import io.schemafence.testkit.cluster.Documents;
 import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Unchecked;
 import io.schemafence.testkit.workload.History;
+import io.schemafence.testkit.workload.Workload;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -39,10 +41,6 @@ public final class CampaignLog {
         return new TreeMap<>(counts);
     }
 
-    List<CommandRecord> getCommands() {
-        return List.copyOf(commands);
-    }
-
     CommandRecord runCommand(Cli cli, String... arguments) {
         long startMicros = History.convertToMicros(Instant.now());
         CommandResult result = cli.run(ObjectArrays.concat(arguments, "--json"));
@@ -55,6 +53,13 @@ public final class CampaignLog {
         commands.add(command);
         appendEvent("command", command);
         return command;
+    }
+
+    /** Ends a campaign: checks the recorded commands against each other, and adds the counts of {@code workload}. */
+    void addResults(Workload workload) {
+        ResultChecker.checkResults(commands).forEach(violation -> addViolation(violation.kind(), violation.detail()));
+        addCount("writes acknowledged", workload.getAcknowledgedWriteCount());
+        addCount("schema changes acknowledged", workload.getAcknowledgedSchemaChangeCount());
     }
 
     void addViolation(Violation.Kind kind, String detail) {

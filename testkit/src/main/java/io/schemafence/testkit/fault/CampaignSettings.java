@@ -9,7 +9,7 @@ import java.time.Duration;
  *
  * @param maxFaultDuration a round's faults last for a random time up to this, or until its operation ends
  */
-public record CampaignSettings(long seed, int faultCount, Duration maxFaultDuration) {
+public record CampaignSettings(long seed, int faultCount, Duration maxFaultDuration, int writesPerSecond) {
     public CampaignSettings {
         checkArgument(faultCount > 0, "faultCount must be positive: %s", faultCount);
         checkArgument(maxFaultDuration.toMillis() > 0, "maxFaultDuration must be positive: %s", maxFaultDuration);

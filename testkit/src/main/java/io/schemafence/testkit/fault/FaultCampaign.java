@@ -4,7 +4,6 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.testkit.checker.BackupWindow;
 import io.schemafence.testkit.checker.CommandRecord;
-import io.schemafence.testkit.checker.ResultChecker;
 import io.schemafence.testkit.checker.Violation;
 import io.schemafence.testkit.cluster.LocalCluster;
 import io.schemafence.testkit.fault.BackupAuditor.Backup;
@@ -64,14 +63,15 @@ public final class FaultCampaign {
             FaultInjector injector,
             LocalCluster target,
             CqlSession targetSession,
-            long seed) {
+            CampaignSettings settings) {
         this.source = source;
         this.session = session;
         this.injector = injector;
-        this.workload = new Workload(session, WorkloadSettings.createLight(seed));
+        this.workload = new Workload(
+                session, WorkloadSettings.createLight(settings.seed()).withWriteRate(settings.writesPerSecond()));
         this.log = new CampaignLog(source.getDirectory().resolve("campaign.jsonl"));
         this.auditor = new BackupAuditor(target, targetSession, workload.getHistory(), log);
-        this.random = new Random(seed);
+        this.random = new Random(settings.seed());
     }
 
     /**
@@ -85,8 +85,7 @@ public final class FaultCampaign {
             throws IOException {
         try (CqlSession session = source.openSession();
                 CqlSession targetSession = target.openSession()) {
-            FaultCampaign campaign =
-                    new FaultCampaign(source, session, injector, target, targetSession, settings.seed());
+            FaultCampaign campaign = new FaultCampaign(source, session, injector, target, targetSession, settings);
             campaign.runRounds(Round.planRounds(
                     settings,
                     injector.getSupportedKinds(),
@@ -117,10 +116,8 @@ public final class FaultCampaign {
             }
             runFaultFreeBackup();
             auditAfterCleanup();
-            ResultChecker.checkResults(log.getCommands())
-                    .forEach(violation -> log.addViolation(violation.kind(), violation.detail()));
-            log.addCount("writes acknowledged", workload.getAcknowledgedWriteCount());
-            log.addCount("schema changes acknowledged", workload.getAcknowledgedSchemaChangeCount());
+            source.getNodes().forEach(BackupAuditor::awaitReleasedPins);
+            log.addResults(workload);
         } finally {
             clientExecutor.shutdownNow();
             auditExecutor.shutdownNow();
@@ -162,6 +159,9 @@ public final class FaultCampaign {
         }
         recoverCluster(recoveries);
         secondClient.join();
+        if (backup.join().exitCode() != 0 && round.mustSucceed()) {
+            log.addViolation(Violation.Kind.NO_RECOVERY, round + ": " + backup.join());
+        }
         collectBackups(backup.join(), epoch);
     }
 
@@ -198,6 +198,8 @@ public final class FaultCampaign {
         log.addCount("restores under faults " + status, 1);
         if (status.equals("completed")) {
             auditor.checkRows(backup, session, prefix);
+        } else if (round.mustSucceed()) {
+            log.addViolation(Violation.Kind.NO_RECOVERY, round + ": " + restore.join());
         }
         BackupAuditor.dropKeyspace(session, prefix + KEYSPACE);
     }

@@ -6,7 +6,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * One backup or restore, and the faults that hit it together.
@@ -52,6 +55,20 @@ record Round(boolean restores, List<Fault> faults, double progress, Duration fau
 
     boolean affectsDatabase() {
         return faults.stream().anyMatch(fault -> fault.kind().getComponent() == Fault.Component.NODE);
+    }
+
+    /** Returns whether the faults hit at most one manager and one node with its agent, which must not cost the operation. */
+    boolean mustSucceed() {
+        Map<Boolean, Set<Integer>> numbersByIsManager = faults.stream()
+                .collect(Collectors.partitioningBy(
+                        fault -> fault.kind().getComponent() == Fault.Component.MANAGER,
+                        Collectors.mapping(Fault::number, Collectors.toSet())));
+        return !cancels
+                && numbersByIsManager.values().stream().allMatch(numbers -> numbers.size() <= 1)
+                && faults.stream()
+                        .noneMatch(fault -> fault.kind().getComponent() == Fault.Component.STORE
+                                || fault.kind() == Fault.Kind.PARTITION_ALL_NODES
+                                || (restores && fault.kind() == Fault.Kind.FILL_AGENT_DISK));
     }
 
     private static List<Fault> removeCompatibleFaults(Deque<Fault> pending, int maxCount) {

@@ -38,6 +38,18 @@ public record WorkloadSettings(
         return new WorkloadSettings(seed, 1, 6, 2000, 200, 100, Duration.ofSeconds(1), 0.1);
     }
 
+    public WorkloadSettings withWriteRate(int newWritesPerSecond) {
+        return new WorkloadSettings(
+                seed,
+                keyspaceCount,
+                tableCount,
+                partitionCount,
+                payloadSize,
+                newWritesPerSecond,
+                schemaChangeInterval,
+                consistencyOneFraction);
+    }
+
     public static String formatCreateTable(String qualifiedName) {
         return "CREATE TABLE IF NOT EXISTS " + qualifiedName
                 + " (pk int, ck int, version bigint, payload blob, PRIMARY KEY (pk, ck))";
