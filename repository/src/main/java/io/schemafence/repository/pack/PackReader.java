@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.common.io.ByteSink;
 import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -106,9 +107,13 @@ public final class PackReader {
         execute(reads);
     }
 
-    /** Writes one extent at {@code offset} of the existing file {@code target}, with the contract of {@link #download}. */
-    public void downloadExtent(Extent extent, Path target, long offset) {
-        execute(List.of(new ExtentRead(extent.getBlob(), input -> writeExtent(extent, input, target, offset))));
+    /** Writes the bytes of one extent, opening {@code sink} again for each retry. They are verified once this returns. */
+    public void copyExtent(Extent extent, ByteSink sink) {
+        execute(List.of(new ExtentRead(extent.getBlob(), input -> {
+            try (OutputStream output = sink.openStream()) {
+                writeExtent(extent, input, output);
+            }
+        })));
     }
 
     private void execute(List<ExtentRead> reads) {
@@ -163,12 +168,15 @@ public final class PackReader {
 
     private static void writeExtent(Extent extent, InputStream input, Path target, long offset) throws IOException {
         try (FileChannel channel = FileChannel.open(target, StandardOpenOption.WRITE)) {
-            OutputStream output = Channels.newOutputStream(channel.position(offset));
-            if (extent.getUncompressedLength() == 0) {
-                copyVerified(extent.getBlob(), input, output);
-            } else {
-                output.write(readContent(extent, input));
-            }
+            writeExtent(extent, input, Channels.newOutputStream(channel.position(offset)));
+        }
+    }
+
+    private static void writeExtent(Extent extent, InputStream input, OutputStream output) throws IOException {
+        if (extent.getUncompressedLength() == 0) {
+            copyVerified(extent.getBlob(), input, output);
+        } else {
+            output.write(readContent(extent, input));
         }
     }
 

@@ -57,11 +57,13 @@ public final class ExtentLoader {
 
     /** Starts to write the extent at {@code offset} of an existing file, without holding it in memory. */
     CompletableFuture<Void> downloadExtent(Extent extent, Path target, long offset) {
-        return CompletableFuture.runAsync(() -> writeExtent(extent, target, offset), executor);
+        return CompletableFuture.runAsync(
+                () -> writeExtent(extent, FileRegion.forDurableFile(target, offset, Extents.getContentLength(extent))),
+                executor);
     }
 
-    private void writeExtent(Extent extent, Path target, long offset) {
-        packs.downloadExtent(extent, target, offset);
+    private void writeExtent(Extent extent, FileRegion region) {
+        packs.copyExtent(extent, region);
         downloadedBytes.add(Extents.getContentLength(extent));
     }
 
@@ -82,7 +84,7 @@ public final class ExtentLoader {
     private ExtentContent loadIntoFile(Extent extent) {
         Path path = spillDirectory.resolve("extent-" + spillCount.incrementAndGet());
         try {
-            writeExtent(extent, Files.createFile(path), 0);
+            writeExtent(extent, FileRegion.forTemporaryFile(Files.createFile(path)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -9,6 +9,7 @@ import io.schemafence.protocol.format.Extent;
 import io.schemafence.repository.pack.Extents;
 import io.schemafence.repository.pack.FileDownload;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
@@ -48,7 +49,12 @@ public final class TableExtents implements AutoCloseable {
                 Files.write(download.target(), bytes, StandardOpenOption.CREATE_NEW);
                 continue;
             }
-            Files.createFile(download.target());
+            // Writes that extend a file exclude each other.
+            try (RandomAccessFile file = new RandomAccessFile(download.target().toFile(), "rw")) {
+                file.setLength(download.file().getExtentsList().stream()
+                        .mapToLong(Extents::getContentLength)
+                        .sum());
+            }
             long offset = 0;
             for (Extent extent : download.file().getExtentsList()) {
                 awaitDownloads(pending, MAX_PENDING_DOWNLOAD_COUNT - 1);

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -89,9 +90,12 @@ public final class DataLoader {
         runOnAllNodes(node -> node.awaitMilestone(Milestone.IMPORTED));
     }
 
-    /** Stops the nodes' work and deletes their staging directories. An unreachable node is logged and skipped. */
-    public void endRestore() throws InterruptedException {
-        runOnAllNodes(NodeLoader::endRestore);
+    /**
+     * Stops the nodes' work and deletes their staging directories, even if the thread is interrupted, as it is when a
+     * restore is cancelled. A node that is down is retried in the background.
+     */
+    public void endRestore() {
+        nodes.stream().map(NodeLoader::endRestore).toList().forEach(CompletableFuture::join);
     }
 
     /** Returns what the nodes reported last, during one of the methods that wait. */

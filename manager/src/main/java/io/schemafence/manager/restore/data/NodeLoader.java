@@ -1,5 +1,6 @@
 package io.schemafence.manager.restore.data;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.schemafence.protocol.agent.AwaitRestoreRequest;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +27,8 @@ final class NodeLoader {
     private static final Logger LOG = LoggerFactory.getLogger(NodeLoader.class);
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration END_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration END_RETRY_DELAY = Duration.ofSeconds(5);
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
     /** Long enough for the restart of a node with thousands of tables. */
     private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(15);
@@ -93,18 +97,45 @@ final class NodeLoader {
         }
     }
 
-    void endRestore() {
+    /** Returns a future that completes after the first attempt. */
+    CompletableFuture<Void> endRestore() {
+        CompletableFuture<Void> firstAttempt = new CompletableFuture<>();
+        Thread thread = new Thread(
+                () -> {
+                    long deadline = System.nanoTime() + OUTAGE_TIMEOUT.toNanos();
+                    try {
+                        while (!tryEndRestore()) {
+                            firstAttempt.complete(null);
+                            if (System.nanoTime() - deadline > 0) {
+                                LOG.warn(
+                                        "Node {} has not deleted the staging directory of {}",
+                                        node.address(),
+                                        plan.getRestoreId());
+                                return;
+                            }
+                            Uninterruptibles.sleepUninterruptibly(END_RETRY_DELAY);
+                        }
+                    } finally {
+                        firstAttempt.complete(null);
+                    }
+                },
+                "restore-end-" + node.address());
+        thread.setDaemon(true);
+        thread.start();
+        return firstAttempt;
+    }
+
+    private boolean tryEndRestore() {
         try {
             createStub()
+                    .withDeadlineAfter(END_TIMEOUT)
                     .endRestore(EndRestoreRequest.newBuilder()
                             .setRestoreId(plan.getRestoreId())
                             .build());
+            return true;
         } catch (StatusRuntimeException e) {
-            LOG.warn(
-                    "Node {} has not deleted the staging directory of {}: {}",
-                    node.address(),
-                    plan.getRestoreId(),
-                    e.getMessage());
+            LOG.debug("Cannot end {} on node {}", plan.getRestoreId(), node.address(), e);
+            return false;
         }
     }
 
