@@ -3,6 +3,7 @@ package io.schemafence.cli;
 import io.schemafence.cli.command.ArgumentTypes;
 import io.schemafence.cli.command.FailureReporter;
 import io.schemafence.cli.command.RootCommand;
+import io.schemafence.cli.command.Session;
 import io.schemafence.cli.output.Output;
 import io.schemafence.cli.startup.Preloader;
 import java.io.PrintWriter;
@@ -15,10 +16,6 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        // bin/schemafence sets the property for the commands that always call a manager.
-        if (Boolean.getBoolean("schemafence.preload")) {
-            Preloader.startPreloading();
-        }
         System.exit(executeCommand(
                 new PrintWriter(System.out, true, StandardCharsets.UTF_8),
                 new PrintWriter(System.err, true, StandardCharsets.UTF_8),
@@ -28,9 +25,16 @@ public final class Main {
     /** Runs a command in this JVM and returns its exit code. */
     public static int executeCommand(PrintWriter stdout, PrintWriter stderr, String... arguments) {
         // A usage error can stop the parser before it reaches --json.
-        FailureReporter reporter = new FailureReporter(
-                new Output(stdout, stderr, List.of(arguments).contains("--json")));
-        return createCommandLine(Subcommands.selectNames(arguments))
+        Output output = new Output(stdout, stderr, List.of(arguments).contains("--json"));
+        Session session = new Session(output);
+        ArgumentScan scan = ArgumentScan.of(arguments);
+        // bin/schemafence sets the property for the commands that always call a manager.
+        if (Boolean.getBoolean("schemafence.preload")) {
+            Preloader.startPreloading(() -> session.getClient(RootCommand.resolveConfigFile(scan.configFile()))
+                    .awaitConnection());
+        }
+        FailureReporter reporter = new FailureReporter(output);
+        return createCommandLine(session, Subcommands.selectNames(scan.commandName()))
                 .setOut(stdout)
                 .setErr(stderr)
                 .setParameterExceptionHandler(reporter)
@@ -38,8 +42,8 @@ public final class Main {
                 .execute(arguments);
     }
 
-    static CommandLine createCommandLine(List<String> subcommandNames) {
-        CommandLine commandLine = new CommandLine(new RootCommand());
+    static CommandLine createCommandLine(Session session, List<String> subcommandNames) {
+        CommandLine commandLine = new CommandLine(new RootCommand(session));
         for (String name : subcommandNames) {
             commandLine.addSubcommand(name, Subcommands.loadClass(name));
         }

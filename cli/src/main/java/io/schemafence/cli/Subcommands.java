@@ -48,16 +48,9 @@ final class Subcommands {
         return List.copyOf(CLASS_NAMES.keySet());
     }
 
-    /** Returns the command that {@code arguments} name, or all commands, for help and suggestions, if they name none. */
-    static List<String> selectNames(String... arguments) {
-        int index = 0;
-        while (index < arguments.length
-                && (arguments[index].startsWith("--config") || arguments[index].equals("--json"))) {
-            index += arguments[index].equals("--config") ? 2 : 1;
-        }
-        return index < arguments.length && CLASS_NAMES.containsKey(arguments[index])
-                ? List.of(arguments[index])
-                : getNames();
+    /** Returns {@code name} if it is a command, and otherwise all commands, for help and suggestions. */
+    static List<String> selectNames(String name) {
+        return CLASS_NAMES.containsKey(name) ? List.of(name) : getNames();
     }
 
     static Class<?> loadClass(String name) {

@@ -126,7 +126,7 @@ class MainTest {
                 .filter(name -> !Set.of("local", "demo", "bench").contains(name))
                 .toList();
         List<String> words =
-                listCommandsAndOptions(Main.createCommandLine(names)).toList();
+                listCommandsAndOptions(Main.createCommandLine(null, names)).toList();
         assertThat(words).contains("adopt", "--read-data");
         assertThat(InProcessCli.readManualPage("cli.md")).contains(words);
         assertThat(runCli("completion").stdout()).contains(words);

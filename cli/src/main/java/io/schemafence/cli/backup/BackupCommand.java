@@ -34,7 +34,7 @@ final class BackupCommand extends Subcommand {
                 .createRequestBody()
                 .put("require_all_replicas", requireAllReplicas)
                 .put("dry_run", dryRun);
-        ManagerClient client = createClient();
+        ManagerClient client = getClient();
         BackupId id = BackupId.generate();
         ApiCall start = ApiCall.of("POST", "backups").withBody(body.put("id", id.value()));
         if (dryRun) {

@@ -21,7 +21,7 @@ final class CancelCommand extends Subcommand {
 
     @Override
     public Integer call() throws InterruptedException {
-        JsonNode operation = createClient().sendRequest(ApiCall.cancelOperation(requireNonNull(id)));
+        JsonNode operation = getClient().sendRequest(ApiCall.cancelOperation(requireNonNull(id)));
         getOutput()
                 .printResult(
                         operation, id instanceof BackupId ? BackupText::renderSummary : RestoreText::renderSummary);

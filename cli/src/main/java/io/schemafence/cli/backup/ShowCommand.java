@@ -66,7 +66,7 @@ final class ShowCommand extends Subcommand {
 
     private Optional<JsonNode> askManagers(ApiCall call) {
         try {
-            return createClient().findResponse(call);
+            return getClient().findResponse(call);
         } catch (ConfigurationException | IllegalArgumentException e) {
             getOutput().printMessage("Cannot ask a manager for progress: " + e.getMessage());
             return Optional.empty();

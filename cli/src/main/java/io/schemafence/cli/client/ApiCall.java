@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** One request. {@code target} is the encoded path and query. */
 public record ApiCall(
         String method, String target, @Nullable JsonNode body) {
-    static final ApiCall LIVENESS_CHECK = new ApiCall("GET", "/health/live", null);
+    public static final ApiCall LIVENESS_CHECK = new ApiCall("GET", "/health/live", null);
 
     /** Returns a request without a body to the path with {@code segments} below {@code /api/v1}. */
     public static ApiCall of(String method, String... segments) {

@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 
 /**
  * Calls whichever manager answers, and repeats a call on the next one when the connection fails. Repeating is safe
@@ -29,12 +31,22 @@ public final class ManagerClient {
     private final HttpsTransport transport;
     private final Output output;
     private int managerIndex;
-    private boolean connected;
+    private final FutureTask<URI> firstConnection = new FutureTask<>(() -> selectManager(Duration.ZERO));
 
     public ManagerClient(ClientSettings settings, Output output) {
         this.managers = settings.managers();
         this.transport = new HttpsTransport(settings);
         this.output = output;
+    }
+
+    /** Connects once, and returns the manager that answered. Only this method may be called by several threads. */
+    public URI awaitConnection() throws InterruptedException {
+        firstConnection.run();
+        try {
+            return firstConnection.get();
+        } catch (ExecutionException e) {
+            throw ApiException.from(e);
+        }
     }
 
     /** Returns the response, or throws {@link ApiException} if the call is refused or no manager is reachable. */
@@ -44,10 +56,7 @@ public final class ManagerClient {
 
     /** Like {@link #sendRequest(ApiCall)}, for a call that can take up to {@code expectedDuration} on a healthy manager. */
     public JsonNode sendRequest(ApiCall call, Duration expectedDuration) throws InterruptedException {
-        if (!connected) {
-            selectManager(Duration.ZERO);
-            connected = true;
-        }
+        awaitConnection();
         Duration timeout = expectedDuration;
         while (true) {
             try {
@@ -113,7 +122,7 @@ public final class ManagerClient {
     }
 
     /** Tries the managers in turn. A paused one accepts connections, so the timeout starts short and grows. */
-    private void selectManager(Duration retryDuration) throws InterruptedException {
+    private URI selectManager(Duration retryDuration) throws InterruptedException {
         long deadline = System.nanoTime() + retryDuration.toNanos();
         Duration timeout = FIRST_CONNECT_TIMEOUT;
         while (true) {
@@ -122,7 +131,7 @@ public final class ManagerClient {
             while (failures.size() < managers.size()) {
                 try {
                     transport.sendRequest(managers.get(managerIndex), ApiCall.LIVENESS_CHECK, timeout);
-                    return;
+                    return managers.get(managerIndex);
                 } catch (IOException e) {
                     timedOut |= e instanceof SocketTimeoutException;
                     failures.add(describeFailure(e));
@@ -144,7 +153,7 @@ public final class ManagerClient {
     }
 
     private ApiException createUnreachableException(List<String> failures) {
-        String remedy = connected
+        String remedy = firstConnection.isDone()
                 ? "The request may still take effect: check with 'schemafence list' or 'schemafence show ID'"
                 : "Start one with 'schemafence manager', or correct client.managers and tls.directory";
         return new ApiException(

@@ -29,7 +29,7 @@ public final class RootCommand {
             scope = ScopeType.INHERIT,
             description = "The configuration (default: $SCHEMAFENCE_CONFIG, then " + DEFAULT_CONFIG_FILE + ").")
     @Nullable
-    Path configFile;
+    String configFile;
 
     @Option(names = "--json", scope = ScopeType.INHERIT, description = "Print one JSON document, on failure too.")
     boolean json;
@@ -47,9 +47,20 @@ public final class RootCommand {
             description = "Print the version.")
     boolean versionRequested;
 
-    Path getConfigFile() {
-        if (configFile != null) {
-            return configFile;
+    private final Session session;
+
+    public RootCommand(Session session) {
+        this.session = session;
+    }
+
+    Session getSession() {
+        return session;
+    }
+
+    /** Returns the file that {@code --config} names, or the default if {@code optionValue} is null. */
+    public static Path resolveConfigFile(@Nullable String optionValue) {
+        if (optionValue != null) {
+            return Path.of(optionValue);
         }
         String variable = System.getenv("SCHEMAFENCE_CONFIG");
         return Path.of(variable == null || variable.isEmpty() ? DEFAULT_CONFIG_FILE : variable);

@@ -29,27 +29,22 @@ public abstract class Subcommand implements Callable<Integer> {
     @Nullable
     CommandSpec commandSpec;
 
-    private @Nullable Configuration configuration;
-
     protected final Output getOutput() {
         CommandLine commandLine = requireNonNull(commandSpec).commandLine();
         return new Output(commandLine.getOut(), commandLine.getErr(), getRootCommand().json);
     }
 
     protected final Path getConfigFile() {
-        return getRootCommand().getConfigFile();
+        return RootCommand.resolveConfigFile(getRootCommand().configFile);
     }
 
     /** Reads the configuration file on the first call. */
     protected final Configuration getConfiguration() {
-        if (configuration == null) {
-            configuration = Configuration.load(getConfigFile());
-        }
-        return configuration;
+        return getRootCommand().getSession().getConfiguration(getConfigFile());
     }
 
-    protected final ManagerClient createClient() {
-        return new ManagerClient(getConfiguration().getClientSettings(), getOutput());
+    protected final ManagerClient getClient() {
+        return getRootCommand().getSession().getClient(getConfigFile());
     }
 
     /** Opens the configured repository, which the caller closes. */
@@ -61,7 +56,7 @@ public abstract class Subcommand implements Callable<Integer> {
     protected final JsonNode queryRepository(Function<Repository, Object> query, ApiCall equivalentCall)
             throws InterruptedException {
         if (getConfiguration().hasSection("client") && !getConfiguration().hasSection("repository")) {
-            return createClient().sendRequest(equivalentCall, QUERY_TIMEOUT);
+            return getClient().sendRequest(equivalentCall, QUERY_TIMEOUT);
         }
         try (Repository repository = openRepository()) {
             return ApiJson.toTree(query.apply(repository));

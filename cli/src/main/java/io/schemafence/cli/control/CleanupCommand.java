@@ -23,7 +23,7 @@ final class CleanupCommand extends Subcommand {
 
     @Override
     public Integer call() throws InterruptedException {
-        ManagerClient client = createClient();
+        ManagerClient client = getClient();
         ApiCall call = ApiCall.of("PUT", "cleanups", UUID.randomUUID().toString())
                 .withBody(JsonTrees.createObject().put("dry_run", dryRun).put("full", full));
         JsonNode report = client.awaitOperation(

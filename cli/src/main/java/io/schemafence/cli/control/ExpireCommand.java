@@ -31,7 +31,7 @@ final class ExpireCommand extends Subcommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        ManagerClient client = createClient();
+        ManagerClient client = getClient();
         ApiCall expiry = ApiCall.of("POST", "expirations");
         ObjectNode body = JsonTrees.createObject().put("dry_run", dryRun);
         if (!ids.isEmpty()) {

@@ -14,7 +14,7 @@ abstract class SingleCallCommand extends Subcommand {
     @Override
     public final Integer call() throws InterruptedException {
         ApiCall call = createCall();
-        getOutput().printResult(createClient().sendRequest(call), this::renderResponse);
+        getOutput().printResult(getClient().sendRequest(call), this::renderResponse);
         return ExitCode.SUCCESS;
     }
 }

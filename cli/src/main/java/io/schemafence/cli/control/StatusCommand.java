@@ -19,7 +19,7 @@ final class StatusCommand extends Subcommand {
 
     @Override
     public Integer call() throws InterruptedException {
-        JsonNode status = createClient().sendRequest(ApiCall.of("GET", "status"), RESPONSE_TIMEOUT);
+        JsonNode status = getClient().sendRequest(ApiCall.of("GET", "status"), RESPONSE_TIMEOUT);
         getOutput()
                 .printResult(
                         status,

@@ -83,7 +83,7 @@ final class RestoreCommand extends Subcommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
         ObjectNode body = createRequestBody();
-        ManagerClient client = createClient();
+        ManagerClient client = getClient();
         if (dryRun || (flags.replace && confirmation.needsPrompt("restore --replace"))) {
             JsonNode plan = sendRequest(client, body.deepCopy().put("dry_run", true));
             if (dryRun || !plan.path("problems").isEmpty()) {

@@ -19,6 +19,7 @@ final class ManagerCommand extends ServiceCommand {
             ApiServer server = ApiServer.start(manager, apiSettings);
             LoggerFactory.getLogger(ManagerCommand.class)
                     .info("Listening on https://{}:{}", apiSettings.listenAddress(), server.getPort());
+            ApiWarmUp.startWarmUp(apiSettings);
             return List.of(server, manager);
         } catch (IOException | RuntimeException e) {
             manager.close();

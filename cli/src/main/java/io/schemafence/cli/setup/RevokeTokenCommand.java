@@ -30,7 +30,7 @@ final class RevokeTokenCommand extends Subcommand {
         List<String> failures = new ArrayList<>();
         for (URI manager : getConfiguration().getManagerUrls()) {
             try {
-                removed |= createClient()
+                removed |= getClient()
                         .sendRequestTo(manager, ApiCall.of("DELETE", "tokens", name))
                         .path("removed")
                         .asBoolean();

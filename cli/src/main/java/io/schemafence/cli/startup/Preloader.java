@@ -2,16 +2,15 @@ package io.schemafence.cli.startup;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.schemafence.cli.client.ManagerTls;
-import io.schemafence.cli.config.Configuration;
 import io.schemafence.cli.output.Formats;
 import io.schemafence.cli.output.JsonTrees;
 import io.schemafence.manager.api.ApiSettings;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.tls.MutualTls;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -35,7 +34,9 @@ import javax.net.ssl.SSLEngine;
 public final class Preloader {
     private Preloader() {}
 
-    public static void startPreloading() {
+    /** Also runs {@code connectToManager}. The command reports its failure if it needs the connection. */
+    public static void startPreloading(Callable<Object> connectToManager) {
+        startTask(connectToManager);
         startTask(Preloader::createClientHello);
         startTask(Preloader::generateSignatureKey);
         startTask(Preloader::encryptWithAgreedKey);
@@ -77,13 +78,12 @@ public final class Preloader {
     }
 
     private static Object parseDocuments() throws IOException {
-        Configuration configuration =
-                Configuration.parse(Path.of("preloader.yaml"), "client:\n  managers: [localhost]\n");
+
         ObjectNode document = JsonTrees.createObject()
                 .put("id", BackupId.generate().value())
                 .put("started_at", "2027-01-01T00:00:00.000Z");
         return List.of(
-                configuration.getManagerUrls().get(0).toURL(),
+                URI.create("https://localhost").toURL(),
                 new SNIHostName(MutualTls.MANAGER_NAME),
                 Formats.formatElapsedTime(
                         JsonTrees.parse(JsonTrees.format(document).getBytes(StandardCharsets.UTF_8))));

@@ -55,7 +55,7 @@ public final class TrainingRun {
     }
 
     private void callManager() throws IOException {
-        Preloader.startPreloading();
+        System.setProperty("schemafence.preload", "true");
         TlsFiles files = CertificateAuthority.create(directory)
                 .issueManagerCertificate(directory, List.of(), Duration.ofDays(1));
         HttpsServer server = HttpsServer.create(ANY_LOOPBACK_PORT, 0);

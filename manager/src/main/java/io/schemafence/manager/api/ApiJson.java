@@ -17,6 +17,7 @@ import com.fasterxml.jackson.databind.ser.std.ToStringSerializerBase;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.OperationId;
 import io.schemafence.protocol.id.TableId;
+import io.schemafence.repository.backup.BackupView;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -50,6 +51,13 @@ public final class ApiJson {
             .build();
 
     private ApiJson() {}
+
+    /** Builds and caches what Jackson needs for a backup's request and response. */
+    public static void prepareBackupCodecs() {
+        MAPPER.readerFor(BackupRoutes.StartBody.class);
+        MAPPER.writerFor(BackupView.class);
+        MAPPER.writerFor(BackupView.NodeView.class);
+    }
 
     public static JsonNode toTree(Object value) {
         return MAPPER.valueToTree(value);
