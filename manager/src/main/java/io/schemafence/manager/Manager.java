@@ -3,6 +3,7 @@ package io.schemafence.manager;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.schemafence.manager.backup.BackupDependencies;
 import io.schemafence.manager.backup.BackupService;
+import io.schemafence.manager.backup.BackupWarmUp;
 import io.schemafence.manager.cluster.AgentChannels;
 import io.schemafence.manager.cluster.Cluster;
 import io.schemafence.manager.cluster.GrpcAgentClient;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A running manager. It keeps no local state, and starts even if the repository is read-only or the cluster is down. */
 public final class Manager implements AutoCloseable {
@@ -43,6 +45,7 @@ public final class Manager implements AutoCloseable {
     private final Cluster cluster;
     private final ManagerLiveness liveness;
     private final OperationRunner runner;
+    private final BackupDependencies backupDependencies;
     private final BackupService backupService;
     private final RestoreService restoreService;
     private final StatusService statusService;
@@ -55,17 +58,15 @@ public final class Manager implements AutoCloseable {
         cluster = new Cluster(settings.agents().seeds(), agents, SystemTaskQueue::new);
         liveness = new ManagerLiveness(new Heartbeats(repository.getStore()), settings.name());
         runner = new OperationRunner(repository.getCatalog(), liveness);
-        backupService = new BackupService(
-                new BackupDependencies(
-                        settings.backup(),
-                        repository.getStore(),
-                        repository.getCatalog(),
-                        cluster,
-                        agents,
-                        storeExecutor,
-                        SystemTaskQueue::new),
-                runner,
-                clock);
+        backupDependencies = new BackupDependencies(
+                settings.backup(),
+                repository.getStore(),
+                repository.getCatalog(),
+                cluster,
+                agents,
+                storeExecutor,
+                SystemTaskQueue::new);
+        backupService = new BackupService(backupDependencies, runner, clock);
         restoreService = new RestoreService(repository, cluster, channels, backupService, runner, clock);
         statusService = new StatusService(
                 settings, repository, cluster, agents, liveness, restoreService::findAbandonedTables, clock);
@@ -132,9 +133,13 @@ public final class Manager implements AutoCloseable {
             runner.pollLeases();
             return OperationRunner.POLL_INTERVAL;
         }));
+        AtomicBoolean warmedUp = new AtomicBoolean();
         // Keeps TLS handshakes and dead connections out of a backup's time.
         backgroundTasks.add(BackgroundTask.start("connections", () -> {
             cluster.discover();
+            if (!warmedUp.getAndSet(true)) {
+                BackupWarmUp.runWarmUp(backupDependencies, clock);
+            }
             return CONNECTION_CHECK_INTERVAL;
         }));
         if (!settings.schedules().isEmpty()) {

@@ -121,7 +121,8 @@ public final class BackupLifecycle {
             // After a takeover the attempts belong to the other manager.
             if (catalog.getCachedState().findLease(id).isEmpty()) {
                 storeFailureCounts.remove(id);
-                releaseNodes(id, participants.get());
+                List<ClusterMember> endedMembers = participants.get();
+                dependencies.storeExecutor().execute(() -> releaseNodes(id, endedMembers));
             }
         }
     }

@@ -1,0 +1,53 @@
+package io.schemafence.manager.backup;
+
+import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.catalog.Catalog;
+import io.schemafence.repository.schema.SchemaStore;
+import io.schemafence.repository.store.MemoryObjectStore;
+import java.time.Clock;
+import java.time.Duration;
+
+/**
+ * Runs the backup procedure against a repository in memory, without snapshots. That moves class loading
+ * and the first whole schema capture out of the first real backup. See journal/manager-scaling.md.
+ */
+public final class BackupWarmUp {
+    /** A first backup and an incremental one. */
+    private static final int RUN_COUNT = 2;
+
+    private static final String ACTOR = "warm-up";
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    private BackupWarmUp() {}
+
+    public static void runWarmUp(BackupDependencies real, Clock clock) throws InterruptedException {
+        MemoryObjectStore store = new MemoryObjectStore();
+        BackupDependencies dependencies = new BackupDependencies(
+                new BackupSettings(TIMEOUT, TIMEOUT, TIMEOUT, false),
+                store,
+                new Catalog(store, clock, Runnable::run),
+                real.cluster(),
+                new WarmUpAgentClient(real.agents(), store),
+                real.storeExecutor(),
+                real.taskQueues(),
+                new SchemaStore(store),
+                real.capturer(),
+                new RootManifestCache(store));
+        for (int index = 0; index < RUN_COUNT; index++) {
+            runProcedure(dependencies, clock);
+        }
+    }
+
+    private static void runProcedure(BackupDependencies dependencies, Clock clock) throws InterruptedException {
+        BackupRequest request = new BackupRequest(ACTOR, TableSelection.ALL);
+        BackupLifecycle.StartedBackup started = new BackupLifecycle(dependencies, ACTOR, clock).startBackup(request);
+        BackupContext context = new BackupContext(dependencies, request.id(), started.state(), TIMEOUT);
+        BackupOutcome outcome =
+                new BackupProcedure(context, new NodeGroup(context), new BackupProgress()).runBackup(started.members());
+        dependencies
+                .catalog()
+                .append(
+                        ACTOR,
+                        outcome.createCommit(ACTOR, dependencies.rootManifests().writeManifest(outcome.manifest())));
+    }
+}

@@ -1,0 +1,85 @@
+package io.schemafence.manager.backup;
+
+import com.google.protobuf.ByteString;
+import io.schemafence.manager.cluster.AgentClient;
+import io.schemafence.protocol.agent.AwaitProgressRequest;
+import io.schemafence.protocol.agent.EndBackupRequest;
+import io.schemafence.protocol.agent.FinishAttemptRequest;
+import io.schemafence.protocol.agent.FinishAttemptResponse;
+import io.schemafence.protocol.agent.StartAttemptRequest;
+import io.schemafence.protocol.agent.StartAttemptResponse;
+import io.schemafence.protocol.agent.UploadProgress;
+import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.protocol.plugin.CaptureSchemaRequest;
+import io.schemafence.protocol.plugin.CaptureSchemaResponse;
+import io.schemafence.protocol.plugin.NodeState;
+import io.schemafence.protocol.plugin.NodeStateRequest;
+import io.schemafence.protocol.plugin.ReadBarrierResult;
+import io.schemafence.repository.manifest.NodeManifests;
+import io.schemafence.repository.store.MemoryObjectStore;
+import io.schemafence.repository.store.ObjectStore;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Forwards the calls that change nothing, and answers the others itself as for a node without data. */
+final class WarmUpAgentClient implements AgentClient {
+    private final Map<String, ByteString> hostIdsByAttemptId = new ConcurrentHashMap<>();
+    private final AgentClient agents;
+    private final ObjectStore store;
+
+    WarmUpAgentClient(AgentClient agents, MemoryObjectStore store) {
+        this.agents = agents;
+        this.store = store;
+    }
+
+    @Override
+    public CompletableFuture<NodeState> getNodeState(String endpoint, NodeStateRequest request, Duration timeout) {
+        return agents.getNodeState(endpoint, request, timeout);
+    }
+
+    @Override
+    public CompletableFuture<ReadBarrierResult> readBarrier(String endpoint) {
+        return agents.readBarrier(endpoint);
+    }
+
+    @Override
+    public CompletableFuture<CaptureSchemaResponse> captureSchema(String endpoint, CaptureSchemaRequest request) {
+        return agents.captureSchema(endpoint, request);
+    }
+
+    @Override
+    public CompletableFuture<StartAttemptResponse> startAttempt(String endpoint, StartAttemptRequest request) {
+        hostIdsByAttemptId.put(request.getAttemptId(), request.getHostId());
+        return CompletableFuture.completedFuture(StartAttemptResponse.getDefaultInstance());
+    }
+
+    @Override
+    public CompletableFuture<UploadProgress> awaitProgress(String endpoint, AwaitProgressRequest request) {
+        return CompletableFuture.completedFuture(UploadProgress.newBuilder()
+                .setState(UploadProgress.State.UPLOADED)
+                .build());
+    }
+
+    @Override
+    public CompletableFuture<FinishAttemptResponse> finishAttempt(String endpoint, FinishAttemptRequest request) {
+        NodeManifest manifest = NodeManifest.newBuilder()
+                .setFormatVersion(NodeManifests.FORMAT_VERSION)
+                .setBackupId(request.getBackupId())
+                .setAttemptId(request.getAttemptId())
+                .setHostId(Objects.requireNonNull(hostIdsByAttemptId.get(request.getAttemptId())))
+                .setNodeReady(true)
+                .setCheckedSchema(request.getSchema())
+                .build();
+        return CompletableFuture.completedFuture(FinishAttemptResponse.newBuilder()
+                .setManifest(NodeManifests.write(store, manifest))
+                .build());
+    }
+
+    @Override
+    public void endBackup(String endpoint, EndBackupRequest request) {
+        throw new UnsupportedOperationException("A warm-up starts no attempt on an agent");
+    }
+}
