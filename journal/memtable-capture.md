@@ -65,7 +65,7 @@ header.
 five rounds above 1,554 MB (calculated) instead of 518 MB. Write timestamps cannot select the new rows, since clients
 choose them. So each scan writes a 64-bit hash of every serialized row to a file in token order, and the next scan reads
 that file alongside and omits the rows that it finds. This takes fixed heap, and 16 bytes of disk for each row. The hash
-has a secret seed, and is compared only within one token. A memtable is written whole again after 24 images, or when its
+has a secret seed, and is compared only within one token. A memtable is written whole again after 24 to 128 images, by its size, or when its
 images reach twice its size. Range tombstones, and possibly rows over 128 KiB, are repeated in every image.
 
 ## Roofline and what is left

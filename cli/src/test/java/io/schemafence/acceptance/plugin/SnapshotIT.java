@@ -1,9 +1,10 @@
 package io.schemafence.acceptance.plugin;
 
+import static com.google.common.io.Files.fileTraverser;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import io.schemafence.acceptance.AcceptanceFixture;
@@ -20,14 +21,13 @@ import io.schemafence.protocol.plugin.PluginException;
 import io.schemafence.protocol.plugin.PluginMethods;
 import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.process.Polling;
+import java.io.File;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -89,7 +89,7 @@ class SnapshotIT {
     }
 
     @Test
-    void expiredLeaseReleasesPinsAndFlushDeletesImages() throws IOException {
+    void expiredLeaseReleasesPinsAndFlushDeletesImages() {
         createTable("abandoned", 10);
         node.flushTables("shop", "abandoned");
         insertRows("abandoned", 10, 20);
@@ -102,9 +102,9 @@ class SnapshotIT {
         cluster.executeDdl("TRUNCATE shop.abandoned");
         List.of("shop", "system_auth").forEach(node::flushTables);
 
-        await().atMost(Polling.TIMEOUT)
-                .ignoreException(UncheckedIOException.class)
-                .until(() -> findFiles(".*/shop/abandoned-[^/]*/[^/]*Data.db|.*\\.(images|hashes)")
+        Polling.waitUntil(
+                "the files are deleted",
+                () -> findFiles(".*/shop/abandoned-[^/]*/[^/]*Data.db|.*\\.(images|hashes)")
                         .isEmpty());
         assertThatThrownBy(snapshot::describeEntries).hasMessageContaining("lease expired");
     }
@@ -258,10 +258,12 @@ class SnapshotIT {
                         "Value");
     }
 
-    private static List<Path> findFiles(String pathPattern) throws IOException {
-        try (Stream<Path> files = Files.walk(node.getDataDirectory())) {
-            return files.filter(file -> file.toString().matches(pathPattern)).toList();
-        }
+    /** Unlike {@code Files.walk}, tolerates files that the node deletes meanwhile. */
+    private static List<File> findFiles(String pathPattern) {
+        return Streams.stream(
+                        fileTraverser().breadthFirst(node.getDataDirectory().toFile()))
+                .filter(file -> file.getPath().matches(pathPattern))
+                .toList();
     }
 
     private static UUID createTable(String name, int rowCount) {

@@ -20,7 +20,11 @@ record CapturedMemtable(
         SerializationHeader header,
         SpoolRegion rowHashes,
         long contentBytes) {
-    private static final int MAXIMUM_IMAGE_COUNT = 24;
+    /** Each image costs a restore one merge input. A larger memtable, which costs more to store again, may have more. */
+    private static final int BASE_IMAGE_LIMIT = 24;
+
+    private static final int MAXIMUM_IMAGE_LIMIT = 128;
+    private static final long BYTES_PER_EXTRA_IMAGE = 16 << 10;
     /** Below this, another image's header and manifest entry outweigh the rows that it omits. */
     private static final long MINIMUM_INCREMENTAL_BYTES = 1024;
 
@@ -28,9 +32,8 @@ record CapturedMemtable(
     boolean isWorthExtending() {
         long imageBytes =
                 images.stream().mapToLong(image -> image.region().getLength()).sum();
-        return images.size() < MAXIMUM_IMAGE_COUNT
-                && contentBytes >= MINIMUM_INCREMENTAL_BYTES
-                && imageBytes < 2 * contentBytes;
+        long imageLimit = Math.min(MAXIMUM_IMAGE_LIMIT, BASE_IMAGE_LIMIT + contentBytes / BYTES_PER_EXTRA_IMAGE);
+        return images.size() < imageLimit && contentBytes >= MINIMUM_INCREMENTAL_BYTES && imageBytes < 2 * contentBytes;
     }
 
     Stream<SpoolRegion> streamRegions() {
