@@ -155,6 +155,8 @@ final class Attempt {
         try {
             Future<ReuseIndex> reuseIndex =
                     context.executor().submit(() -> context.uploader().loadReuseIndex(scope));
+            // With the sample before the upload, this tells whether clients are active right now.
+            context.governor().sampleLatency();
             NodeSnapshot snapshot = context.snapshots().createSnapshot(request);
             pinned.complete(snapshot);
             long pinnedMillis = age.elapsed().toMillis();
@@ -191,6 +193,7 @@ final class Attempt {
                                 counters.newBytes().get(), elapsed))
                         .orElse(0.0));
         context.governor().addUpload(requiredRate);
+        context.governor().sampleLatency();
         try {
             return context.uploader()
                     .uploadSnapshot(

@@ -23,6 +23,7 @@ import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.plugin.CaptureSchemaRequest;
 import io.schemafence.protocol.plugin.CaptureSchemaResponse;
+import io.schemafence.protocol.plugin.ClientLatencySample;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.NodeStateRequest;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
@@ -52,7 +53,7 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
 
     private final PluginClient plugin;
     private final Supplier<Optional<String>> attachProblem;
-    private final RateGovernor governor = new RateGovernor();
+    private final RateGovernor governor;
     private final ExecutorService executor = Executors.newCachedThreadPool(createThreadFactory("backup-%d"));
     private final ScheduledExecutorService timer =
             Executors.newScheduledThreadPool(2, createThreadFactory("backup-timer-%d"));
@@ -69,15 +70,18 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
             Supplier<Optional<String>> attachProblem) {
         this.attachProblem = attachProblem;
         this.plugin = plugin;
+        governor = new RateGovernor(
+                adaptiveRate
+                        ? () -> plugin.call(PluginMethods.SAMPLE_CLIENT_LATENCY, Empty.getDefaultInstance())
+                        : ClientLatencySample::getDefaultInstance,
+                System::nanoTime);
         SnapshotClient snapshots = new SnapshotClient(plugin, minFreeBytes);
         Uploader uploader = new Uploader(store, cacheDirectory, executor);
         attempts = new AttemptRegistry(
                 new AttemptContext(snapshots, uploader, governor, executor, new AtomicReference<>()));
         finisher = new AttemptFinisher(store, snapshots);
         scheduleTask(attempts::superviseAttempts, SUPERVISION_INTERVAL);
-        if (adaptiveRate) {
-            scheduleTask(() -> governor.sampleLatency(plugin), RateGovernor.SAMPLE_INTERVAL);
-        }
+        scheduleTask(governor::sampleIfDue, RateGovernor.UPLOAD_SAMPLE_INTERVAL);
     }
 
     @Override

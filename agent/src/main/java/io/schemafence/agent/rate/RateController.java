@@ -12,45 +12,37 @@ final class RateController {
     private static final double FIRST_DECREASE_FACTOR = 0.75;
     private static final double REPEATED_DECREASE_FACTOR = 0.5;
 
-    /** A pause of the node also gives windows without requests, so it takes several to count as idle. */
-    private static final int IDLE_WINDOW_COUNT = 4;
-
     private final LatencyBaseline readBaseline = new LatencyBaseline();
     private final LatencyBaseline writeBaseline = new LatencyBaseline();
-    private double loadedRate = INITIAL_RATE;
-    private long idleWindowCount = IDLE_WINDOW_COUNT;
+    private double rate = INITIAL_RATE;
+
     private boolean previousDegraded;
 
-    /** Returns the rate, which is infinite on a node without client traffic. */
     double getRate() {
-        return isNodeIdle() ? Double.POSITIVE_INFINITY : loadedRate;
-    }
-
-    boolean isNodeIdle() {
-        return idleWindowCount >= IDLE_WINDOW_COUNT;
+        return rate;
     }
 
     /** Accounts for one interval, during which the agent read {@code achievedRate}. */
     void recordWindow(LatencyWindow reads, LatencyWindow writes, double achievedRate) {
         if (Math.max(reads.getRequestCount(), writes.getRequestCount()) < LatencyBaseline.MIN_REQUEST_COUNT) {
-            idleWindowCount++;
+
             return;
         }
-        idleWindowCount = 0;
+
         if (achievedRate == 0) {
             readBaseline.addWindow(reads);
             writeBaseline.addWindow(writes);
             // What was learned becomes stale as the traffic changes between backups.
-            loadedRate += (INITIAL_RATE - loadedRate) / 1000;
+            rate += (INITIAL_RATE - rate) / 100;
             return;
         }
         boolean readsDegraded = isDegraded(readBaseline, reads);
         boolean degraded = isDegraded(writeBaseline, writes) || readsDegraded;
         if (degraded) {
             double factor = previousDegraded ? REPEATED_DECREASE_FACTOR : FIRST_DECREASE_FACTOR;
-            loadedRate = Math.max(MIN_RATE, factor * Math.min(loadedRate, 2 * achievedRate));
-        } else if (achievedRate > loadedRate / 2) {
-            loadedRate *= INCREASE_FACTOR;
+            rate = Math.max(MIN_RATE, factor * Math.min(rate, 2 * achievedRate));
+        } else if (achievedRate > rate / 2) {
+            rate *= INCREASE_FACTOR;
         }
         previousDegraded = degraded;
     }
@@ -61,7 +53,7 @@ final class RateController {
      */
     private boolean isDegraded(LatencyBaseline baseline, LatencyWindow window) {
         boolean degraded = baseline.isMissingFor(window) || baseline.isDegraded(window);
-        if (loadedRate <= MIN_RATE) {
+        if (rate <= MIN_RATE) {
             baseline.addWindow(window);
         }
         return degraded;

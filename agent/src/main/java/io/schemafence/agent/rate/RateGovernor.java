@@ -2,35 +2,47 @@ package io.schemafence.agent.rate;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.protobuf.Empty;
 import io.schemafence.protocol.plugin.ClientLatencySample;
-import io.schemafence.protocol.plugin.PluginClient;
 import io.schemafence.protocol.plugin.PluginException;
-import io.schemafence.protocol.plugin.PluginMethods;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sets the rate of a {@link Throttle}: what client latency allows, raised to what the running uploads require, and never
- * above the operator's cap. Thread-safe.
+ * Sets the rate of a {@link Throttle}: unlimited on a node without client traffic, and otherwise what client latency
+ * allows, raised to what the running uploads require. It never exceeds the operator's cap. Thread-safe.
  */
 public final class RateGovernor {
-    /** How often {@link #sampleLatency} must be called, also while no upload runs. */
-    public static final Duration SAMPLE_INTERVAL = Duration.ofMillis(500);
+    /** How often {@link #sampleIfDue} must be called. Traffic that starts during an upload is noticed within this time. */
+    public static final Duration UPLOAD_SAMPLE_INTERVAL = Duration.ofMillis(100);
 
     private static final Logger LOG = LoggerFactory.getLogger(RateGovernor.class);
+    private static final double LATENCY_WINDOW_SECONDS = 0.5;
+    private static final double MIN_TRAFFIC_WINDOW_SECONDS = 0.01;
+    private static final double IDLE_REQUESTS_PER_SECOND = LatencyBaseline.MIN_REQUEST_COUNT / LATENCY_WINDOW_SECONDS;
 
     private final Throttle throttle = new Throttle();
     private final RateController controller = new RateController();
     private final Set<DoubleSupplier> requiredRates = new HashSet<>();
+    private final Supplier<ClientLatencySample> latencyProbe;
+    private final LongSupplier nanoClock;
     private double capBytesPerSecond = Double.POSITIVE_INFINITY;
-    private ClientLatencySample previousSample = ClientLatencySample.getDefaultInstance();
-    private long previousNanos = System.nanoTime();
-    private long previousReadBytes;
+    private Observation latencyWindowStart;
+    private Observation trafficWindowStart;
+    private boolean nodeIdle = true;
+
+    /** {@code latencyProbe} may throw {@link PluginException}; the rate then stays as it is. */
+    public RateGovernor(Supplier<ClientLatencySample> latencyProbe, LongSupplier nanoClock) {
+        this.latencyProbe = latencyProbe;
+        this.nanoClock = nanoClock;
+        latencyWindowStart = new Observation(ClientLatencySample.getDefaultInstance(), nanoClock.getAsLong(), 0);
+        trafficWindowStart = latencyWindowStart;
+    }
 
     public Throttle getThrottle() {
         return throttle;
@@ -53,25 +65,44 @@ public final class RateGovernor {
         applyRate();
     }
 
-    /** Reads the node's latency histograms and adjusts the rate. The rate stays as it is while the node is down. */
-    public void sampleLatency(PluginClient plugin) {
+    /** Samples during an upload, and otherwise once for each window of the baseline. */
+    public void sampleIfDue() {
+        if (isSampleDue()) {
+            sampleLatency();
+        }
+    }
+
+    /** Reads the node's latency histograms and adjusts the rate. */
+    public void sampleLatency() {
         try {
-            recordSample(plugin.call(PluginMethods.SAMPLE_CLIENT_LATENCY, Empty.getDefaultInstance()));
+            recordObservation(new Observation(latencyProbe.get(), nanoClock.getAsLong(), throttle.getReadBytes()));
         } catch (PluginException e) {
             LOG.trace("Cannot sample client latency", e);
         }
     }
 
-    private synchronized void recordSample(ClientLatencySample sample) {
-        long nowNanos = System.nanoTime();
-        long readBytes = throttle.getReadBytes();
-        controller.recordWindow(
-                LatencyWindow.between(previousSample.getReadCountsList(), sample.getReadCountsList()),
-                LatencyWindow.between(previousSample.getWriteCountsList(), sample.getWriteCountsList()),
-                (double) (readBytes - previousReadBytes) * 1e9 / (double) (nowNanos - previousNanos));
-        previousSample = sample;
-        previousNanos = nowNanos;
-        previousReadBytes = readBytes;
+    private synchronized boolean isSampleDue() {
+        return !requiredRates.isEmpty()
+                || latencyWindowStart.getSecondsUntil(nanoClock.getAsLong()) >= LATENCY_WINDOW_SECONDS;
+    }
+
+    private synchronized void recordObservation(Observation now) {
+        double trafficSeconds = trafficWindowStart.getSecondsUntil(now.nanos());
+        if (trafficSeconds >= MIN_TRAFFIC_WINDOW_SECONDS) {
+            long requestCount = Math.max(
+                    trafficWindowStart.getReadsUntil(now).getRequestCount(),
+                    trafficWindowStart.getWritesUntil(now).getRequestCount());
+            nodeIdle = requestCount < IDLE_REQUESTS_PER_SECOND * trafficSeconds;
+            trafficWindowStart = now;
+        }
+        double latencySeconds = latencyWindowStart.getSecondsUntil(now.nanos());
+        if (latencySeconds >= LATENCY_WINDOW_SECONDS) {
+            controller.recordWindow(
+                    latencyWindowStart.getReadsUntil(now),
+                    latencyWindowStart.getWritesUntil(now),
+                    (double) (now.readBytes() - latencyWindowStart.readBytes()) / latencySeconds);
+            latencyWindowStart = now;
+        }
         applyRate();
     }
 
@@ -79,6 +110,24 @@ public final class RateGovernor {
         double requiredRate = Math.min(
                 RequiredRate.MAX_BYTES_PER_SECOND,
                 requiredRates.stream().mapToDouble(DoubleSupplier::getAsDouble).sum());
-        throttle.setRate(Math.min(capBytesPerSecond, Math.max(requiredRate, controller.getRate())));
+        throttle.setRate(
+                nodeIdle
+                        ? capBytesPerSecond
+                        : Math.min(capBytesPerSecond, Math.max(requiredRate, controller.getRate())));
+    }
+
+    /** The node's cumulative histograms, and the bytes that the agent had read by then. */
+    private record Observation(ClientLatencySample sample, long nanos, long readBytes) {
+        double getSecondsUntil(long laterNanos) {
+            return (double) (laterNanos - nanos) / 1e9;
+        }
+
+        LatencyWindow getReadsUntil(Observation later) {
+            return LatencyWindow.between(sample.getReadCountsList(), later.sample.getReadCountsList());
+        }
+
+        LatencyWindow getWritesUntil(Observation later) {
+            return LatencyWindow.between(sample.getWriteCountsList(), later.sample.getWriteCountsList());
+        }
     }
 }

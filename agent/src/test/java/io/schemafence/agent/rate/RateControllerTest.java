@@ -12,20 +12,9 @@ import org.junit.jupiter.api.Test;
 /** Runs the controller against a model of a node whose latency grows once uploads exceed its spare capacity. */
 class RateControllerTest {
     private static final double MIB = 1 << 20;
-    private static final LatencyWindow NO_REQUESTS = new LatencyWindow(ImmutableLongArray.of());
 
     private final Random random = new Random(1);
     private final RateController controller = new RateController();
-
-    @Test
-    void doesNotLimitANodeWithoutTraffic() {
-        recordBaseline();
-        assertThat(controller.getRate()).isFinite();
-
-        IntStream.range(0, 4).forEach(i -> controller.recordWindow(NO_REQUESTS, NO_REQUESTS, MIB));
-
-        assertThat(controller.getRate()).isInfinite();
-    }
 
     @Test
     void followsTheSpareCapacityUpAndDown() {

@@ -1,0 +1,47 @@
+package io.schemafence.agent.rate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemafence.protocol.plugin.ClientLatencySample;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class RateGovernorTest {
+    private final AtomicLong nanos = new AtomicLong();
+    private final AtomicLong writeCount = new AtomicLong();
+    private final RateGovernor governor = new RateGovernor(
+            () -> ClientLatencySample.newBuilder()
+                    .addWriteCounts(writeCount.get())
+                    .build(),
+            nanos::get);
+
+    @Test
+    void limitsOnlyWhileClientsAreActive() {
+        assertThat(sampleRateAfterWrites(0)).isInfinite();
+        assertThat(sampleRateAfterWrites(100)).isEqualTo(RateController.INITIAL_RATE);
+        assertThat(sampleRateAfterWrites(0)).isInfinite();
+    }
+
+    @Test
+    void deadlineOverridesLatencyUpToABoundAndTheCapOverridesBoth() {
+        assertThat(sampleRateAfterWrites(0)).isInfinite();
+        AtomicLong pendingBytes = new AtomicLong(100_000_000_000L);
+        governor.addUpload(() -> RequiredRate.computeForDeadline(pendingBytes.get(), Duration.ofMinutes(30)));
+        assertThat(pendingBytes.get() / sampleRateAfterWrites(100)).isBetween(15 * 60.0, 25 * 60.0);
+
+        pendingBytes.set(3_300_000_000_000L);
+        assertThat(sampleRateAfterWrites(100)).isEqualTo(RequiredRate.MAX_BYTES_PER_SECOND);
+
+        governor.setCap(1000);
+        assertThat(sampleRateAfterWrites(100)).isEqualTo(1000);
+        assertThat(sampleRateAfterWrites(0)).isEqualTo(1000);
+    }
+
+    private double sampleRateAfterWrites(int count) {
+        writeCount.addAndGet(count);
+        nanos.addAndGet(Duration.ofMillis(20).toNanos());
+        governor.sampleLatency();
+        return governor.getThrottle().getRate();
+    }
+}
