@@ -28,9 +28,11 @@ class TopologyCampaignIT {
 
     @Test
     void everyRestorableBackupHoldsEveryRow() {
-        // Cassandra moves only nodes that have one token.
+        // Cassandra moves only nodes that have one token, and can fail a decommission while it transfers hints.
         source = FIXTURE.startCluster(settings -> settings.rackCount(1)
-                .configureNodes(node -> node.putYaml("num_tokens", 1).putYaml("auto_snapshot", false)));
+                .configureNodes(node -> node.putYaml("num_tokens", 1)
+                        .putYaml("transfer_hints_on_decommission", false)
+                        .putYaml("auto_snapshot", false)));
         TestCluster target = FIXTURE.startCluster(settings -> settings.nodeCount(1)
                 .repository(source.getRepositoryDirectory().toUri())
                 .configureNodes(node -> node.skipSchemaFlushes().putYaml("auto_snapshot", false)));

@@ -78,6 +78,7 @@ final class CassandraCommand {
                 "-Dcassandra.ring_delay_ms=1000",
                 "-Dcassandra.superuser_setup_delay_ms=0",
                 "-Dcassandra.shutdown_announce_in_ms=0",
+                "-Dcassandra.commitlog.ignorereplayerrors=true",
                 "-Dcassandra.memtable_row_overhead_computation_step=2000"));
         // Cassandra's own JMX server binds 127.0.0.1. The JVM's binds the node's address, so all nodes use one port.
         flags.addAll(List.of(
