@@ -1,0 +1,50 @@
+# CPU per byte in the S3 client
+
+## Problem
+
+The goal is half of the peer's CPU per GB. An earlier spike measured rclone at 5.3 CPU s/GB, which leaves about 2.6 for
+reading, hashing and sending, and SHA-256 alone takes 0.7. The first working store took 3.4 for sending only.
+
+## Measurements
+
+Eight threads write 16 MiB objects from memory to MinIO over HTTP, on JDK 17 with `-Xmx192m` and the serial collector.
+Cells are the process's CPU seconds for the fourth GB: median and range of three alternating JVMs, on a shared, busy
+machine. Throughput was limited by MinIO and is not compared.
+
+| Variant | Upload | First GB of a new JVM |
+| --- | --- | --- |
+| SDK with its `apache5` client and a precomputed CRC32C header (commit 9350db6) | 3.38 (2.99 to 3.60) | 11.5 |
+| Only 128 KiB socket writes | 2.73 (2.69 to 2.89) | 9.6 |
+| Only an unsigned payload | 1.95 (1.73 to 2.02) | 7.8 |
+| Both (chosen) | **1.38** (1.04 to 1.42) | 6.9 |
+
+Downloads took 1.0 to 1.2 in every variant.
+
+**Unsigned payload.** Over HTTP the SDK signs the payload whatever its settings say, which is a second SHA-256 pass.
+Over HTTPS it does not, so this change gains nothing there. Only uploads of 1 MiB or more are unsigned. Their readers
+check a SHA-256 that leads back to a catalog record.
+
+**Socket writes.** The SDK's adapter for HttpClient 5 has no setting for the size of its writes. The replacement is a
+second adapter for the same library, of about 100 lines. This departs from the design, which names the SDK's. The price
+is that proxies are set by JVM properties and not by `HTTPS_PROXY`.
+
+I expected the small writes to be the larger cost. They were the smaller one.
+
+## No multipart uploads
+
+Every object is one PUT, and a large file is a sequence of packs. That removes four of the S3 failure cases by
+construction: an error inside a 200 from `CompleteMultipartUpload`, the limits on parts, abandoned uploads that are billed,
+and servers that cannot list them by prefix. It also lets an upload resume within a file from a plain listing. The cost is
+about 200,000 objects for a node of 3.3 TB.
+
+## Retries and hedging
+
+The SDK's retries are off. They do not cover a response body that fails halfway or the per-key errors of `DeleteObjects`,
+and they hide whether an earlier attempt may have landed, which decides between a failure and an unknown outcome.
+
+A request that takes four times the recent average of its class is sent again, and the first answer wins. The number of
+concurrent duplicates is bounded (one for large transfers), so a store that is slow for everyone gets little extra load.
+Hedging a PUT has a trap: the loser still holds the caller's buffer after `put` returns, and the agent refills that buffer,
+so the loser could store *other bytes* under the same key. Its stream therefore fails as soon as the call has returned.
+Tests show that a stalled request is bypassed. The effect on tail latency was not measured, because there was no store
+with a realistic latency distribution. Streamed reads are not hedged; they resume at the next byte after a failure.
