@@ -1,0 +1,81 @@
+package io.schemafence.cli.bench;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.schemafence.cli.command.Subcommand;
+import io.schemafence.testkit.bench.BenchmarkEnvironment;
+import io.schemafence.testkit.bench.BenchmarkSettings;
+import io.schemafence.testkit.bench.Report;
+import io.schemafence.testkit.bench.Scenario;
+import io.schemafence.testkit.bench.Shape;
+import io.schemafence.testkit.history.HistoryBenchmark;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "history",
+        description = "Take 720 backups of one node in a row, with compaction, retention and cleanup.")
+final class HistoryCommand extends Subcommand {
+    @Option(names = "--backups", paramLabel = "COUNT", description = "Backups to take (default: ${DEFAULT-VALUE}).")
+    int backupCount = 720;
+
+    @Option(
+            names = "--retained",
+            paramLabel = "COUNT",
+            description = "Backups that retention keeps (default: ${DEFAULT-VALUE}).")
+    int retainedCount = 720;
+
+    @Option(
+            names = "--tables",
+            paramLabel = "COUNT",
+            description = "Tables, of which a tenth change (default: ${DEFAULT-VALUE}).")
+    int tableCount = 100;
+
+    @Option(
+            names = "--megabytes",
+            paramLabel = "MB",
+            description = "Initial payload; each backup adds 0.2%% (default: ${DEFAULT-VALUE}).")
+    long megabytes = 50;
+
+    @Option(
+            names = "--directory",
+            paramLabel = "DIR",
+            description = "Parent of the temporary data (default: ${DEFAULT-VALUE}).")
+    Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+
+    @Override
+    public Integer call() throws IOException {
+        checkArgument(
+                backupCount > 0 && retainedCount > 0,
+                "--backups and --retained must be positive, but are %s and %s",
+                backupCount,
+                retainedCount);
+        Shape shape = new Shape(
+                1, tableCount, megabytes * 1_000_000, Math.max(1, tableCount / 10), megabytes * 2_000, 1_000, "1g");
+        BenchmarkSettings settings = new BenchmarkSettings(
+                Scenario.SMALL,
+                shape,
+                backupCount,
+                ThreadLocalRandom.current().nextLong(1_000_000_000),
+                BenchmarkSettings.Store.DIRECTORY,
+                List.of(),
+                parentDirectory.toAbsolutePath(),
+                0,
+                Duration.ZERO,
+                Map.of("retention.last", Integer.toString(retainedCount)));
+        Report report = new Report(getOutput().stderr());
+        try (BenchmarkEnvironment environment = new BenchmarkEnvironment(settings, report)) {
+            Runtime.getRuntime().addShutdownHook(new Thread(environment::close));
+
+            new HistoryBenchmark(environment).runBenchmark(backupCount);
+        }
+        ReportOutput.printReport(getOutput(), report, HistoryBenchmark.MAIN_FIGURE);
+        return 0;
+    }
+}
