@@ -102,15 +102,22 @@ final class Sweep {
         for (int index = 0; index < largestFirst.size(); index++) {
             Set<String> keys = largestFirst.get(index).getValue();
             garbageKeys.addAll(keys);
+            unmeasuredCount += keys.size();
             if (index < MAX_MEASURED_DIRECTORY_COUNT) {
-                garbageBytes += store.list(largestFirst.get(index).getKey())
-                        .filter(object -> keys.contains(object.key()))
-                        .mapToLong(StoredObject::size)
-                        .sum();
-            } else {
-                unmeasuredCount += keys.size();
+                measureObjects(largestFirst.get(index).getKey(), keys);
             }
         }
+    }
+
+    /** Lists about as many pages as the deletion of {@code keys} takes requests. */
+    private void measureObjects(String directory, Set<String> keys) {
+        store.list(directory)
+                .limit(keys.size() + 999L)
+                .filter(object -> keys.contains(object.key()))
+                .forEach(object -> {
+                    garbageBytes += object.size();
+                    unmeasuredCount--;
+                });
     }
 
     private String getDirectory(String key) {

@@ -1,6 +1,5 @@
 package io.schemafence.repository.encryption;
 
-import com.google.common.base.Suppliers;
 import io.schemafence.repository.store.ForwardingObjectStore;
 import io.schemafence.repository.store.ObjectContent;
 import io.schemafence.repository.store.ObjectStore;
@@ -10,22 +9,18 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
  * Encrypts and authenticates every object of another store. Offsets and sizes refer to the plaintext, and memory does
- * not depend on an object's size. A changed key file takes effect within ten seconds.
+ * not depend on an object's size. A changed key file takes effect with the next request.
  */
 public final class EncryptingObjectStore extends ForwardingObjectStore {
-    private static final Duration KEY_RELOAD_INTERVAL = Duration.ofSeconds(10);
 
-    private final Supplier<SegmentCipher> currentCipher;
+    private final KeyFile keys;
 
     /**
      * Reads the key file.
@@ -34,8 +29,7 @@ public final class EncryptingObjectStore extends ForwardingObjectStore {
      */
     public EncryptingObjectStore(ObjectStore delegate, Path keyFile) {
         super(delegate);
-        currentCipher = Suppliers.memoizeWithExpiration(() -> new SegmentCipher(keyFile), KEY_RELOAD_INTERVAL);
-        Objects.requireNonNull(currentCipher.get());
+        keys = new KeyFile(keyFile);
     }
 
     /** Each attempt encrypts anew. That is safe, because the segments of any two attempts are interchangeable. */
@@ -61,7 +55,7 @@ public final class EncryptingObjectStore extends ForwardingObjectStore {
 
     @Override
     public Optional<byte[]> find(String key) {
-        SegmentCipher cipher = currentCipher.get();
+        SegmentCipher cipher = keys.getCipher();
         return super.find(key)
                 .map(ciphertext -> readAllBytes(new SegmentInputStream(
                         new ByteArrayInputStream(ciphertext),
@@ -75,7 +69,7 @@ public final class EncryptingObjectStore extends ForwardingObjectStore {
         if (length == 0) {
             return InputStream.nullInputStream();
         }
-        SegmentCipher cipher = currentCipher.get();
+        SegmentCipher cipher = keys.getCipher();
         long endOffset = offset + Math.min(length, MAX_OBJECT_SIZE);
         long firstIndex = offset / SegmentCipher.PLAINTEXT_SIZE;
         long segmentCount = (endOffset - 1) / SegmentCipher.PLAINTEXT_SIZE + 1 - firstIndex;
@@ -106,7 +100,7 @@ public final class EncryptingObjectStore extends ForwardingObjectStore {
     }
 
     private InputStream encryptStream(String key, InputStream plaintext) {
-        SegmentCipher cipher = currentCipher.get();
+        SegmentCipher cipher = keys.getCipher();
         return new SegmentInputStream(
                 plaintext,
                 SegmentCipher.PLAINTEXT_SIZE,

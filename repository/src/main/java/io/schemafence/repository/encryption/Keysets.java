@@ -46,7 +46,7 @@ public final class Keysets {
 
     /** Adds a key that decrypts but does not yet encrypt, and returns its ID. */
     public static long addKey(Path file) {
-        KeysetHandle.Builder builder = KeysetHandle.newBuilder(readKeyset(file))
+        KeysetHandle.Builder builder = KeysetHandle.newBuilder(parseKeyset(file, readText(file)))
                 .addEntry(KeysetHandle.generateEntryFromParameters(PARAMETERS).withRandomId());
         KeysetHandle keyset = replaceFile(file, builder);
         return getKeyId(keyset.getAt(keyset.size() - 1));
@@ -54,7 +54,7 @@ public final class Keysets {
 
     /** Makes {@code keyId} the key that encrypts new objects. */
     public static void promoteKey(Path file, long keyId) {
-        KeysetHandle keyset = readKeyset(file);
+        KeysetHandle keyset = parseKeyset(file, readText(file));
         List<Long> keyIds = listKeyIds(keyset);
         if (!keyIds.contains(keyId)) {
             throw new EncryptionKeyException("The key file " + file + " has no key " + keyId + ", only " + keyIds);
@@ -64,13 +64,19 @@ public final class Keysets {
         replaceFile(file, builder);
     }
 
-    static KeysetHandle readKeyset(Path file) {
+    static String readText(Path file) {
+        try {
+            return Files.readString(file);
+        } catch (IOException e) {
+            throw new EncryptionKeyException("Cannot read the encryption key file " + file + ": " + e);
+        }
+    }
+
+    static KeysetHandle parseKeyset(Path file, String text) {
         try {
             AeadConfig.register();
             return TinkJsonProtoKeysetFormat.parseKeyset(
-                    Files.readString(file), RegistryConfiguration.get(), InsecureSecretKeyAccess.get());
-        } catch (IOException e) {
-            throw new EncryptionKeyException("Cannot read the encryption key file " + file + ": " + e);
+                    text, RegistryConfiguration.get(), InsecureSecretKeyAccess.get());
         } catch (GeneralSecurityException e) {
             // The parser's message could quote key material.
             throw new EncryptionKeyException("The encryption key file " + file + " is not a Tink keyset in JSON");

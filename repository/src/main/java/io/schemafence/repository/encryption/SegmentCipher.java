@@ -29,8 +29,7 @@ final class SegmentCipher {
     private final List<Long> keyIds;
     private final Aead aead;
 
-    SegmentCipher(Path keyFile) {
-        KeysetHandle keyset = Keysets.readKeyset(keyFile);
+    SegmentCipher(Path keyFile, KeysetHandle keyset) {
         if (!IntStream.range(0, keyset.size())
                 .allMatch(index -> keyset.getAt(index).getKey().getParameters().equals(Keysets.PARAMETERS))) {
             throw new EncryptionKeyException("Every key in " + keyFile + " must be of type XAES_256_GCM_192_BIT_NONCE");

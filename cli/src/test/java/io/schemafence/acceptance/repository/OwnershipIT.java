@@ -1,0 +1,89 @@
+package io.schemafence.acceptance.repository;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.schemafence.acceptance.AcceptanceFixture;
+import io.schemafence.acceptance.TestCluster;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.repository.store.FileObjectStore;
+import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.testkit.process.CommandResult;
+import java.net.URI;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** What identifies a node and a cluster to a repository. */
+class OwnershipIT {
+    @RegisterExtension
+    static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
+
+    @Test
+    void secondClusterWithTheSameNameAndHostIdIsRefusedUntilItAdopts() {
+        URI repository = FIXTURE.createDirectory().toUri();
+        CompletableFuture<TestCluster> secondStart =
+                FIXTURE.startClusterAsync(settings -> settings.nodeCount(1).repository(repository));
+        try (TestCluster first =
+                        FIXTURE.startCluster(settings -> settings.nodeCount(1).repository(repository));
+                TestCluster second = secondStart.join()) {
+            assertThat(second.getNode(1).getHostId()).isEqualTo(first.getNode(1).getHostId());
+            Orders.createTable(first);
+            Orders.writeRows(first, 0, 20);
+            String last = Orders.takeBackup(first);
+
+            assertBackupRefused(second);
+            second.runJson("restore", last);
+            Orders.checkRows(second, "shop.orders", 20);
+            second.runJson("repository", "adopt");
+            String adopted = Orders.takeBackup(second);
+
+            assertBackupRefused(first);
+            assertThat(second.runCli("expire", last, "--yes").stderr()).contains("is held");
+            assertThat(second.runJson("list").findValuesAsText("id")).containsExactly(last, adopted);
+            second.runJson("verify", adopted, "--read-data");
+        }
+    }
+
+    @Test
+    void decommissionedNodesFilesRestoreUntilTheirLastBackupExpires() {
+        try (TestCluster cluster =
+                FIXTURE.startCluster(settings -> settings.nodeCount(2).cmsCount(1))) {
+            Orders.createTable(cluster);
+            Orders.writeRows(cluster, 0, 100);
+            String before = Orders.takeBackup(cluster);
+            String nodePrefix =
+                    ObjectKeys.getNodePrefix(HostId.parse(cluster.getNode(2).getHostId()));
+            ObjectStore store = new FileObjectStore(cluster.getRepositoryDirectory());
+
+            cluster.getNode(2).runNodetool("decommission", "--force").requireSuccess();
+            cluster.getAgent(2).kill();
+            cluster.getNode(2).kill();
+            JsonNode after = cluster.runJson("backup");
+            assertThat(after.path("coverage").asText()).isEqualTo("all");
+            cluster.runJson("cleanup");
+            cluster.runJson("restore", before, "--include", "shop.orders", "--rename", "shop.orders=shop.before");
+            Orders.checkRows(cluster, "shop.before", 100);
+            assertThat(store.list(nodePrefix)).isNotEmpty();
+
+            cluster.runJson("expire", before, "--yes");
+            cluster.runJson("cleanup");
+            assertThat(store.list(nodePrefix)).isEmpty();
+            cluster.runJson(
+                    "restore",
+                    after.path("id").asText(),
+                    "--include",
+                    "shop.orders",
+                    "--rename",
+                    "shop.orders=shop.after");
+            Orders.checkRows(cluster, "shop.after", 100);
+        }
+    }
+
+    private static void assertBackupRefused(TestCluster cluster) {
+        CommandResult result = cluster.runCli("backup");
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.stderr()).contains("repository adopt");
+    }
+}
