@@ -19,13 +19,17 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
-/** Makes the plugin calls of all restores on this node. Thread-safe. */
+/** Makes the plugin calls of all restores on this node, and limits their combined work. Thread-safe. */
 public final class StagingClient {
     /** Half of the calls that the plugin runs at once, so that restores never hold up a backup. */
     private static final int MAX_LONG_CALL_COUNT = 16;
     /** A merge or an index build takes as long as its data needs. The call fails at once if the node exits. */
     private static final Duration LONG_CALL_TIMEOUT = Duration.ofDays(2);
 
+    /** The buffers of this many fit in the agent's heap beside a backup. */
+    private static final int MAX_PIPELINE_COUNT = 2;
+
+    private final Semaphore pipelines = new Semaphore(MAX_PIPELINE_COUNT, true);
     private final PluginClient plugin;
     private final Path socketDirectory;
     private final Semaphore longCalls = new Semaphore(MAX_LONG_CALL_COUNT, true);
@@ -43,6 +47,20 @@ public final class StagingClient {
     /** Returns a directory with a short path that both processes can reach. */
     Path getSocketDirectory() {
         return socketDirectory;
+    }
+
+    /** Waits until one more restore may stage tables. */
+    void enterPipeline() throws InterruptedException {
+        pipelines.acquire();
+    }
+
+    void exitPipeline() {
+        pipelines.release();
+    }
+
+    /** Returns the number of restores that are staging tables, and at least 1. */
+    int countPipelines() {
+        return Math.max(1, MAX_PIPELINE_COUNT - pipelines.availablePermits());
     }
 
     StagingTarget getTarget(List<ReplicationOptions> replications) {

@@ -41,8 +41,9 @@ public final class StagingPipeline implements Closeable {
     private static final int WORKER_COUNT = 8;
 
     private static final int DOWNLOAD_THREAD_COUNT = Integer.getInteger("schemafence.restore.downloads", 8);
-    private static final int PREFETCH_MEMORY_BYTES = 24 << 20;
-    private static final int MAX_EXTENT_MEMORY_BYTES = 96 << 20;
+    private static final int PREFETCH_MEMORY_BYTES = 20 << 20;
+    /** Divided among the pipelines that are running. */
+    private static final int EXTENT_MEMORY_BYTES = 72 << 20;
     /** Stands for the parsed definition and entries of a queued table. */
     private static final int TABLE_OVERHEAD_BYTES = 64 << 10;
 
@@ -50,16 +51,18 @@ public final class StagingPipeline implements Closeable {
     private final ExecutorService downloads = createThreadPool("restore-download", DOWNLOAD_THREAD_COUNT);
     private final Semaphore prefetchMemory = new Semaphore(PREFETCH_MEMORY_BYTES);
     private final AtomicReference<TableRestoreException> failure = new AtomicReference<>();
+    private final StagingClient plugin;
     private final FileStreamServer streams;
     private final ExtentLoader loader;
     private final TaskRunner runner;
 
     /** Creates a pipeline whose extents go to {@code spillDirectory} when they do not fit in memory. */
     public StagingPipeline(ObjectStore store, StagingClient plugin, Path spillDirectory) throws IOException {
-        int extentMemory =
-                (int) Math.min(MAX_EXTENT_MEMORY_BYTES, Runtime.getRuntime().maxMemory() / 3);
+
+        this.plugin = plugin;
         streams = new FileStreamServer(plugin.getSocketDirectory());
-        loader = new ExtentLoader(new PackReader(store), downloads, extentMemory, spillDirectory);
+        loader = new ExtentLoader(
+                new PackReader(store), downloads, () -> EXTENT_MEMORY_BYTES / plugin.countPipelines(), spillDirectory);
         runner = new TaskRunner(plugin, streams);
     }
 
@@ -73,7 +76,7 @@ public final class StagingPipeline implements Closeable {
     }
 
     /**
-     * Returns when every table is complete.
+     * Returns when every table is complete. It is called once.
      *
      * @param counterSalt if not empty, counter shards get IDs derived from it
      * @throws TableRestoreException as soon as one table fails; the pipeline must then be closed
@@ -81,11 +84,15 @@ public final class StagingPipeline implements Closeable {
     public void stageTables(
             SourceNodes sources, List<PlannedTable> tables, String counterSalt, SstableDestination destination)
             throws InterruptedException {
-        for (List<PlannedTable> batch : sources.groupIntoBatches(tables)) {
-            stageBatch(sources, batch, counterSalt, destination);
+        plugin.enterPipeline();
+        try {
+            for (List<PlannedTable> batch : sources.groupIntoBatches(tables)) {
+                stageBatch(sources, batch, counterSalt, destination);
+            }
+            acquireMemory(PREFETCH_MEMORY_BYTES);
+        } finally {
+            plugin.exitPipeline();
         }
-        acquireMemory(PREFETCH_MEMORY_BYTES);
-        prefetchMemory.release(PREFETCH_MEMORY_BYTES);
     }
 
     public long getDownloadedBytes() {

@@ -24,6 +24,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Provides the inputs of a task, and has the plugin build its SSTable. Thread-safe. */
 final class TaskRunner {
+    private static final int MAX_READ_AHEAD_BYTES = 8 << 20;
+
     private final StagingClient plugin;
     private final FileStreamServer streams;
     private final AtomicInteger sequence = new AtomicInteger();
@@ -72,7 +74,8 @@ final class TaskRunner {
         try {
             for (TaskInput input : task.inputs()) {
                 request.addInputs(input.locateFiles((component, file) -> {
-                    StreamedFile streamed = new StreamedFile(extents, file, selectRetention(component, sliced));
+                    StreamedFile streamed =
+                            new StreamedFile(extents, file, selectRetention(component, sliced), MAX_READ_AHEAD_BYTES);
                     long streamId = streams.registerFile(streamed);
                     files.put(streamId, streamed);
                     return InputFile.newBuilder().setStreamId(streamId);

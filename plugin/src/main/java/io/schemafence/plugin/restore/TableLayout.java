@@ -35,6 +35,7 @@ final class TableLayout {
     private final TableDefinition definition;
     private final TableMetadata keyMetadata;
     private final TableMetadata metadata;
+    private final TableMetadata dropMetadata;
 
     TableLayout(TableDefinition definition) {
         this.definition = definition;
@@ -49,6 +50,7 @@ final class TableLayout {
             }
         }
         this.metadata = builder.build();
+        this.dropMetadata = buildDropMetadata();
     }
 
     /** Returns the table with its live columns only. */
@@ -58,9 +60,14 @@ final class TableLayout {
 
     /** Resolves a file's header. A dropped column gets the kind and type that the header records. */
     SerializationHeader resolveHeader(SerializationHeader.Component header) throws IOException {
+        Map<ColumnIdentifier, AbstractType<?>> droppedStatic = findDroppedColumns(header.getStaticColumns());
+        Map<ColumnIdentifier, AbstractType<?>> droppedRegular = findDroppedColumns(header.getRegularColumns());
+        if (droppedStatic.isEmpty() && droppedRegular.isEmpty()) {
+            return header.toHeader(metadata);
+        }
         TableMetadata.Builder builder = metadata.unbuild().offline();
-        findDroppedColumns(header.getStaticColumns()).forEach(builder::addStaticColumn);
-        findDroppedColumns(header.getRegularColumns()).forEach(builder::addRegularColumn);
+        droppedStatic.forEach(builder::addStaticColumn);
+        droppedRegular.forEach(builder::addRegularColumn);
         return header.toHeader(builder.build());
     }
 
@@ -69,6 +76,10 @@ final class TableLayout {
      * written up to its drop.
      */
     DeserializationHelper createHelper(int messagingVersion) {
+        return new DeserializationHelper(dropMetadata, messagingVersion, DeserializationHelper.Flag.LOCAL);
+    }
+
+    private TableMetadata buildDropMetadata() {
         TableMetadata.Builder builder = keyMetadata.unbuild().offline();
         Map<ByteBuffer, DroppedColumn> drops = new HashMap<>();
         for (DroppedColumnDefinition dropped : definition.getDroppedColumnsList()) {
@@ -82,8 +93,7 @@ final class TableLayout {
                     column.name.bytes,
                     new DroppedColumn(column, addedAgain ? dropped.getDroppedAtMicros() : Long.MAX_VALUE));
         }
-        return new DeserializationHelper(
-                builder.droppedColumns(drops).build(), messagingVersion, DeserializationHelper.Flag.LOCAL);
+        return builder.droppedColumns(drops).build();
     }
 
     private Map<ColumnIdentifier, AbstractType<?>> findDroppedColumns(Map<ByteBuffer, AbstractType<?>> headerColumns)

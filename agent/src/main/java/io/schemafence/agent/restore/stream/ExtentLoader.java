@@ -15,23 +15,24 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntSupplier;
 
 /** Downloads extents into memory while a budget lasts, and to temporary files beyond it. Thread-safe. */
 public final class ExtentLoader {
     private final PackReader packs;
     private final Executor executor;
-    private final Semaphore memoryBudget;
+    private final IntSupplier memoryLimit;
+    private final AtomicLong memoryBytes = new AtomicLong();
     private final Path spillDirectory;
     private final AtomicLong spillCount = new AtomicLong();
     private final LongAdder downloadedBytes = new LongAdder();
 
-    public ExtentLoader(PackReader packs, Executor executor, int memoryBytes, Path spillDirectory) {
+    public ExtentLoader(PackReader packs, Executor executor, IntSupplier memoryLimit, Path spillDirectory) {
         this.packs = packs;
         this.executor = executor;
-        this.memoryBudget = new Semaphore(memoryBytes);
+        this.memoryLimit = memoryLimit;
         this.spillDirectory = spillDirectory;
     }
 
@@ -69,16 +70,25 @@ public final class ExtentLoader {
 
     CompletableFuture<ExtentContent> loadExtent(Extent extent) {
         return CompletableFuture.supplyAsync(
-                () -> memoryBudget.tryAcquire(Extents.getContentLength(extent))
+                () -> tryReserveMemory(Extents.getContentLength(extent))
                         ? loadIntoMemory(extent)
                         : loadIntoFile(extent),
                 executor);
     }
 
+    private boolean tryReserveMemory(int byteCount) {
+        if (memoryBytes.addAndGet(byteCount) <= memoryLimit.getAsInt()) {
+            return true;
+        }
+        memoryBytes.addAndGet(-byteCount);
+        return false;
+    }
+
     private ExtentContent loadIntoMemory(Extent extent) {
         byte[] bytes = packs.readExtent(extent);
         downloadedBytes.add(bytes.length);
-        return new MemoryContent(ByteBuffer.wrap(bytes), () -> memoryBudget.release(Extents.getContentLength(extent)));
+        return new MemoryContent(
+                ByteBuffer.wrap(bytes), () -> memoryBytes.addAndGet(-Extents.getContentLength(extent)));
     }
 
     private ExtentContent loadIntoFile(Extent extent) {

@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 
-/** One task's view of a saved file. It loads only the extents that are read, and the next one ahead of a scan. */
+/** One task's view of a saved file. It loads only the extents that are read, and those just ahead of a scan. */
 public final class StreamedFile {
     /** Which extents stay loaded until the table is staged, so that none is downloaded twice. */
     public enum Retention {
@@ -29,11 +29,15 @@ public final class StreamedFile {
     private final TableExtents extents;
     private final StoredFile file;
     private final Retention retention;
+    private final int maxReadAheadBytes;
     private final long[] extentOffsets;
     private final NavigableMap<Integer, CompletableFuture<ExtentContent>> held = new TreeMap<>();
+    private long scanEnd;
+    private long scanLength;
     private volatile @Nullable Throwable failure;
 
-    public StreamedFile(TableExtents extents, StoredFile file, Retention retention) {
+    public StreamedFile(TableExtents extents, StoredFile file, Retention retention, int maxReadAheadBytes) {
+        this.maxReadAheadBytes = maxReadAheadBytes;
         this.extents = extents;
         this.file = file;
         this.retention = retention;
@@ -59,19 +63,30 @@ public final class StreamedFile {
         int remainingLength = (int) (extentOffsets[index + 1] - offset);
         releaseExtentsBefore(index);
         CompletableFuture<ExtentContent> content = holdExtent(index);
-        if (offsetInExtent >= remainingLength
-                && index + 1 < file.getExtentsCount()
-                && !extents.isConsumed(file.getExtents(index + 1))) {
-            var unused = holdExtent(index + 1);
-        }
+        int length = Math.min(maxLength, remainingLength);
+        readAhead(index, offset, length);
         try {
-            return content.get().readBytes(offsetInExtent, Math.min(maxLength, remainingLength));
+            return content.get().readBytes(offsetInExtent, length);
         } catch (ExecutionException e) {
             failure = e.getCause();
             throw new IOException(e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new IOException(e);
+        }
+    }
+
+    /** The distance grows with the length of the current scan, so that a lookup loads nothing more. */
+    private void readAhead(int currentIndex, long offset, int length) {
+        scanLength = offset == scanEnd ? scanLength + length : length;
+        scanEnd = offset + length;
+        long readAheadEnd = scanEnd + Math.min(maxReadAheadBytes, 2 * scanLength);
+        for (int index = currentIndex + 1;
+                index < file.getExtentsCount() && extentOffsets[index] < readAheadEnd;
+                index++) {
+            if (!held.containsKey(index) && !extents.isConsumed(file.getExtents(index))) {
+                var unused = holdExtent(index);
+            }
         }
     }
 

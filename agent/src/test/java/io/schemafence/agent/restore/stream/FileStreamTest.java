@@ -63,7 +63,8 @@ class FileStreamTest {
         store.put("pack", content);
         ExtentLoader loader = createLoader(0);
         try (TableExtents extents = new TableExtents(loader, Map.of())) {
-            long streamId = server.registerFile(new StreamedFile(extents, describeFile(), Retention.NONE));
+            long streamId =
+                    server.registerFile(new StreamedFile(extents, describeFile(), Retention.NONE, EXTENT_LENGTH / 2));
             for (int offset = 0; offset < FILE_SIZE; offset += 700) {
                 assertContent(streamId, offset, offset + 700);
                 assertThat(spillDirectory.toFile().list()).hasSizeBetween(1, 2);
@@ -85,8 +86,8 @@ class FileStreamTest {
             ExtentLoader loader = createLoader(random.nextInt(5 * EXTENT_LENGTH));
             try (TableExtents extents = new TableExtents(loader, Map.of())) {
                 for (int slice : slices) {
-                    long streamId =
-                            server.registerFile(new StreamedFile(extents, describeFile(), Retention.BOUNDARIES));
+                    long streamId = server.registerFile(
+                            new StreamedFile(extents, describeFile(), Retention.BOUNDARIES, 3 * EXTENT_LENGTH));
                     assertContent(streamId, boundaries[slice], boundaries[slice + 1]);
                 }
             }
@@ -99,8 +100,8 @@ class FileStreamTest {
         byte[] corrupt = content.clone();
         corrupt[EXTENT_LENGTH - 1] ^= 1;
         store.put("pack", corrupt);
-        StreamedFile file =
-                new StreamedFile(new TableExtents(createLoader(0), Map.of()), describeFile(), Retention.NONE);
+        StreamedFile file = new StreamedFile(
+                new TableExtents(createLoader(0), Map.of()), describeFile(), Retention.NONE, EXTENT_LENGTH / 2);
         long streamId = server.registerFile(file);
 
         assertThatThrownBy(() -> client.readBytes(streamId, 0, ByteBuffer.allocate(1)))
@@ -128,7 +129,7 @@ class FileStreamTest {
     }
 
     private ExtentLoader createLoader(int memoryBytes) {
-        return new ExtentLoader(new PackReader(store), Runnable::run, memoryBytes, spillDirectory);
+        return new ExtentLoader(new PackReader(store), Runnable::run, () -> memoryBytes, spillDirectory);
     }
 
     private StoredFile describeFile() {
