@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  */
 public record Dataset(int tableCount, long seed) {
     /** Further tables stay empty: Cassandra holds two descriptors per SSTable, and a common limit is 20,000. */
-    public static final int MAX_POPULATED_TABLE_COUNT = 5500;
+    public static final int MAX_POPULATED_TABLE_COUNT = 4500;
 
     private static final int TABLES_PER_KEYSPACE = 30;
 
