@@ -16,6 +16,7 @@ import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.process.CommandResult;
+import io.schemafence.testkit.process.Polling;
 import java.util.Locale;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -73,6 +74,13 @@ class CmsQuorumIT {
         assertThat(dataOnly.path("schema_epoch").isNull()).isTrue();
         assertHoldsDataAndRawSchema(dataOnly);
         assertThat(cluster.runJson("show", "latest").path("id")).isEqualTo(restorable.path("id"));
+        Polling.waitUntil(
+                "both nodes are marked down",
+                () -> cluster.getNode(3).getLiveAddresses().size() == 1);
+        CommandResult status = cluster.runCli("status", "--json");
+        assertThat(status.exitCode()).isEqualTo(1);
+        assertThat(status.parseJson().path("problems").findValuesAsText("code"))
+                .contains("node_down", "cms_quorum_lost");
 
         recoverNodes();
         table.assertRestoresRows(cluster, restorable, rowCount);

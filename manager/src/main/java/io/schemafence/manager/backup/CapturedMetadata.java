@@ -29,9 +29,9 @@ record CapturedMetadata(ClusterSchema schema, CaptureSchemaResponse response) {
                         || table.getKeyspace().equals(SystemKeyspaces.AUTH));
     }
 
-    /** Throws {@link IllegalArgumentException} if an include glob of {@code selection} matches no table. */
+    /** Throws {@link IllegalArgumentException} if {@code selection}, or one of its include globs, matches no table. */
     void checkSelection(TableSelection selection) {
-        if (selection.includes().isEmpty()) {
+        if (selection.isWholeCluster()) {
             return;
         }
         List<String> unmatched = selection.findUnmatchedIncludes(schema.getTablesList().stream()
@@ -39,6 +39,10 @@ record CapturedMetadata(ClusterSchema schema, CaptureSchemaResponse response) {
                 .toList());
         if (!unmatched.isEmpty()) {
             throw new IllegalArgumentException("No table matches the include glob " + String.join(", ", unmatched));
+        }
+        if (schema.getTablesList().stream()
+                .noneMatch(table -> selection.matches(table.getKeyspace(), table.getName()))) {
+            throw new IllegalArgumentException("The exclude globs leave no table");
         }
     }
 }

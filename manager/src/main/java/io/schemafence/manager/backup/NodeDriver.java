@@ -2,19 +2,17 @@ package io.schemafence.manager.backup;
 
 import io.schemafence.manager.cluster.AgentClient;
 import io.schemafence.manager.cluster.AgentException;
+import io.schemafence.manager.cluster.Cluster;
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.protocol.agent.AwaitProgressRequest;
 import io.schemafence.protocol.agent.FinishAttemptRequest;
 import io.schemafence.protocol.agent.StartAttemptRequest;
 import io.schemafence.protocol.agent.UploadProgress;
-import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.NodeState;
-import io.schemafence.repository.manifest.NodeManifests;
-import io.schemafence.repository.store.ObjectNotFoundException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
@@ -111,7 +109,7 @@ final class NodeDriver {
     /** Starts a new attempt, which supersedes the current one. */
     void startAttempt() {
         discardAttempt(Phase.CONNECTING);
-        callAgent(() -> readState().thenApply(NodeDriver::requireReady), this::takeSnapshot);
+        callAgent(() -> readState().thenApply(Cluster::requireReady), this::takeSnapshot);
     }
 
     /** Discards the attempt because its truncation records could not be read in time, and tries again. */
@@ -147,21 +145,14 @@ final class NodeDriver {
         callAgent(
                 () -> agents.finishAttempt(getEndpoint(), request)
                         .thenApplyAsync(
-                                response -> readManifest(response.getManifest()), context.dependencies.storeExecutor()),
+                                response -> StoredNode.read(context.dependencies.store(), response.getManifest()),
+                                context.dependencies.storeExecutor()),
                 node -> {
                     if (finishRequest.equals(Optional.of(request))) {
                         stored = Optional.of(node);
                         phase = Phase.SAVED;
                     }
                 });
-    }
-
-    private static NodeState requireReady(NodeState state) {
-        if (!state.getReady()) {
-            throw new AgentException(
-                    AgentException.Kind.NODE_UNAVAILABLE, "the node has not finished starting or streaming");
-        }
-        return state;
     }
 
     private void takeSnapshot(NodeState stateBefore) {
@@ -210,18 +201,6 @@ final class NodeDriver {
                             answer.getError());
             }
         });
-    }
-
-    /** Reading the manifest proves that the agent wrote it to the repository that this manager commits to. */
-    private StoredNode readManifest(BlobReference reference) {
-        try {
-            return new StoredNode(reference, NodeManifests.read(context.dependencies.store(), reference));
-        } catch (ObjectNotFoundException e) {
-            throw new AgentException(
-                    AgentException.Kind.REFUSED,
-                    "the agent's manifest " + reference.getKey()
-                            + " is not in the manager's repository; both must be configured with the same repository");
-        }
     }
 
     /** Distinguishes a node that is busy with a long call from one that is paused or cut off. */

@@ -38,7 +38,7 @@ public final class Cluster {
     private final List<String> seeds;
     private final AgentClient agents;
     private final Supplier<TaskQueue> taskQueues;
-    /** The agent that last described the cluster, then the seeds, then the other members. */
+    /** The seed that last described the cluster, then the other seeds, then the other members. */
     private volatile List<String> contactPoints;
 
     public Cluster(List<String> seeds, AgentClient agents, Supplier<TaskQueue> taskQueues) {
@@ -63,8 +63,13 @@ public final class Cluster {
      * @throws ClusterUnavailableException if no agent answers
      */
     public ClusterView discover() throws InterruptedException {
+        return discover(STATE_TIMEOUT);
+    }
+
+    /** Like {@link #discover()}, but waits {@code timeout} for each member. */
+    public ClusterView discover(Duration timeout) throws InterruptedException {
         NodeState contact = readMembers();
-        return readStates(contact, contact.getMembersList(), STATE_TIMEOUT);
+        return readStates(contact, contact.getMembersList(), timeout);
     }
 
     private ClusterView readStates(NodeState contact, List<ClusterMember> members, Duration timeout)
@@ -84,7 +89,7 @@ public final class Cluster {
     }
 
     /**
-     * Returns the state, with the members, of the first node that answers.
+     * Returns the state, with the members, of the first serving node that answers.
      *
      * @throws ClusterUnavailableException if none does
      */
@@ -97,13 +102,13 @@ public final class Cluster {
                 contactPoints,
                 HEDGE_DELAY,
                 endpoint -> agents.getNodeState(endpoint, request, STATE_TIMEOUT)
-                        .thenApply(state -> Map.entry(endpoint, state)));
+                        .thenApply(state -> Map.entry(endpoint, checkContact(endpoint, state))));
         loop.runUntil(answer::isDone);
         try {
             NodeState contact = answer.get().getValue();
             identifySeeds(loop, contact.getMembersList());
             contactPoints = Stream.of(
-                            Stream.of(answer.get().getKey()),
+                            Stream.of(answer.get().getKey()).filter(seeds::contains),
                             seeds.stream(),
                             contact.getMembersList().stream().map(this::getEndpoint))
                     .flatMap(Function.identity())
@@ -170,6 +175,26 @@ public final class Cluster {
         return createIdentity(
                 contact.getClusterName(),
                 Stream.concat(Stream.of(contact), unknownNodes).toList());
+    }
+
+    /** A node that is joining or has left has an outdated view, and a former member's address may serve another cluster. */
+    private NodeState checkContact(String endpoint, NodeState state) {
+        NodeState known = lastStates.getOrDefault(HostId.fromBytes(state.getHostId()), NodeState.getDefaultInstance());
+        if (!seeds.contains(endpoint) && !known.getNodeFingerprint().equals(state.getNodeFingerprint())) {
+            throw new AgentException(
+                    AgentException.Kind.REFUSED, "agent " + endpoint + " is neither a seed nor a known node's");
+        }
+        return requireReady(state);
+    }
+
+    /** Returns {@code state}, or throws {@link AgentException} if its node does not serve its ranges. */
+    public static NodeState requireReady(NodeState state) {
+        if (!state.getReady()) {
+            throw new AgentException(
+                    AgentException.Kind.NODE_UNAVAILABLE,
+                    "node " + state.getAddress() + " is starting or streaming, or has left the ring");
+        }
+        return state;
     }
 
     static ClusterIdentity createIdentity(String clusterName, List<NodeState> states) {

@@ -72,7 +72,7 @@ final class StatusProblems {
                 addProblem(
                         "agent_unreachable",
                         "Node " + node.address() + " cannot be backed up: " + node.error(),
-                        "Run `schemafence agent` on the node as Cassandra's user, and check its log and the firewall");
+                        "Check that Cassandra and `schemafence agent` run as the same user, the agent's log, and the firewall");
             } else if (!node.ready()) {
                 addProblem(
                         "node_not_ready",

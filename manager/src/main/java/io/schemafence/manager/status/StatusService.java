@@ -39,6 +39,9 @@ public final class StatusService {
         List<String> findAbandonedTables() throws InterruptedException;
     }
 
+    /** Below Prometheus's default scrape timeout, since the metrics include the status. */
+    private static final Duration NODE_TIMEOUT = Duration.ofSeconds(7);
+
     private final ManagerSettings settings;
     private final Repository repository;
     private final Cluster cluster;
@@ -104,7 +107,7 @@ public final class StatusService {
             throws InterruptedException {
         ClusterView view;
         try {
-            view = cluster.discover();
+            view = cluster.discover(NODE_TIMEOUT);
         } catch (ClusterUnavailableException e) {
             problems.addClusterFailure(e);
             return Optional.empty();
@@ -115,7 +118,10 @@ public final class StatusService {
                     .ifPresent(expiry -> problems.checkCertificate("agent " + node.endpoint(), expiry));
         }
         try {
-            problems.checkAbandonedTables(abandonedTables.findAbandonedTables());
+            // The search would wait again for a silent node, which is already reported as a problem.
+            if (view.nodes().stream().noneMatch(node -> node.member().getAlive() && node.state() == null)) {
+                problems.checkAbandonedTables(abandonedTables.findAbandonedTables());
+            }
         } catch (RuntimeException e) {
             problems.addRestoreCheckFailure(e);
         }

@@ -1,0 +1,158 @@
+package io.schemafence.manager.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.schemafence.protocol.format.BarrierProof;
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.ClusterSchema;
+import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.protocol.format.SchemaReference;
+import io.schemafence.protocol.format.StandaloneTable;
+import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.format.TableFinding;
+import io.schemafence.protocol.format.TableProblem;
+import io.schemafence.protocol.format.TokenRange;
+import io.schemafence.protocol.id.AttemptId;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.Epoch;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.plugin.CaptureSchemaResponse;
+import io.schemafence.protocol.plugin.NodeState;
+import io.schemafence.protocol.plugin.PlacementHistory;
+import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.catalog.BackupStatus;
+import io.schemafence.repository.catalog.Reason;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** From three replicas' manifests to the root manifest and the status. */
+class BackupOutcomeTest {
+    private static final BackupId ID = BackupId.generate();
+    private static final SchemaReference SCHEMA =
+            SchemaReference.newBuilder().setEpoch(10).build();
+    private static final TableDefinition ORDERS = createTable(1, "orders");
+
+    private final CaptureSchemaResponse.Builder capture = CaptureSchemaResponse.newBuilder();
+    private final List<NodeManifest.Builder> manifests = new ArrayList<>();
+    private final List<NodeSnapshot> snapshots = new ArrayList<>();
+
+    @BeforeEach
+    void createNodes() {
+        PlacementHistory.Builder history = capture.getPlacementHistoryBuilder().setComplete(true);
+        history.addPlacementsBuilder()
+                .addKeyspaces("shop")
+                .putReplicationFactors("", 3)
+                .addRangesBuilder()
+                .addAllNodeIndexes(List.of(0, 1, 2))
+                .setRange(TokenRange.newBuilder().setStart(Long.MIN_VALUE).setEnd(Long.MAX_VALUE));
+        for (int index = 0; index < 3; index++) {
+            ByteString hostId = new HostId(new UUID(0, index)).toBytes();
+            AttemptId attemptId = AttemptId.generate();
+            NodeState state = NodeState.newBuilder().setHostId(hostId).build();
+            capture.addMembersBuilder().setHostId(hostId);
+            history.addNodesBuilder().setHostId(hostId);
+            snapshots.add(new NodeSnapshot("node" + index, attemptId, new Epoch(9), state, state));
+            manifests.add(NodeManifest.newBuilder()
+                    .setBackupId(ID.value())
+                    .setAttemptId(attemptId.value())
+                    .setHostId(hostId)
+                    .setSnapshotEpoch(9)
+                    .setNodeReady(true)
+                    .setCheckedSchema(SCHEMA));
+        }
+    }
+
+    @Test
+    void headerMismatchGivesDataOnlyAndClaimsNoSchemaEpoch() {
+        manifests.forEach(manifest -> manifest.addHeaderMismatches(createFinding(ORDERS)));
+        BackupOutcome outcome = decideOutcome(false);
+        assertThat(outcome.status()).isEqualTo(BackupStatus.DATA_ONLY);
+        assertThat(outcome.reason()).isEqualTo(new Reason("header_mismatch", "Table shop.orders: detail"));
+        assertThat(outcome.createCommit("manager", BlobReference.getDefaultInstance())
+                        .result()
+                        .schemaEpoch())
+                .isNull();
+    }
+
+    @Test
+    void droppedAndFillingTablesAreMarkedWithoutDecidingTheStatus() {
+        TableDefinition dropped = createTable(2, "dropped");
+        manifests
+                .get(0)
+                .addDroppedTables(StandaloneTable.newBuilder().setTable(dropped))
+                .addHeaderMismatches(createFinding(dropped))
+                .addFillingTables(createFinding(ORDERS));
+        BackupOutcome outcome = decideOutcome(false);
+        assertThat(outcome.status()).isEqualTo(BackupStatus.RESTORABLE);
+        assertThat(outcome.manifest().getTableProblemsList())
+                .allMatch(TableProblem::getPreventsRestore)
+                .map(TableProblem::getTable)
+                .containsExactly("dropped", "orders");
+    }
+
+    @Test
+    void corruptFileRemovesItsNodeFromTheCoverage() {
+        manifests.get(0).addCorruptSstables(createFinding(ORDERS));
+        assertThat(decideOutcome(false).status()).isEqualTo(BackupStatus.RESTORABLE);
+        assertThat(decideOutcome(true).status()).isEqualTo(BackupStatus.INCOMPLETE);
+        manifests.get(1).setNodeReady(false);
+        assertThat(decideOutcome(false).reason().code()).isEqualTo("corrupt_source_file");
+    }
+
+    @Test
+    void accordTableIsNamedAndGivesIncomplete() {
+        capture.addAccordTableIds(ORDERS.getId());
+        assertThat(decideOutcome(false).status()).isEqualTo(BackupStatus.INCOMPLETE);
+        assertThat(decideOutcome(false).reason().message()).contains("shop.orders", "Accord");
+    }
+
+    @Test
+    void manifestFromAfterTheBarrierOrTheSchemaIsRefused() {
+        manifests.get(0).setSnapshotEpoch(11);
+        assertThatThrownBy(() -> decideOutcome(false)).hasMessageContaining("not covered");
+        manifests.get(0).setSnapshotEpoch(9).setAttemptId("later");
+        assertThatThrownBy(() -> decideOutcome(false)).hasMessageContaining("not covered");
+    }
+
+    private BackupOutcome decideOutcome(boolean requireAllReplicas) {
+        FencedSnapshots fenced = new FencedSnapshots(
+                snapshots,
+                new CapturedMetadata(
+                        ClusterSchema.newBuilder().addTables(ORDERS).build(), capture.build()),
+                Optional.of(new FencedSnapshots.Proof(
+                        BarrierProof.newBuilder().setEpoch(10).build(), SCHEMA)),
+                "",
+                new TruncationWatch.Result(Set.of(), Set.of()));
+        List<StoredNode> nodes = manifests.stream()
+                .map(manifest -> new StoredNode(BlobReference.getDefaultInstance(), manifest.build()))
+                .toList();
+        return BackupOutcome.decideOutcome(
+                new RootManifestAssembler(ID, TableSelection.ALL, fenced).assembleManifest(nodes, Map.of()),
+                requireAllReplicas,
+                "");
+    }
+
+    private static TableFinding createFinding(TableDefinition table) {
+        return TableFinding.newBuilder()
+                .setTableId(table.getId())
+                .setDetail("detail")
+                .build();
+    }
+
+    private static TableDefinition createTable(int number, String name) {
+        return TableDefinition.newBuilder()
+                .setId(new TableId(new UUID(1, number)).toBytes())
+                .setKeyspace("shop")
+                .setName(name)
+                .build();
+    }
+}
