@@ -5,6 +5,8 @@ import io.schemafence.agent.source.Fingerprint;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.Extent;
 import io.schemafence.repository.manifest.ObjectListing;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,10 @@ public final class ReuseIndex {
 
     public ObjectListing getListing() {
         return listing;
+    }
+
+    public Collection<StoredEntry> listBaseEntries() {
+        return Collections.unmodifiableCollection(entriesByFingerprint.values());
     }
 
     /** Returns the base entry with exactly these files. Its packs may have vanished. */

@@ -1,7 +1,9 @@
 package io.schemafence.agent.source;
 
+import com.google.common.collect.Lists;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.id.AttemptId;
+import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.PinnedEntry;
 import io.schemafence.protocol.plugin.PinnedMemtableImage;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
@@ -14,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -50,6 +53,11 @@ public final class PluginSnapshot implements SnapshotSource {
     @Override
     public List<Long> listHandles() {
         return pinned.getHandlesList();
+    }
+
+    @Override
+    public Set<TableId> listTableIds() {
+        return new HashSet<>(Lists.transform(pinned.getTableIdsList(), TableId::fromBytes));
     }
 
     @Override

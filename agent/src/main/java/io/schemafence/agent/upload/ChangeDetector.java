@@ -8,6 +8,7 @@ import io.schemafence.agent.reuse.StoredEntry;
 import io.schemafence.agent.source.Fingerprint;
 import io.schemafence.agent.source.SnapshotSource;
 import io.schemafence.agent.source.SourceEntry;
+import io.schemafence.protocol.id.TableId;
 import io.schemafence.repository.manifest.NumberedKey;
 import io.schemafence.repository.manifest.ObjectListing;
 import java.io.IOException;
@@ -102,9 +103,15 @@ final class ChangeDetector {
         }
     }
 
+    /** The entries of tables that are not selected count as live, or backing up one table would repack all of it. */
     private List<RepackPolicy.Occupancy<NumberedKey>> measurePacks() {
+        Set<TableId> selectedTables = snapshot.listTableIds();
+        List<StoredEntry> unselectedEntries = reuseIndex.listBaseEntries().stream()
+                .filter(entry -> !selectedTables.contains(
+                        entry.getSummary().tableHeader().tableId()))
+                .toList();
         Map<NumberedKey, Integer> liveBytes = new HashMap<>();
-        for (StoredEntry entry : storedEntries.values()) {
+        for (StoredEntry entry : Iterables.concat(storedEntries.values(), unselectedEntries)) {
             entry.getSummary().packs().forEach(usage -> liveBytes.merge(usage.pack(), usage.byteCount(), Integer::sum));
         }
         return liveBytes.entrySet().stream()

@@ -21,11 +21,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
 
@@ -127,6 +129,13 @@ final class DirectoryNode {
         @Override
         public List<Long> listHandles() {
             return handles;
+        }
+
+        @Override
+        public Set<TableId> listTableIds() {
+            return handlesByName.keySet().stream()
+                    .map(DirectoryNode::getTableId)
+                    .collect(Collectors.toSet());
         }
 
         @Override

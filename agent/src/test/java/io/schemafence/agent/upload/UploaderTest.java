@@ -187,6 +187,15 @@ class UploaderTest {
     }
 
     @Test
+    void backupOfOneTableRepacksNoFile() throws Exception {
+        writeSstables(7, 300_000);
+        fixture.backUp();
+        IntStream.range(1, 7).forEach(index -> node.removeSstable("s" + index));
+
+        assertThat(fixture.backUp().readBytes()).isZero();
+    }
+
+    @Test
     void boundsSegmentsAndRequestsOverALongHistory() throws Exception {
         for (int i = 0; i < 100; i++) {
             node.writeSstable("s" + i, 100);

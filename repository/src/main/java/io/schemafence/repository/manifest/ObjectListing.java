@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 /** The packs and segments of one node that exist and are not known to be damaged, at four bytes each. */
 public final class ObjectListing {
     /** Up to this many backups' prefixes are listed separately, which skips the history that is no longer referenced. */
-    private static final int MAX_SEPARATE_LISTINGS = 8;
+    private static final int MAX_SEPARATE_LISTINGS = 6;
 
     /** More prefixes are listed separately if they held this many objects on average, a good part of a listing's page. */
     private static final int LARGE_PREFIX_OBJECT_COUNT = 250;
