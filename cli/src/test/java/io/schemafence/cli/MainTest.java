@@ -129,6 +129,7 @@ class MainTest {
                 listCommandsAndOptions(Main.createCommandLine(null, names)).toList();
         assertThat(words).contains("adopt", "--read-data");
         assertThat(InProcessCli.readManualPage("cli.md")).contains(words);
+        assertThat(runCli("--help").requireSuccess().stdout()).contains(Subcommands.getNames());
         assertThat(runCli("completion").stdout()).contains(words);
     }
 

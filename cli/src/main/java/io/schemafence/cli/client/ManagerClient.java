@@ -5,6 +5,7 @@ import io.schemafence.cli.output.Output;
 import io.schemafence.cli.output.ProgressLine;
 import io.schemafence.manager.api.ApiException;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.UnknownHostException;
@@ -20,6 +21,9 @@ import java.util.concurrent.FutureTask;
  * because a call that starts an operation carries the operation's ID.
  */
 public final class ManagerClient {
+    /** The reason code of a call that no manager answered. */
+    public static final String MANAGER_UNREACHABLE = "manager_unreachable";
+
     private static final Duration FIRST_CONNECT_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration MAX_CONNECT_TIMEOUT = Duration.ofSeconds(16);
     private static final Duration FIRST_RESPONSE_TIMEOUT = Duration.ofSeconds(8);
@@ -57,6 +61,21 @@ public final class ManagerClient {
     /** Like {@link #sendRequest(ApiCall)}, for a call that can take up to {@code expectedDuration} on a healthy manager. */
     public JsonNode sendRequest(ApiCall call, Duration expectedDuration) throws InterruptedException {
         awaitConnection();
+        for (int attemptCount = 1; ; attemptCount++) {
+            try {
+                return sendUntilAnswered(call, expectedDuration);
+            } catch (ApiException e) {
+                // This manager alone may be cut off from the store or from the agents.
+                if (e.getHttpStatus() != HttpURLConnection.HTTP_UNAVAILABLE || attemptCount == managers.size()) {
+                    throw e;
+                }
+                managerIndex = (managerIndex + 1) % managers.size();
+                selectManager(Duration.ZERO);
+            }
+        }
+    }
+
+    private JsonNode sendUntilAnswered(ApiCall call, Duration expectedDuration) throws InterruptedException {
         Duration timeout = expectedDuration;
         while (true) {
             try {
@@ -157,6 +176,6 @@ public final class ManagerClient {
                 ? "The request may still take effect: check with 'schemafence list' or 'schemafence show ID'"
                 : "Start one with 'schemafence manager', or correct client.managers and tls.directory";
         return new ApiException(
-                503, "manager_unreachable", "No manager is reachable: " + String.join(", ", failures) + ". " + remedy);
+                503, MANAGER_UNREACHABLE, "No manager is reachable: " + String.join(", ", failures) + ". " + remedy);
     }
 }

@@ -1,11 +1,14 @@
 package io.schemafence.cli.control;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.schemafence.cli.client.ApiCall;
+import io.schemafence.cli.client.ManagerClient;
 import io.schemafence.cli.command.ExitCode;
 import io.schemafence.cli.command.Subcommand;
 import io.schemafence.cli.output.Formats;
 import io.schemafence.cli.output.TextTable;
+import io.schemafence.manager.api.ApiException;
 import java.time.Duration;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -19,16 +22,41 @@ final class StatusCommand extends Subcommand {
 
     @Override
     public Integer call() throws InterruptedException {
-        JsonNode status = getClient().sendRequest(ApiCall.of("GET", "status"), RESPONSE_TIMEOUT);
+        JsonNode status = readStatus();
         getOutput()
                 .printResult(
                         status,
-                        json -> renderSummary(json) + "\n" + renderNodes(json.path("nodes")) + "\n"
+                        json -> renderSummary(json)
+                                + renderNodes(json.path("nodes"))
                                 + renderProblems(json.path("problems")));
         return status.path("healthy").asBoolean() ? ExitCode.SUCCESS : ExitCode.FAILURE;
     }
 
+    /** The absence of every manager is a problem like any other, so that scripts read one kind of document. */
+    private JsonNode readStatus() throws InterruptedException {
+        try {
+            return getClient().sendRequest(ApiCall.of("GET", "status"), RESPONSE_TIMEOUT);
+        } catch (ApiException e) {
+            if (!e.getReasonCode().equals(ManagerClient.MANAGER_UNREACHABLE)) {
+                throw e;
+            }
+            ObjectNode status = ApiException.createDocument(e.getReasonCode(), e.getReason())
+                    .put("healthy", false);
+            status.putArray("problems")
+                    .addObject()
+                    .put("code", e.getReasonCode())
+                    .put("message", e.getReason())
+                    .put(
+                            "remedy",
+                            "No backups are taken until a manager runs. 'list', 'show', 'verify' and 'download' work without one");
+            return status;
+        }
+    }
+
     private static String renderSummary(JsonNode status) {
+        if (!status.has("repository")) {
+            return "";
+        }
         JsonNode cms = status.path("cms");
         JsonNode repository = status.path("repository");
         TextTable summary = new TextTable()
@@ -70,7 +98,7 @@ final class StatusCommand extends Subcommand {
                                     ? "paused"
                                     : "next at " + Formats.formatValue(schedule.path("next_run_at"))));
         }
-        return summary.toString();
+        return summary + "\n";
     }
 
     private static String renderNodes(JsonNode nodes) {
@@ -88,7 +116,7 @@ final class StatusCommand extends Subcommand {
                     node.path("epoch"),
                     node.path("last_backup_at"));
         }
-        return table.toString();
+        return nodes.isEmpty() ? "" : table + "\n";
     }
 
     private static String renderProblems(JsonNode problems) {

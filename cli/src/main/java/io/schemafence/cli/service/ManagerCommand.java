@@ -5,6 +5,8 @@ import io.schemafence.manager.Manager;
 import io.schemafence.manager.api.ApiServer;
 import io.schemafence.manager.api.ApiSettings;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.util.List;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -14,6 +16,7 @@ final class ManagerCommand extends ServiceCommand {
     @Override
     List<AutoCloseable> startService(ServiceConfiguration configuration) throws IOException {
         ApiSettings apiSettings = configuration.getApiSettings();
+        checkPortIsFree(apiSettings);
         Manager manager = Manager.start(configuration.getManagerSettings());
         try {
             ApiServer server = ApiServer.start(manager, apiSettings);
@@ -24,6 +27,17 @@ final class ManagerCommand extends ServiceCommand {
         } catch (IOException | RuntimeException e) {
             manager.close();
             throw e;
+        }
+    }
+
+    /** A second manager with the same name would take over the first one's operations before it failed to listen. */
+    private static void checkPortIsFree(ApiSettings settings) throws IOException {
+        try (Socket socket = new Socket()) {
+            socket.setReuseAddress(true);
+            socket.bind(new InetSocketAddress(settings.listenAddress(), settings.port()));
+        } catch (IOException e) {
+            throw new IOException(
+                    "Cannot listen on " + settings.listenAddress() + ":" + settings.port() + ": " + e.getMessage(), e);
         }
     }
 }

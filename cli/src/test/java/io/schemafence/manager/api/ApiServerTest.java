@@ -29,6 +29,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -161,6 +162,22 @@ class ApiServerTest {
                         .sendRequest(ApiCall.of("GET", "backups"))
                         .isArray())
                 .isTrue();
+    }
+
+    @Test
+    void clientSkipsManagerThatReportsItselfUnavailable() throws IOException, InterruptedException {
+        Path tokensFile = Files.copy(configuration.getTokensFile(), directory.resolve("deleted-tokens"));
+        TlsFiles files = manager.getSettings().agents().tls();
+        try (ApiServer unavailable = ApiServer.start(manager, new ApiSettings("127.0.0.1", 0, files, tokensFile))) {
+            Files.delete(tokensFile);
+            ApiCall call = ApiCall.of("GET", "backups");
+            assertThatThrownBy(() -> createManagerClient(unavailable.getPort()).sendRequest(call))
+                    .hasMessageContaining("tokens file");
+            assertThat(createManagerClient(unavailable.getPort(), server.getPort())
+                            .sendRequest(call)
+                            .isArray())
+                    .isTrue();
+        }
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.schemafence.manager.api.ApiJson;
 import io.schemafence.manager.restore.BackupReader;
 import io.schemafence.manager.restore.RestoreRefusedException;
 import io.schemafence.protocol.format.ClusterSchema;
+import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.TableId;
@@ -21,9 +22,9 @@ import io.schemafence.repository.cql.SchemaDifference;
 import io.schemafence.repository.cql.SchemaScript;
 import io.schemafence.repository.store.CorruptObjectException;
 import io.schemafence.repository.store.ObjectNotFoundException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /** Finds how the schema changed from backup to backup. A backup is named by its ID or as {@code latest}. */
@@ -71,30 +72,36 @@ public final class SchemaHistory {
             throw new IllegalArgumentException("table must be KEYSPACE.TABLE, but is '" + qualifiedName + "'");
         }
         CatalogState state = repository.getCatalog().read();
-        List<JsonNode> backups = new ArrayList<>();
-        for (BackupView view : BackupViews.listBackups(state)) {
-            findTable(state.getBackup(BackupId.parse(view.id())), names[0], names[1])
-                    .ifPresent(table -> backups.add(((ObjectNode) ApiJson.toTree(view))
-                            .put("table_id", TableId.fromBytes(table.getId()).toString())
-                            .put(
-                                    "definition_hash",
-                                    Hashing.sha256()
-                                            .hashBytes(table.toByteArray())
-                                            .toString()
-                                            .substring(0, HASH_DIGIT_COUNT))));
-        }
-        return backups;
+        TableFinder finder = new TableFinder(repository.getStore(), qualifiedName);
+        return BackupViews.listBackups(state).parallelStream()
+                .flatMap(view -> {
+                    BackupEntry backup = state.getBackup(BackupId.parse(view.id()));
+                    return backup.isCommitted()
+                                    && backup.parameters().selection().matches(names[0], names[1])
+                            ? findTable(finder, backup).map(table -> addTableFields(view, table)).stream()
+                            : Stream.empty();
+                })
+                .toList();
     }
 
-    private Optional<TableDefinition> findTable(BackupEntry backup, String keyspace, String name) {
-        if (!backup.isCommitted() || !backup.parameters().selection().matches(keyspace, name)) {
-            return Optional.empty();
-        }
+    private static JsonNode addTableFields(BackupView view, TableDefinition table) {
+        return ((ObjectNode) ApiJson.toTree(view))
+                .put("table_id", TableId.fromBytes(table.getId()).toString())
+                .put(
+                        "definition_hash",
+                        Hashing.sha256()
+                                .hashBytes(table.toByteArray())
+                                .toString()
+                                .substring(0, HASH_DIGIT_COUNT));
+    }
+
+    private Optional<TableDefinition> findTable(TableFinder finder, BackupEntry backup) {
         try {
-            return readSchema(backup).getTablesList().stream()
-                    .filter(table -> table.getKeyspace().equals(keyspace)
-                            && table.getName().equals(name))
-                    .findFirst();
+            RootManifest root = RootManifests.read(
+                    repository.getStore(), backup.requireResult().rootManifest());
+            return root.hasSchema()
+                    ? finder.findTable(root.getSchema())
+                    : finder.findTable(reader.readNewestSchema(root));
         } catch (ObjectNotFoundException | CorruptObjectException | RestoreRefusedException e) {
             LoggerFactory.getLogger(SchemaHistory.class)
                     .warn("Backup {} is left out, because its schema is unreadable: {}", backup.id(), e.getMessage());
