@@ -1,6 +1,8 @@
 package io.schemafence.testkit.checker;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,7 +36,7 @@ public final class ResultChecker {
                 findSchemaProblem(observation)
                         .ifPresent(problem ->
                                 violations.add(new Violation(Violation.Kind.UNPROVEN_SCHEMA, id + " " + problem)));
-                findResultProblem(observation)
+                findResultProblem(observation, commands)
                         .ifPresent(problem ->
                                 violations.add(new Violation(Violation.Kind.INCONSISTENT_RESULT, id + " " + problem)));
             }
@@ -64,7 +66,7 @@ public final class ResultChecker {
                 .map(node -> "has schema_epoch " + schemaEpoch + " before the snapshot of " + node);
     }
 
-    private static Optional<String> findResultProblem(Observation observation) {
+    private static Optional<String> findResultProblem(Observation observation, List<CommandRecord> commands) {
         JsonNode backup = observation.backup();
         String status = observation.getStatus();
         String coverage = backup.path("coverage").asText();
@@ -84,12 +86,27 @@ public final class ResultChecker {
                     ? Optional.empty()
                     : Optional.of("is " + status + " without a reason");
         }
-        boolean covered = coverage.equals("quorum")
-                || (coverage.equals("all") && backup.path("missing_nodes").isEmpty());
+        boolean covered =
+                (coverage.equals("quorum") && !backup.path("missing_nodes").isEmpty())
+                        || (coverage.equals("all") && !lacksReplica(backup, commands));
         return covered
                 ? Optional.empty()
                 : Optional.of("is restorable with coverage " + coverage + " and missing_nodes "
                         + backup.path("missing_nodes"));
+    }
+
+    /** A missing node that no earlier backup has saved is still joining, and so is not a replica. */
+    private static boolean lacksReplica(JsonNode backup, List<CommandRecord> commands) {
+        List<String> missingHostIds = backup.path("missing_nodes").findValuesAsText("host_id");
+        return !missingHostIds.isEmpty()
+                && commands.stream()
+                        .flatMap(command -> command.getBackups().stream())
+                        .filter(other ->
+                                !Collections.disjoint(other.path("nodes").findValuesAsText("host_id"), missingHostIds))
+                        .anyMatch(
+                                other -> Instant.parse(other.path("started_at").asText())
+                                        .isBefore(Instant.parse(
+                                                backup.path("started_at").asText())));
     }
 
     /** A final status never changes, and a committed backup stays listed until a client asks to expire it. */

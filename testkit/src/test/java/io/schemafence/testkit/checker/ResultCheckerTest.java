@@ -43,16 +43,28 @@ class ResultCheckerTest {
                 .containsExactly(Violation.Kind.INCONSISTENT_RESULT);
     }
 
+    @Test
+    void acceptsCoverageAllOnlyIfTheMissingNodeIsJoining() {
+        CommandRecord first = createCommand(1, createBackup(), "backup");
+        ObjectNode second = createBackup().put("id", "second").put("started_at", "2027-01-08T03:00:00Z");
+        second.putArray("missing_nodes").addObject().put("host_id", "joining");
+        assertThat(findViolations(first, createCommand(2, second, "backup"))).isEmpty();
+        second.putArray("missing_nodes").addObject().put("host_id", "replica");
+        assertThat(findViolations(first, createCommand(2, second, "backup")))
+                .containsExactly(Violation.Kind.INCONSISTENT_RESULT);
+    }
+
     private static ObjectNode createBackup() {
         ObjectNode backup = Documents.JSON
                 .createObjectNode()
                 .put("id", "first")
+                .put("started_at", "2027-01-08T02:00:00Z")
                 .put("status", "restorable")
                 .put("coverage", "all")
                 .put("schema_epoch", 7)
                 .put("reason", "text")
                 .put("reason_code", "code");
-        backup.putArray("nodes").addObject().put("snapshot_epoch", 7);
+        backup.putArray("nodes").addObject().put("host_id", "replica").put("snapshot_epoch", 7);
         return backup;
     }
 
