@@ -2,6 +2,7 @@ package io.schemafence.manager.restore;
 
 import static io.schemafence.manager.restore.plan.TablePlans.filterByAction;
 
+import io.schemafence.manager.operation.ConcurrentTasks;
 import io.schemafence.manager.restore.TargetCluster.Members;
 import io.schemafence.manager.restore.plan.Findings;
 import io.schemafence.manager.restore.plan.RestoreOption;
@@ -45,6 +46,7 @@ import java.util.Set;
 /** Plans one restore and runs every check. It reads the repository and the target, and changes neither. */
 final class RestorePreparation {
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(15);
+    private static final int CONCURRENT_VALIDATION_COUNT = 3;
 
     private final Findings findings = new Findings();
     private final RestoreId id;
@@ -142,15 +144,16 @@ final class RestorePreparation {
                 .flatMap(keyspace -> steps.createKeyspace(keyspace).stream())
                 .toList();
         schema.validateChanges(keyspaceChanges).forEach(findings::addProblem);
-        for (List<TablePlan> batch : TablePlans.splitIntoBatches(plan.getTablesList())) {
-            Set<String> keyspaces = Set.copyOf(TablePlans.getKeyspaceNames(batch));
-            List<SchemaChange> changes = new ArrayList<>();
-            keyspaceChanges.stream()
-                    .filter(change -> keyspaces.contains(change.getKeyspace()))
-                    .forEach(changes::add);
-            batch.forEach(table -> changes.addAll(steps.listAllChanges(table)));
-            schema.validateChanges(changes).forEach(findings::addProblem);
-        }
+        ConcurrentTasks.runForEach(
+                TablePlans.splitIntoBatches(plan.getTablesList()), CONCURRENT_VALIDATION_COUNT, batch -> {
+                    Set<String> keyspaces = Set.copyOf(TablePlans.getKeyspaceNames(batch));
+                    List<SchemaChange> changes = new ArrayList<>();
+                    keyspaceChanges.stream()
+                            .filter(change -> keyspaces.contains(change.getKeyspace()))
+                            .forEach(changes::add);
+                    batch.forEach(table -> changes.addAll(steps.listAllChanges(table)));
+                    schema.validateChanges(changes).forEach(findings::addProblem);
+                });
     }
 
     private void checkTablesAreEmpty(List<TablePlan> tables, Epoch epoch) throws InterruptedException {

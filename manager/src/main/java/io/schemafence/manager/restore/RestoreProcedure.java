@@ -5,10 +5,12 @@ import static io.schemafence.manager.restore.plan.TablePlans.getKeyspaceNames;
 import static io.schemafence.manager.restore.plan.TablePlans.getTargetIds;
 import static io.schemafence.manager.restore.plan.TablePlans.splitIntoBatches;
 
+import io.schemafence.manager.operation.ConcurrentTasks;
 import io.schemafence.manager.restore.data.DataLoader;
 import io.schemafence.manager.restore.plan.SchemaIndex;
 import io.schemafence.manager.restore.plan.SchemaSteps;
 import io.schemafence.manager.restore.plan.TableName;
+import io.schemafence.manager.restore.plan.TablePlans;
 import io.schemafence.manager.restore.plan.TargetChangedException;
 import io.schemafence.protocol.format.KeyspaceDefinition;
 import io.schemafence.protocol.format.RestorePlan;
@@ -19,6 +21,7 @@ import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.schema.Grants;
 import io.schemafence.protocol.schema.SchemaChange;
 import io.schemafence.protocol.schema.SchemaDescription;
+import io.schemafence.repository.cql.TableStatements;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -26,10 +29,15 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Carries out a restore plan, from the phase that its log records. Every step can be repeated. */
 final class RestoreProcedure {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RestoreProcedure.class);
     private static final Duration NODE_OUTAGE_TIMEOUT = Duration.ofMinutes(15);
+    /** The committing node parses one batch while it applies another. */
+    private static final int CONCURRENT_BATCH_COUNT = 2;
 
     private final RestoreId id;
     private final RestoreLog log;
@@ -54,14 +62,15 @@ final class RestoreProcedure {
         if (log.getState().getPhase() != RestorePhase.BUILDING) {
             data.startStaging();
             if (log.getState().getPhase() == RestorePhase.PREPARING) {
-                log.updateState(prepareReplacement().withPhase(RestorePhase.CREATING_SCHEMA));
+                enterPhase(prepareReplacement(), RestorePhase.CREATING_SCHEMA);
             }
             createSchema();
-            log.updateState(getState().withPhase(RestorePhase.IMPORTING));
+            enterPhase(getState(), RestorePhase.IMPORTING);
             data.awaitImported();
             requireSamePlacement();
-            log.updateState(getState().withPhase(RestorePhase.BUILDING));
+            enterPhase(getState(), RestorePhase.BUILDING);
         }
+        schema.awaitAgreement();
         buildIndexesAndViews();
         unmarkTables();
     }
@@ -73,6 +82,11 @@ final class RestoreProcedure {
 
     void deleteStagedFiles() throws InterruptedException {
         data.endRestore();
+    }
+
+    private void enterPhase(RestoreState state, RestorePhase phase) {
+        log.updateState(state.withPhase(phase));
+        LOGGER.info("{} is in phase {}", id, phase);
     }
 
     /** The safety backup follows the download, so that it misses as few writes as possible. */
@@ -98,21 +112,35 @@ final class RestoreProcedure {
 
     private void createSchema() throws InterruptedException {
         schema.reserveTableCapacity(userTables.size());
+        schema.awaitAgreement();
         Epoch epoch = runStep(getPlannedKeyspaceNames(), plan.getKeyspacesList(), SchemaSteps::createKeyspace);
-        for (List<TablePlan> batch : splitIntoBatches(userTables)) {
-            if (batch.stream().anyMatch(table -> table.getAction() == Action.REPLACE)) {
-                runStep(getKeyspaceNames(batch), batch, SchemaSteps::dropReplacedTable);
-            }
-            epoch = runStep(getKeyspaceNames(batch), batch, SchemaSteps::createTable);
-            data.releaseTables(getTargetIds(batch), epoch);
-        }
-        data.releaseTables(getTargetIds(filterByAction(plan, Action.MERGE)), epoch);
+        releaseTables(filterByAction(plan, Action.MERGE), epoch);
+        ConcurrentTasks.runForEach(splitIntoBatches(userTables), CONCURRENT_BATCH_COUNT, this::createTables);
         Grants grants = log.getState().decodeGrants();
         if (grants.getGrantsCount() > 0) {
             // Each node revokes a table's grants when it applies the drop.
-            schema.awaitEpoch(epoch);
+            schema.awaitAgreement();
             schema.writeGrants(grants);
         }
+    }
+
+    private void createTables(List<TablePlan> batch) throws InterruptedException {
+        if (batch.stream().anyMatch(table -> table.getAction() == Action.REPLACE)) {
+            runStep(getKeyspaceNames(batch), batch, SchemaSteps::dropReplacedTable);
+        }
+        // A table that is created together with a view takes one log entry per statement, so it goes last.
+        runStep(
+                getKeyspaceNames(batch),
+                batch.stream()
+                        .filter(table -> TableStatements.selectEarlyViews(table.getTarget(), table.getViewsList())
+                                .isEmpty())
+                        .toList(),
+                SchemaSteps::createTable);
+        releaseTables(batch, runStep(getKeyspaceNames(batch), batch, SchemaSteps::createTable));
+    }
+
+    private synchronized void releaseTables(List<TablePlan> tables, Epoch epoch) throws InterruptedException {
+        data.releaseTables(getTargetIds(tables), epoch);
     }
 
     /** The nodes staged the ranges that they had when the restore was planned. */
@@ -136,10 +164,7 @@ final class RestoreProcedure {
     }
 
     private void buildIndexesAndViews() throws InterruptedException {
-        List<TablePlan> filled = filterByAction(plan, Action.FILL);
-        if (!filled.isEmpty() && !plan.getSchemaOnly()) {
-            schema.rebuildViews(getTargetIds(filled));
-        }
+
         List<TablePlan> tables = userTables.stream()
                 .filter(table -> table.getAction() == Action.FILL
                         || table.getViewsCount()
@@ -147,6 +172,10 @@ final class RestoreProcedure {
                                         + table.getTarget().getTriggersCount()
                                 > 0)
                 .toList();
+        if (!tables.isEmpty() && !plan.getSchemaOnly()) {
+            // A view that already exists has seen none of the imported rows.
+            schema.rebuildViews(getTargetIds(tables));
+        }
         for (List<TablePlan> batch : splitIntoBatches(tables)) {
             schema.awaitBuilds(
                     getTargetIds(batch), runStep(getKeyspaceNames(batch), batch, SchemaSteps::createIndexesAndViews));
@@ -154,10 +183,11 @@ final class RestoreProcedure {
     }
 
     private void unmarkTables() throws InterruptedException {
-        for (List<TablePlan> batch : splitIntoBatches(userTables)) {
-            runStep(getKeyspaceNames(batch), batch, SchemaSteps::unmarkTable);
-        }
-        schema.awaitEpoch(new Epoch(schema.describeSchema(List.of()).getSchema().getEpoch()));
+        ConcurrentTasks.runForEach(
+                TablePlans.splitIntoLargestBatches(userTables),
+                CONCURRENT_BATCH_COUNT,
+                batch -> runStep(getKeyspaceNames(batch), batch, SchemaSteps::unmarkTable));
+        schema.awaitAgreement();
     }
 
     private <T> Epoch runStep(

@@ -175,6 +175,7 @@ public final class RestoreService {
     }
 
     private PreparedRestore prepareRestore(RestoreId id, RestoreRequest request) throws InterruptedException {
+        LOGGER.info("Planning {} of backup {}", id, request.backup());
         try {
             return new RestorePreparation(id, request, repository, reader, cluster).prepareRestore(getRunningIds());
         } catch (StatusRuntimeException | DataLoadException e) {

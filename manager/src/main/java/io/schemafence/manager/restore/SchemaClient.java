@@ -3,6 +3,7 @@ package io.schemafence.manager.restore;
 import io.grpc.Channel;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.schemafence.manager.operation.ConcurrentTasks;
 import io.schemafence.manager.restore.plan.SchemaIndex;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.TableId;
@@ -20,27 +21,32 @@ import io.schemafence.protocol.schema.SchemaDescription;
 import io.schemafence.protocol.schema.TableInspection;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Makes the schema calls of one restore, and retries them while nodes or agents restart. Not thread-safe. */
+/** Makes the schema calls of one restore, and retries them while nodes or agents restart. Thread-safe. */
 final class SchemaClient {
     private static final Logger LOGGER = LoggerFactory.getLogger(SchemaClient.class);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration APPLY_TIMEOUT = Duration.ofMinutes(10);
     private static final long RETRY_DELAY_MILLIS = 500;
+    private static final int MAX_CONCURRENT_CALLS = 32;
     private static final int MAX_ROUNDS_WITHOUT_PROGRESS = 10;
 
     private final List<String> endpoints;
     private final Function<String, Channel> channels;
     private final Duration retryTimeout;
+    private final AtomicLong agreedEpoch = new AtomicLong();
     /** The index of the node that last answered as a CMS member. */
     private int coordinatorIndex;
+
+    private boolean coordinatorCaughtUp;
 
     private record Round(Epoch epoch, int changeCount) {}
 
@@ -69,6 +75,10 @@ final class SchemaClient {
             if (round.changeCount() == 0) {
                 return round.epoch();
             }
+            if (previousCount != Integer.MAX_VALUE) {
+                // The first round could not use one log entry, which a newer agreement may allow.
+                awaitAgreement();
+            }
             roundsWithoutProgress = round.changeCount() < previousCount ? 0 : roundsWithoutProgress + 1;
             previousCount = round.changeCount();
         }
@@ -77,23 +87,23 @@ final class SchemaClient {
     }
 
     Set<TableId> findNonEmptyTables(Collection<TableId> tableIds, Epoch epoch) throws InterruptedException {
-        Set<TableId> nonEmptyIds = new HashSet<>();
-        for (String endpoint : endpoints) {
+        Set<TableId> nonEmptyIds = ConcurrentHashMap.newKeySet();
+        ConcurrentTasks.runForEach(endpoints, MAX_CONCURRENT_CALLS, endpoint -> {
             inspectTables(endpoint, tableIds, epoch, false)
                     .getNonEmptyTableIdsList()
                     .forEach(id -> nonEmptyIds.add(TableId.fromBytes(id)));
-        }
+        });
         return nonEmptyIds;
     }
 
-    /** Returns when every node has applied {@code epoch}. */
-    void awaitEpoch(Epoch epoch) throws InterruptedException {
-        awaitBuilds(List.of(), epoch);
+    /** Returns when every node has applied the changes that were committed before the call. */
+    void awaitAgreement() throws InterruptedException {
+        awaitBuilds(List.of(), new Epoch(describeSchema(List.of()).getSchema().getEpoch()));
     }
 
     /** Returns when every node has built the indexes and views that the tables have at {@code epoch}. */
     void awaitBuilds(Collection<TableId> tableIds, Epoch epoch) throws InterruptedException {
-        for (String endpoint : endpoints) {
+        ConcurrentTasks.runForEach(endpoints, MAX_CONCURRENT_CALLS, endpoint -> {
             TableInspection inspection;
             do {
                 inspection = inspectTables(endpoint, tableIds, epoch, true);
@@ -102,37 +112,36 @@ final class SchemaClient {
                             + inspection.getFailedBuildsList() + "; its log gives the cause");
                 }
             } while (inspection.getPendingBuildsCount() > 0);
-        }
+        });
+        agreedEpoch.accumulateAndGet(epoch.value(), Math::max);
     }
 
     void reserveTableCapacity(int tableCount) throws InterruptedException {
         ReserveTableCapacityRequest request = ReserveTableCapacityRequest.newBuilder()
                 .setTableCount(tableCount)
                 .build();
-        for (String endpoint : endpoints) {
+        ConcurrentTasks.runForEach(endpoints, MAX_CONCURRENT_CALLS, endpoint -> {
             callWithRetry(() -> createStub(endpoint, CALL_TIMEOUT).reserveTableCapacity(request));
-        }
+        });
     }
 
     void rebuildViews(Collection<TableId> baseTableIds) throws InterruptedException {
         RebuildViewsRequest request = RebuildViewsRequest.newBuilder()
                 .addAllBaseTableIds(baseTableIds.stream().map(TableId::toBytes).toList())
                 .build();
-        for (String endpoint : endpoints) {
+        ConcurrentTasks.runForEach(endpoints, MAX_CONCURRENT_CALLS, endpoint -> {
             callWithRetry(() -> createStub(endpoint, APPLY_TIMEOUT).rebuildViews(request));
-        }
+        });
     }
 
     Grants readGrants(Collection<String> resources) throws InterruptedException {
         ReadGrantsRequest request =
                 ReadGrantsRequest.newBuilder().addAllResources(resources).build();
-        return callWithRetry(
-                () -> createStub(endpoints.get(coordinatorIndex), APPLY_TIMEOUT).readGrants(request));
+        return callWithRetry(() -> createStub(getCoordinator(), APPLY_TIMEOUT).readGrants(request));
     }
 
     void writeGrants(Grants grants) throws InterruptedException {
-        callWithRetry(
-                () -> createStub(endpoints.get(coordinatorIndex), APPLY_TIMEOUT).writeGrants(grants));
+        callWithRetry(() -> createStub(getCoordinator(), APPLY_TIMEOUT).writeGrants(grants));
     }
 
     private Round runRound(Collection<String> keyspaces, Function<SchemaIndex, List<SchemaChange>> step) {
@@ -146,32 +155,40 @@ final class SchemaClient {
     }
 
     private List<String> applyChanges(List<SchemaChange> changes, boolean dryRun) {
-        return createStub(endpoints.get(coordinatorIndex), APPLY_TIMEOUT)
+        return createStub(getCoordinator(), APPLY_TIMEOUT)
                 .applySchemaChanges(ApplySchemaChangesRequest.newBuilder()
                         .addAllChanges(changes)
                         .setDryRun(dryRun)
+                        .setAgreedEpoch(agreedEpoch.get())
                         .build())
                 .getRejectionsList();
     }
 
-    private SchemaDescription describeOnCmsMember(Collection<String> keyspaces) {
-        DescribeSchemaRequest request =
-                DescribeSchemaRequest.newBuilder().addAllKeyspaces(keyspaces).build();
+    /** Only a new coordinator must catch up: the last one has committed this restore's changes itself. */
+    private synchronized SchemaDescription describeOnCmsMember(Collection<String> keyspaces) {
+        DescribeSchemaRequest.Builder request =
+                DescribeSchemaRequest.newBuilder().addAllKeyspaces(keyspaces);
         StatusRuntimeException failure =
                 Status.UNAVAILABLE.withDescription("No node is a CMS member").asRuntimeException();
         for (int attempt = 0; attempt < endpoints.size(); attempt++) {
             try {
-                SchemaDescription description = createStub(endpoints.get(coordinatorIndex), CALL_TIMEOUT)
-                        .describeSchema(request);
+                SchemaDescription description = createStub(getCoordinator(), CALL_TIMEOUT)
+                        .describeSchema(request.setCatchUp(!coordinatorCaughtUp).build());
                 if (description.getCmsMember()) {
+                    coordinatorCaughtUp = true;
                     return description;
                 }
             } catch (StatusRuntimeException e) {
                 failure = e;
             }
             coordinatorIndex = (coordinatorIndex + 1) % endpoints.size();
+            coordinatorCaughtUp = false;
         }
         throw failure;
+    }
+
+    private synchronized String getCoordinator() {
+        return endpoints.get(coordinatorIndex);
     }
 
     private TableInspection inspectTables(

@@ -3,13 +3,14 @@ package io.schemafence.plugin.ddl;
 import io.schemafence.protocol.schema.SchemaChange;
 import java.time.Duration;
 import java.util.List;
-import org.apache.cassandra.config.CassandraRelevantProperties;
 import org.apache.cassandra.exceptions.ExceptionCode;
 import org.apache.cassandra.metrics.TCMMetrics;
 import org.apache.cassandra.schema.Keyspaces;
 import org.apache.cassandra.schema.SchemaTransformation;
+import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.tcm.ClusterMetadataService;
+import org.apache.cassandra.tcm.Epoch;
 import org.apache.cassandra.tcm.Retry;
 import org.apache.cassandra.tcm.Transformation;
 import org.apache.cassandra.tcm.transformations.AlterSchema;
@@ -24,28 +25,38 @@ import org.apache.cassandra.tcm.transformations.ForceSnapshot;
  * See journal/bulk-schema-creation.md.
  */
 final class BulkCommit {
-    private static final int MAX_ATTEMPT_COUNT = 5;
+    private static final int MAX_ATTEMPT_COUNT = 8;
     private static final Duration COMMIT_TIMEOUT = Duration.ofMinutes(2);
 
     private final SerializationCheck serializationCheck = new SerializationCheck();
 
     /** Returns false if the changes are not known to be committed, and the caller must commit them one by one. */
-    boolean tryCommit(List<SchemaChange> changes) {
-        SchemaDraft draft = null;
+    boolean tryCommit(List<SchemaChange> changes, Epoch agreedEpoch) {
+        // Parsing is the slow part, and needs no lock.
+        return commitDraft(createDraft(changes), changes, agreedEpoch);
+    }
+
+    private static SchemaDraft createDraft(List<SchemaChange> changes) {
+        SchemaDraft draft = new SchemaDraft(ClusterMetadata.current());
+        changes.forEach(draft::applyChange);
+        return draft;
+    }
+
+    private synchronized boolean commitDraft(SchemaDraft firstDraft, List<SchemaChange> changes, Epoch agreedEpoch) {
+        SchemaDraft draft = firstDraft;
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-            if (draft == null || !draft.isApplicableTo(ClusterMetadata.current())) {
-                draft = new SchemaDraft(ClusterMetadata.current());
-                changes.forEach(draft::applyChange);
+            ClusterMetadata base = ClusterMetadataService.instance().log().waitForHighestConsecutive();
+            if (!draft.isApplicableTo(base)) {
+                draft = createDraft(changes);
+                continue;
             }
             if (draft.isUnchanged()) {
                 return true;
             }
-            ClusterMetadata base = ClusterMetadata.current();
-            if (!draft.isApplicableTo(base)) {
-                continue;
-            }
             Transformation.Result result = new AlterSchema(new FixedSchema(draft.buildKeyspaces(base))).execute(base);
-            if (result.isRejected() || !isSafeAsSnapshot(result.success().metadata)) {
+            if (result.isRejected()
+                    || mayAddViewWithItsBase(base, result.success().metadata, agreedEpoch)
+                    || !isSafeAsSnapshot(base, result.success().metadata)) {
                 return false;
             }
             if (commitSuccessor(result.success().metadata)) {
@@ -55,17 +66,27 @@ final class BulkCommit {
         return false;
     }
 
-    /**
-     * A lagging node skips the entries before a snapshot, which Accord and range movements must observe. With
-     * {@code cassandra.unsafesystem}, a node that crashes after a snapshot entry cannot start.
-     */
-    private boolean isSafeAsSnapshot(ClusterMetadata metadata) {
-        return !metadata.schema.hasAccordKeyspaces()
-                && !ClusterMetadata.current().schema.hasAccordKeyspaces()
-                && metadata.inProgressSequences.isEmpty()
+    /** A lagging node skips the entries before a snapshot, which Accord and range movements must observe. */
+    private boolean isSafeAsSnapshot(ClusterMetadata base, ClusterMetadata next) {
+        return !base.schema.hasAccordKeyspaces()
+                && !next.schema.hasAccordKeyspaces()
+                && next.inProgressSequences.isEmpty()
                 && !ClusterMetadataService.instance().commitsPaused()
-                && !CassandraRelevantProperties.UNSAFE_SYSTEM.getBoolean()
-                && serializationCheck.isLossless(metadata);
+                && serializationCheck.isLossless(next);
+    }
+
+    /**
+     * Returns whether some node could meet a view and its base table in one step, at which its log follower fails. A
+     * node steps from {@code agreedEpoch} or later, and a table's epoch is that of its last change.
+     */
+    private static boolean mayAddViewWithItsBase(ClusterMetadata base, ClusterMetadata next, Epoch agreedEpoch) {
+        return next.schema.getKeyspaces().stream()
+                .flatMap(keyspace -> keyspace.views.stream())
+                .anyMatch(view -> {
+                    TableMetadata baseTable = base.schema.getTableMetadata(view.baseTableId);
+                    return view.metadata.epoch.isAfter(agreedEpoch)
+                            && (baseTable == null || baseTable.epoch.isAfter(agreedEpoch));
+                });
     }
 
     private static boolean commitSuccessor(ClusterMetadata successor) {

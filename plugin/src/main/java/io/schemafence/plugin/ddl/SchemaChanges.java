@@ -9,20 +9,21 @@ import java.util.List;
 import java.util.Set;
 import org.apache.cassandra.exceptions.RequestValidationException;
 import org.apache.cassandra.tcm.ClusterMetadata;
+import org.apache.cassandra.tcm.Epoch;
 
 /** Validates or commits the schema changes of a restore. Thread-safe. */
 final class SchemaChanges {
     /** A bulk entry sends the whole metadata to every node, which a few statements do not justify. */
-    private static final int MIN_BULK_STATEMENT_COUNT = 16;
+    private static final int MIN_BULK_STATEMENT_COUNT = 8;
     /** Bounds the duration of a request whose changes are committed one statement at a time. */
-    private static final int MAX_INDIVIDUAL_CHANGE_COUNT = 100;
+    private static final int MAX_INDIVIDUAL_CHANGE_COUNT = 50;
 
     private final BulkCommit bulkCommit = new BulkCommit();
 
     ApplySchemaChangesResponse applyChanges(ApplySchemaChangesRequest request) {
         List<String> rejections = request.getDryRun()
                 ? validateChanges(request.getChangesList())
-                : commitChanges(request.getChangesList());
+                : commitChanges(request.getChangesList(), Epoch.create(request.getAgreedEpoch()));
         return ApplySchemaChangesResponse.newBuilder()
                 .addAllRejections(rejections)
                 .build();
@@ -35,11 +36,11 @@ final class SchemaChanges {
         }
     }
 
-    private List<String> commitChanges(List<SchemaChange> changes) {
+    private List<String> commitChanges(List<SchemaChange> changes, Epoch agreedEpoch) {
         requireCmsMember();
         try {
             if (changes.stream().mapToInt(SchemaChange::getStatementsCount).sum() >= MIN_BULK_STATEMENT_COUNT
-                    && bulkCommit.tryCommit(changes)) {
+                    && bulkCommit.tryCommit(changes, agreedEpoch)) {
                 return List.of();
             }
         } catch (RequestValidationException e) {

@@ -45,9 +45,12 @@ public final class SchemaHandlers {
         if (!ClusterMetadata.current().isCMSMember()) {
             return SchemaDescription.getDefaultInstance();
         }
-        ClusterMetadata metadata = ClusterMetadataService.instance()
-                .processor()
-                .fetchLogAndWait(null, Retry.untilElapsed(CATCH_UP_TIMEOUT_NANOS, TCMMetrics.instance.fetchLogRetries));
+        ClusterMetadata metadata = !request.getCatchUp()
+                ? ClusterMetadata.current()
+                : ClusterMetadataService.instance()
+                        .processor()
+                        .fetchLogAndWait(
+                                null, Retry.untilElapsed(CATCH_UP_TIMEOUT_NANOS, TCMMetrics.instance.fetchLogRetries));
         SchemaDescription.Builder description = SchemaDescription.newBuilder()
                 .setCmsMember(true)
                 .setRangesMoving(!metadata.lockedRanges.locked.isEmpty())

@@ -28,7 +28,7 @@ final class StatementCommit {
 
     private StatementCommit() {}
 
-    static void commitChange(SchemaChange change) {
+    static synchronized void commitChange(SchemaChange change) {
         SchemaChange guard = change;
         for (String cql : change.getStatementsList()) {
             if (!commitStatement(new GuardedStatement(guard, ChangeRules.prepareStatement(change, cql), cql))) {

@@ -11,25 +11,23 @@ import io.schemafence.protocol.schema.TableInspection;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import org.apache.cassandra.config.DatabaseDescriptor;
+import org.apache.cassandra.cql3.QueryProcessor;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.SystemKeyspace;
 import org.apache.cassandra.db.memtable.Memtable;
 import org.apache.cassandra.db.view.View;
 import org.apache.cassandra.index.Index;
 import org.apache.cassandra.index.IndexStatusManager;
-import org.apache.cassandra.metrics.ClientRequestsMetricsHolder;
-import org.apache.cassandra.metrics.ViewWriteMetrics;
 import org.apache.cassandra.schema.IndexMetadata;
 import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.utils.FBUtilities;
+import org.apache.cassandra.utils.TimeUUID;
 
 /** Reports whether this node's tables hold data, and whether their indexes and views are built. */
 final class TableInspector {
     private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(10);
-    private static final long POLL_INTERVAL_MILLIS = 20;
+    private static final long POLL_INTERVAL_MILLIS = 50;
 
     private TableInspector() {}
 
@@ -37,14 +35,15 @@ final class TableInspector {
         LogCatchUp.awaitEpoch(request.getMinimumEpoch(), WAIT_TIMEOUT);
         List<ColumnFamilyStore> stores = findStores(request.getTableIdsList());
         if (request.getAwaitBuilds()) {
-            waitUntil(
-                    () -> inspectStores(stores).getPendingBuildsCount() == 0
-                            && stores.stream().allMatch(TableInspector::isEveryIndexKnownToBeBuilt),
-                    WAIT_TIMEOUT.toNanos());
+            waitUntil(() -> inspectStores(stores).getPendingBuildsCount() == 0
+                    && stores.stream().allMatch(TableInspector::isEveryIndexKnownToBeBuilt));
         }
         TableInspection inspection = inspectStores(stores);
-        if (request.getAwaitBuilds() && stores.stream().anyMatch(store -> !store.viewManager.isEmpty())) {
-            awaitViewWrites();
+        if (request.getAwaitBuilds()
+                && stores.stream().anyMatch(store -> !store.viewManager.isEmpty())
+                && inspection.getPendingBuildsCount() == 0
+                && !awaitBatchlog()) {
+            return inspection.toBuilder().addPendingBuilds("system.batches").build();
         }
         return inspection;
     }
@@ -96,13 +95,15 @@ final class TableInspector {
         }
     }
 
-    /** A view counts as built before the other replicas have acknowledged the rows that the build sent them. */
-    private static void awaitViewWrites() throws InterruptedException {
-        ViewWriteMetrics metrics = ClientRequestsMetricsHolder.viewWriteMetrics;
-        long sentCount = metrics.viewReplicasAttempted.getCount();
-        waitUntil(
-                () -> metrics.viewReplicasSuccess.getCount() >= sentCount,
-                DatabaseDescriptor.getWriteRpcTimeout(TimeUnit.NANOSECONDS));
+    /**
+     * A view counts as built once its rows are sent. A node that has not yet created the view discards them, and they
+     * stay in the sender's batchlog until it is replayed. Returns whether every batch logged so far has left it.
+     */
+    private static boolean awaitBatchlog() throws InterruptedException {
+        TimeUUID lastBatchId = TimeUUID.Generator.nextTimeUUID();
+        return waitUntil(() -> QueryProcessor.executeInternal(
+                        "SELECT id FROM system.batches WHERE token(id) <= token(?) LIMIT 1", lastBatchId)
+                .isEmpty());
     }
 
     private static List<ColumnFamilyStore> findStores(List<ByteString> tableIds) {
@@ -113,10 +114,14 @@ final class TableInspector {
                 .toList();
     }
 
-    private static void waitUntil(BooleanSupplier condition, long timeoutNanos) throws InterruptedException {
-        long deadlineNanos = System.nanoTime() + timeoutNanos;
-        while (!condition.getAsBoolean() && System.nanoTime() - deadlineNanos < 0) {
+    private static boolean waitUntil(BooleanSupplier condition) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + WAIT_TIMEOUT.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - deadlineNanos >= 0) {
+                return false;
+            }
             Thread.sleep(POLL_INTERVAL_MILLIS);
         }
+        return true;
     }
 }

@@ -7,7 +7,6 @@ import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.KeyspaceDefinition;
 import io.schemafence.protocol.format.TableDefinition;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 
@@ -18,7 +17,7 @@ public final class SchemaScript {
     /** Omits system keyspaces, which every cluster has, and table IDs, which collide between clusters. */
     public static String render(ClusterSchema schema) {
         Map<String, List<TableDefinition>> tablesByKeyspace = schema.getTablesList().stream()
-                .sorted(Comparator.comparing(TableDefinition::hasView))
+                .map(table -> table.toBuilder().clearId().build())
                 .collect(groupingBy(TableDefinition::getKeyspace));
         List<String> statements = new ArrayList<>();
         for (KeyspaceDefinition keyspace : schema.getKeyspacesList()) {
@@ -27,11 +26,15 @@ public final class SchemaScript {
             }
             statements.addAll(KeyspaceStatements.renderCreation(keyspace));
             statements.addAll(KeyspaceStatements.renderMembers(keyspace));
-            for (TableDefinition table : tablesByKeyspace.getOrDefault(keyspace.getName(), List.of())) {
-                statements.addAll(TableStatements.renderCreation(
-                        table.toBuilder().clearId().build()));
-                statements.addAll(TableStatements.renderIndexesAndTriggers(table));
-            }
+            List<TableDefinition> tables = tablesByKeyspace.getOrDefault(keyspace.getName(), List.of());
+            Map<String, List<TableDefinition>> viewsByBase = tables.stream()
+                    .filter(TableDefinition::hasView)
+                    .collect(groupingBy(view -> view.getView().getBaseTableName()));
+            tables.stream().filter(table -> !table.hasView()).forEach(table -> {
+                List<TableDefinition> views = viewsByBase.getOrDefault(table.getName(), List.of());
+                statements.addAll(TableStatements.renderCreation(table, views));
+                statements.addAll(TableStatements.renderDependents(table, views));
+            });
         }
         return statements.stream().map(statement -> statement + ";\n").collect(joining("\n"));
     }

@@ -24,19 +24,64 @@ import java.util.TreeMap;
 public final class TableStatements {
     private TableStatements() {}
 
-    /** Creates the table without indexes and triggers. It gets the definition's ID unless that is empty. */
-    public static List<String> renderCreation(TableDefinition table) {
-        if (table.hasView()) {
-            return List.of(CreateStatement.renderView(table));
-        }
-        TableDefinition initial = deriveInitialDefinition(table);
+    /**
+     * Creates the table without indexes and triggers, and those of its {@code views} that cannot be created later. Each
+     * gets its definition's ID unless that is empty.
+     */
+    public static List<String> renderCreation(TableDefinition table, List<TableDefinition> views) {
+        TableDefinition initial =
+                deriveInitialDefinition(selectEarlyViews(table, views).isEmpty() ? table : removeStaticColumns(table));
         List<String> statements = new ArrayList<>(List.of(CreateStatement.renderTable(initial)));
-        statements.addAll(renderRemainingCreation(initial, table));
+        statements.addAll(renderRemainingCreation(initial, table, views));
         return statements;
     }
 
     /** Completes a creation that was interrupted after any of its statements, which left {@code current}. */
-    public static List<String> renderRemainingCreation(TableDefinition current, TableDefinition expected) {
+    public static List<String> renderRemainingCreation(
+            TableDefinition current, TableDefinition expected, List<TableDefinition> missingViews) {
+        List<TableDefinition> earlyViews = selectEarlyViews(expected, missingViews);
+        if (earlyViews.isEmpty()) {
+            return renderAlterations(current, expected);
+        }
+        TableDefinition intermediate = removeStaticColumns(expected);
+        List<String> statements = new ArrayList<>(renderAlterations(current, intermediate));
+        earlyViews.forEach(view -> statements.add(CreateStatement.renderView(view)));
+        statements.addAll(renderAlterations(intermediate, expected));
+        return statements;
+    }
+
+    /** Creates what {@link #renderCreation} leaves out: the indexes and triggers of {@code table}, and its other views. */
+    public static List<String> renderDependents(TableDefinition table, List<TableDefinition> views) {
+        List<String> statements = renderIndexesAndTriggers(table);
+        List<TableDefinition> earlyViews = selectEarlyViews(table, views);
+        views.stream()
+                .filter(view -> !earlyViews.contains(view))
+                .forEach(view -> statements.add(CreateStatement.renderView(view)));
+        return statements;
+    }
+
+    /** Returns the views that cannot be created on the finished table: {@code SELECT *} rejects a static column. */
+    public static List<TableDefinition> selectEarlyViews(TableDefinition table, List<TableDefinition> views) {
+        return views.stream()
+                .filter(view -> view.getView().getIncludeAllColumns()
+                        && table.getColumnsList().stream().anyMatch(TableStatements::isStatic))
+                .toList();
+    }
+
+    private static TableDefinition removeStaticColumns(TableDefinition table) {
+        return table.toBuilder()
+                .clearColumns()
+                .addAllColumns(table.getColumnsList().stream()
+                        .filter(column -> !isStatic(column))
+                        .toList())
+                .build();
+    }
+
+    private static boolean isStatic(ColumnDefinition column) {
+        return column.getKind() == ColumnKind.COLUMN_KIND_STATIC;
+    }
+
+    private static List<String> renderAlterations(TableDefinition current, TableDefinition expected) {
         String alter = "ALTER TABLE " + qualifyName(expected);
         List<String> statements = new ArrayList<>();
         Map<String, ColumnDefinition> liveColumns = new HashMap<>();
@@ -70,8 +115,7 @@ public final class TableStatements {
         return statements;
     }
 
-    /** Creates the indexes and triggers of {@code table}. */
-    public static List<String> renderIndexesAndTriggers(TableDefinition table) {
+    private static List<String> renderIndexesAndTriggers(TableDefinition table) {
         List<String> statements = new ArrayList<>();
         table.getIndexesList().forEach(index -> statements.add(CreateStatement.renderIndex(table, index)));
         new TreeMap<>(table.getTriggersMap())

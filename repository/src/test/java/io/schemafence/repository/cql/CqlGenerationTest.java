@@ -38,7 +38,7 @@ class CqlGenerationTest {
     @Test
     void creationReplaysDropsAndResumesAfterEachStatement() {
         TableDefinition expected = createTable("id", List.of("again"), List.of("again", "id"));
-        List<String> statements = TableStatements.renderCreation(expected);
+        List<String> statements = TableStatements.renderCreation(expected, List.of());
         List<TableDefinition> stateAfterEachStatement = List.of(
                 createTable("id_key", List.of("again", "id"), List.of()),
                 createTable("id_key", List.of("id"), List.of("again")),
@@ -54,7 +54,7 @@ class CqlGenerationTest {
                         "ALTER TABLE shop.orders RENAME id_key TO id",
                         "ALTER TABLE shop.orders ADD again int");
         for (int index = 0; index < statements.size(); index++) {
-            assertThat(TableStatements.renderRemainingCreation(stateAfterEachStatement.get(index), expected))
+            assertThat(TableStatements.renderRemainingCreation(stateAfterEachStatement.get(index), expected, List.of()))
                     .isEqualTo(statements.subList(index + 1, statements.size()));
         }
     }

@@ -4,25 +4,25 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Collects the results of a restore's checks, so that an operator sees all of them at once. */
+/** Collects the results of a restore's checks, so that an operator sees all of them at once. Thread-safe. */
 public final class Findings {
     private final Set<String> problems = new LinkedHashSet<>();
     private final Set<String> warnings = new LinkedHashSet<>();
 
     /** Adds a reason to refuse the restore. */
-    public void addProblem(String problem) {
+    public synchronized void addProblem(String problem) {
         problems.add(problem);
     }
 
-    public void addWarning(String warning) {
+    public synchronized void addWarning(String warning) {
         warnings.add(warning);
     }
 
-    public List<String> getProblems() {
+    public synchronized List<String> getProblems() {
         return List.copyOf(problems);
     }
 
-    public List<String> getWarnings() {
+    public synchronized List<String> getWarnings() {
         return List.copyOf(warnings);
     }
 }

@@ -14,6 +14,7 @@ import io.schemafence.protocol.format.TablePlan.Action;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.repository.cql.SystemKeyspaces;
+import io.schemafence.repository.cql.TableStatements;
 import io.schemafence.repository.schema.TypeCompatibility;
 import java.util.List;
 import java.util.Map;
@@ -120,6 +121,11 @@ public final class RestorePlanner {
             } else {
                 plan.setAction(Action.FILL).getTargetBuilder().setId(existing.getId());
                 checkSameColumns(saved, existing);
+                TableStatements.selectEarlyViews(saved, selected.views()).stream()
+                        .map(TableName::of)
+                        .filter(view -> targetSchema.findTable(view).isEmpty())
+                        .forEach(view -> findings.addProblem("View " + view
+                                + " cannot be created on the existing table; use --replace, or --exclude it"));
             }
         });
         return plan.build();

@@ -63,7 +63,7 @@ public final class SchemaSteps {
             statements.add(TableStatements.renderCommentAndCompaction(markTable(table)));
         }
         if (plan.getAction() != Action.FILL) {
-            statements.addAll(TableStatements.renderRemainingCreation(table, plan.getTarget()));
+            statements.addAll(TableStatements.renderRemainingCreation(table, plan.getTarget(), listMissingViews(plan)));
         }
         return withStatements(guardTable(table, Precondition.SAME_DEFINITION), statements);
     }
@@ -75,14 +75,7 @@ public final class SchemaSteps {
                 .filter(index -> !hasEquivalentIndex(table, index))
                 .forEach(missing::addIndexes);
         table.getTriggersMap().keySet().forEach(missing::removeTriggers);
-        List<TableName> existingViews = current.getViews(TableName.of(table)).stream()
-                .map(TableName::of)
-                .toList();
-        return createDependents(
-                missing.build(),
-                plan.getViewsList().stream()
-                        .filter(view -> !existingViews.contains(TableName.of(view)))
-                        .toList());
+        return createDependents(missing.build(), listMissingViews(plan));
     }
 
     /** Removes the mark, which turns compaction on. */
@@ -112,13 +105,21 @@ public final class SchemaSteps {
     private Optional<SchemaChange> createAbsentTable(TablePlan plan) {
         return withStatements(
                 guardTable(plan.getTarget(), Precondition.TABLE_ABSENT),
-                TableStatements.renderCreation(markTable(plan.getTarget())));
+                TableStatements.renderCreation(markTable(plan.getTarget()), plan.getViewsList()));
     }
 
     private static Optional<SchemaChange> createDependents(TableDefinition table, List<TableDefinition> views) {
-        List<String> statements = new ArrayList<>(TableStatements.renderIndexesAndTriggers(table));
-        views.forEach(view -> statements.addAll(TableStatements.renderCreation(view)));
-        return withStatements(guardTable(table, Precondition.SAME_TABLE_ID), statements);
+        return withStatements(
+                guardTable(table, Precondition.SAME_TABLE_ID), TableStatements.renderDependents(table, views));
+    }
+
+    private List<TableDefinition> listMissingViews(TablePlan plan) {
+        List<TableName> existing = current.getViews(TableName.of(plan.getTarget())).stream()
+                .map(TableName::of)
+                .toList();
+        return plan.getViewsList().stream()
+                .filter(view -> !existing.contains(TableName.of(view)))
+                .toList();
     }
 
     private TableDefinition getPlannedTable(TablePlan plan) {

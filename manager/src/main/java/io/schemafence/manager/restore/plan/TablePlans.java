@@ -1,16 +1,16 @@
 package io.schemafence.manager.restore.plan;
 
-import com.google.common.collect.Lists;
 import io.schemafence.protocol.format.RestorePlan;
 import io.schemafence.protocol.format.TablePlan;
 import io.schemafence.protocol.id.TableId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
 /** Selects and groups the tables of a restore plan. */
 public final class TablePlans {
     private static final int MIN_BATCH_SIZE = 125;
-    private static final int MAX_BATCH_SIZE = 1_000;
+    private static final int MAX_BATCH_SIZE = 2_000;
     private static final int PREFERRED_BATCH_COUNT = 8;
 
     private TablePlans() {}
@@ -27,8 +27,30 @@ public final class TablePlans {
      * table creation, overlap that of the committing node; each batch sends the whole schema to every node.
      */
     public static List<List<TablePlan>> splitIntoBatches(List<TablePlan> tables) {
-        return Lists.partition(
-                tables, Math.max(MIN_BATCH_SIZE, Math.min(MAX_BATCH_SIZE, tables.size() / PREFERRED_BATCH_COUNT)));
+        return splitAtKeyspaces(tables, Math.max(MIN_BATCH_SIZE, tables.size() / PREFERRED_BATCH_COUNT));
+    }
+
+    /** Returns few batches, for changes that are cheap to apply. */
+    public static List<List<TablePlan>> splitIntoLargestBatches(List<TablePlan> tables) {
+        return splitAtKeyspaces(tables, MAX_BATCH_SIZE * 3 / 4);
+    }
+
+    /** Ends a batch between keyspaces if it can, since batches that share one cannot be prepared side by side. */
+    private static List<List<TablePlan>> splitAtKeyspaces(List<TablePlan> tables, int preferredSize) {
+        List<List<TablePlan>> batches = new ArrayList<>();
+        int start = 0;
+        for (int end = 1; end <= tables.size(); end++) {
+            if (end == tables.size()
+                    || end - start == MAX_BATCH_SIZE
+                    || (end - start >= preferredSize
+                            && getKeyspaceNames(tables.subList(end - 1, end + 1))
+                                            .size()
+                                    > 1)) {
+                batches.add(tables.subList(start, end));
+                start = end;
+            }
+        }
+        return batches;
     }
 
     public static List<TableId> getTargetIds(List<TablePlan> tables) {

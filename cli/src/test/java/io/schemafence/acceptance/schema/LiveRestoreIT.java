@@ -1,0 +1,285 @@
+package io.schemafence.acceptance.schema;
+
+import static io.schemafence.acceptance.schema.KeyspaceContents.readContents;
+import static io.schemafence.acceptance.schema.Refusals.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.schemafence.acceptance.AcceptanceFixture;
+import io.schemafence.acceptance.TestCluster;
+import io.schemafence.testkit.cluster.CassandraNode;
+import io.schemafence.testkit.cluster.CqlSessions;
+import io.schemafence.testkit.process.CommandResult;
+import io.schemafence.testkit.process.Polling;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Restores into the cluster that made the backup. Each test has its own keyspace. */
+class LiveRestoreIT {
+    @RegisterExtension
+    static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
+
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = FIXTURE.startCluster(settings -> settings.nodeCount(2).cmsCount(1));
+    }
+
+    @AfterEach
+    void clearMessageFilters() {
+        cluster.clearMessageFilters();
+    }
+
+    @Test
+    void replaceBringsBackADroppedColumnAndFirstBacksUpTheCurrentTable() {
+        String backupId = createAndBackUpKeyspace("mistake");
+        KeyspaceContents expected = readContents(cluster, "mistake");
+        cluster.executeDdl("DROP MATERIALIZED VIEW mistake.by_city", "ALTER TABLE mistake.people DROP name");
+        cluster.executeCql("INSERT INTO mistake.people (id, city) VALUES (99, 'Later')");
+
+        assertRefused(cluster.runCli("restore", backupId), "mistake.people holds data", "conflicting definition");
+        JsonNode restore = cluster.runJson("restore", backupId, "--replace", "--yes");
+
+        assertThat(readContents(cluster, "mistake")).isEqualTo(expected);
+        cluster.runJson("restore", restore.get("safety_backup_id").asText(), "--rename", "mistake=before_replace");
+        assertThat(cluster.executeCql("SELECT * FROM before_replace.people WHERE id = 99")
+                        .all())
+                .hasSize(1);
+    }
+
+    @Test
+    void truncatedTableIsFilledInPlaceWithItsIndexAndView() {
+        String backupId = createAndBackUpKeyspace("emptied");
+        KeyspaceContents expected = readContents(cluster, "emptied");
+        cluster.executeCql("TRUNCATE emptied.people");
+
+        assertThat(cluster.runJson("restore", backupId, "--dry-run")
+                        .get("tables")
+                        .findValuesAsText("action"))
+                .containsExactly("fill", "build");
+        assertThat(readContents(cluster, "emptied").rows()).isEmpty();
+        cluster.runJson("restore", backupId);
+
+        assertThat(readContents(cluster, "emptied")).isEqualTo(expected);
+    }
+
+    @Test
+    void renamedCopiesLeaveTheOriginalUnchanged() {
+        String backupId = createAndBackUpKeyspace("original");
+        KeyspaceContents expected = readContents(cluster, "original");
+
+        cluster.runJson("restore", backupId, "--rename", "original=duplicate", "--read-only");
+        cluster.runJson("restore", backupId, "--rename", "original=definitions", "--schema-only");
+        assertThat(readContents(cluster, "original")).isEqualTo(expected);
+        cluster.executeDdl("ALTER TYPE original.phone ADD extension int");
+        cluster.runJson(
+                "restore", backupId, "--include", "original.people", "--rename", "original.people=original.old");
+
+        assertThat(readContents(cluster, "duplicate")).isEqualTo(expected);
+        assertThat(readContents(cluster, "definitions").schema()).isEqualTo(expected.schema());
+        assertThat(readContents(cluster, "definitions").rows()).isEmpty();
+        assertThat(cluster.executeCql("SELECT * FROM original.old WHERE city = 'city 1'")
+                        .all())
+                .hasSize(10);
+    }
+
+    @Test
+    void failedChecksChangeNothing() {
+        String backupId = createAndBackUpKeyspace("checked");
+        cluster.executeDdl(
+                "DROP MATERIALIZED VIEW checked.by_city",
+                "DROP TABLE checked.people",
+                "CREATE TABLE checked.other (id int PRIMARY KEY, value int)",
+                "CREATE INDEX city_index ON checked.other (value)",
+                "CREATE KEYSPACE other_type WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}",
+                "CREATE TYPE other_type.phone (number int)");
+        long epoch = cluster.getNode(1).getEpoch();
+
+        assertRefused(cluster.runCli("restore", backupId), "city_index");
+        assertRefused(cluster.runCli("restore", backupId, "--rename", "checked=other_type"), "Type other_type.phone");
+        assertRefused(
+                cluster.runCli("restore", backupId, "--include", "checked.typo*"), "checked.typo* matches no table");
+        assertRefused(cluster.runCli("restore", backupId, "--rename", "checked=system"), "system");
+
+        assertThat(cluster.getNode(1).getEpoch()).isEqualTo(epoch);
+    }
+
+    @Test
+    void bulkCreationRevertsNoConcurrentSchemaChangeAndSurvivesACrash() {
+        createAndBackUpKeyspace("many");
+        cluster.executeDdl(IntStream.range(0, 10)
+                .mapToObj(index -> "CREATE TABLE many.table_" + index + " (id int PRIMARY KEY)")
+                .toArray(String[]::new));
+        // This view must be created with its base table, which no node can apply from one bulk entry.
+        cluster.executeDdl(
+                "CREATE TABLE many.wide (id int, line int, PRIMARY KEY (id, line))",
+                "CREATE MATERIALIZED VIEW many.by_line AS SELECT * FROM many.wide WHERE id IS NOT NULL AND line IS NOT NULL PRIMARY KEY (line, id)",
+                "ALTER TABLE many.wide ADD owner text STATIC");
+        String backupId =
+                cluster.runJson("backup", "--include", "many.*").get("id").asText();
+        KeyspaceContents expected = readContents(cluster, "many");
+
+        CompletableFuture<CommandResult> restore =
+                cluster.getCli().runAsync("restore", backupId, "--rename", "many=bulk_copy");
+        List<String> acknowledgedColumns = new ArrayList<>(List.of("id"));
+        while (!restore.isDone()) {
+            String column = "column_" + acknowledgedColumns.size();
+            cluster.executeOnNode(2, ConsistencyLevel.ONE, "ALTER TABLE many.table_0 ADD " + column + " int");
+            acknowledgedColumns.add(column);
+            cluster.awaitSchemaAgreement();
+        }
+        restore.join().requireSuccess();
+        cluster.runJson("restore", backupId, "--rename", "many=uncontended");
+        assertThat(cluster.executeCql("SELECT kind FROM system_views.cluster_metadata_log")
+                        .map(row -> row.getString(0))
+                        .all())
+                .contains("FORCE_SNAPSHOT");
+        cluster.getNodes().forEach(CassandraNode::kill);
+        cluster.start();
+        cluster.awaitConnectivity();
+
+        assertThat(readContents(cluster, "bulk_copy")).isEqualTo(expected);
+        assertThat(readContents(cluster, "uncontended")).isEqualTo(expected);
+        assertThat(cluster.executeCql("SELECT * FROM many.table_0").getColumnDefinitions())
+                .map(column -> column.getName().asInternal())
+                .hasSameElementsAs(acknowledgedColumns);
+    }
+
+    @Test
+    void restartedManagerFinishesTheRestoreUnderTheSameId() {
+        String restoreId = startBlockedRestore("resumed");
+
+        cluster.getManager(1).kill();
+        cluster.clearMessageFilters();
+        cluster.start();
+
+        Polling.waitUntil("the restore ends", () -> !getStatus(restoreId).equals("running"));
+        assertThat(getStatus(restoreId)).isEqualTo("completed");
+        assertThat(readContents(cluster, "resumed_copy")).isEqualTo(readContents(cluster, "resumed"));
+    }
+
+    @Test
+    void cancelledRestoreLeavesItsTableMarkedUntilItIsRestoredAgain() {
+        String restoreId = startBlockedRestore("cancelled");
+
+        cluster.runJson("cancel", restoreId);
+        cluster.clearMessageFilters();
+        cluster.awaitSchemaAgreement();
+
+        JsonNode cancelled = cluster.runCli("show", restoreId, "--json").parseJson();
+        assertThat(cancelled.get("reason").asText()).contains("compaction is off");
+        assertThat(cluster.getNode(1)
+                        .getJmx()
+                        .getAttribute(
+                                "org.apache.cassandra.db:type=Tables,keyspace=cancelled_copy,table=people",
+                                "AutoCompactionDisabled"))
+                .isEqualTo(true);
+        assertThat(cluster.runCli("status").stdout()).contains("cancelled_copy.people");
+        String partialBackupId = cluster.runCli("backup", "--include", "cancelled_copy.*", "--json")
+                .parseJson()
+                .get("id")
+                .asText();
+        assertRefused(
+                cluster.runCli("restore", partialBackupId, "--rename", "cancelled_copy=partial"),
+                "cancelled_copy.people",
+                "--allow-incomplete");
+
+        cluster.runJson(
+                "restore",
+                cancelled.get("backup_id").asText(),
+                "--rename",
+                "cancelled=cancelled_copy",
+                "--replace",
+                "--yes");
+        assertThat(readContents(cluster, "cancelled_copy")).isEqualTo(readContents(cluster, "cancelled"));
+    }
+
+    @Test
+    void replaceKeepsGrantsAndADisabledFeatureIsRefused() {
+        String backupId = createAndBackUpKeyspace("granted");
+        try (TestCluster secured = FIXTURE.startCluster(settings -> settings.nodeCount(1)
+                        .repository(cluster.getRepositoryDirectory().toUri())
+                        .configureNodes(node -> node.putYaml("authenticator", "PasswordAuthenticator")
+                                .putYaml("authorizer", "CassandraAuthorizer")
+                                .putYaml("materialized_views_enabled", false)));
+                CqlSession session = Awaitility.await()
+                        .atMost(Polling.TIMEOUT)
+                        .ignoreExceptions()
+                        .until(
+                                () -> CqlSessions.createBuilder(secured.getRunningAddresses())
+                                        .withAuthCredentials("cassandra", "cassandra")
+                                        .build(),
+                                Objects::nonNull)) {
+            assertRefused(secured.runCli("restore", backupId), "Materialized views are disabled");
+            secured.runJson("restore", backupId, "--exclude", "granted.by_city");
+            session.execute("CREATE ROLE analyst");
+            session.execute("GRANT SELECT ON granted.people TO analyst");
+
+            assertRefused(
+                    secured.runCli("restore", backupId, "--exclude", "granted.by_city", "--replace", "--yes"),
+                    "--skip-safety-backup");
+            secured.runJson(
+                    "restore", backupId, "--exclude", "granted.by_city", "--replace", "--skip-safety-backup", "--yes");
+
+            assertThat(session.execute("LIST ALL PERMISSIONS OF analyst")
+                            .map(row -> row.getString("permission") + " " + row.getString("resource"))
+                            .all())
+                    .containsExactly("SELECT <table granted.people>");
+        }
+    }
+
+    /** Returns a restore that has created its table and cannot finish, because node 2 does not learn of it. */
+    private static String startBlockedRestore(String keyspace) {
+        String backupId = createAndBackUpKeyspace(keyspace);
+        cluster.getNode(2).blockLogReplication();
+        String restoreId = cluster.runJson(
+                        "restore", backupId, "--rename", keyspace + "=" + keyspace + "_copy", "--detach")
+                .get("id")
+                .asText();
+        Polling.waitUntil(
+                "the import starts",
+                () -> cluster.runJson("show", restoreId).get("phase").asText().equals("importing"));
+        return restoreId;
+    }
+
+    private static String getStatus(String restoreId) {
+        return cluster.runCli("show", restoreId, "--json")
+                .parseJson()
+                .get("status")
+                .asText();
+    }
+
+    private static String createAndBackUpKeyspace(String keyspace) {
+        cluster.executeDdl(
+                "CREATE KEYSPACE " + keyspace
+                        + " WITH replication = {'class': 'NetworkTopologyStrategy', 'datacenter1': 2}",
+                "CREATE TYPE " + keyspace + ".phone (number text)",
+                "CREATE TABLE " + keyspace + ".people (id int PRIMARY KEY, name text, city text, phone frozen<phone>)",
+                "CREATE INDEX city_index ON " + keyspace + ".people (city) USING 'sai'");
+        for (int id = 0; id < 20; id++) {
+            cluster.executeCql(
+                    "INSERT INTO " + keyspace + ".people (id, name, city, phone) VALUES (?, ?, ?, {number: '1'})",
+                    id,
+                    "name " + id,
+                    "city " + id % 2);
+        }
+        cluster.executeDdl(
+                "CREATE MATERIALIZED VIEW %1$s.by_city AS SELECT * FROM %1$s.people WHERE city IS NOT NULL AND id IS NOT NULL PRIMARY KEY (city, id)"
+                        .formatted(keyspace));
+        Polling.waitUntil(
+                "the view is built",
+                () -> KeyspaceContents.readRows(cluster, keyspace, "by_city").size() == 20);
+        return cluster.runJson("backup", "--include", keyspace + ".*").get("id").asText();
+    }
+}
