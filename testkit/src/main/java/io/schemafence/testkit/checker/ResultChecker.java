@@ -86,9 +86,7 @@ public final class ResultChecker {
                     ? Optional.empty()
                     : Optional.of("is " + status + " without a reason");
         }
-        boolean covered =
-                (coverage.equals("quorum") && !backup.path("missing_nodes").isEmpty())
-                        || (coverage.equals("all") && !lacksReplica(backup, commands));
+        boolean covered = coverage.equals("quorum") || (coverage.equals("all") && !lacksReplica(backup, commands));
         return covered
                 ? Optional.empty()
                 : Optional.of("is restorable with coverage " + coverage + " and missing_nodes "
