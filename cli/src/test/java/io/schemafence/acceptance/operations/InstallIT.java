@@ -118,7 +118,7 @@ class InstallIT {
     }
 
     @Test
-    @Order(1)
+    @Order(2)
     void restoresRowsOfBothDataDirectories() {
         assertThat(dataDirectory.resolve("first1/shop")).isDirectoryRecursivelyContaining("glob:**-Data.db");
         assertThat(dataDirectory.resolve("second1/shop")).isDirectoryRecursivelyContaining("glob:**-Data.db");
@@ -136,12 +136,22 @@ class InstallIT {
     }
 
     @Test
-    @Order(2)
-    void reportsSingleCmsMemberAndHourlySchedule() {
+    @Order(1)
+    void takesHourlyBackupAndReportsSingleCmsMember() {
+        Polling.waitUntil(
+                "a backup is restorable",
+                () -> distribution.runCli(configFile, "show", "latest").exitCode() == 0);
+        assertThat(runCli("show", "latest", "--json")
+                        .parseJson()
+                        .path("schedule")
+                        .asText())
+                .isEqualTo("hourly");
         CommandResult status = distribution.runCli(configFile, "status");
         assertThat(status.stdout())
                 .contains("cms_too_small", "nodetool cms reconfigure", "hourly (0 * * * * UTC), next at");
         assertThat(status.exitCode()).isEqualTo(1);
+        // The following tests must not depend on the time of day.
+        runCli("schedule", "pause");
     }
 
     /** The launcher gives these commands a short class path. */
@@ -149,10 +159,10 @@ class InstallIT {
     @Order(3)
     void runsEveryClientCommand() {
         for (String command : List.of(
+                "--help backup",
+                "backup --help",
                 "hold latest",
                 "release latest",
-                "schedule pause",
-                "schedule resume",
                 "rate-limit 1GiB",
                 "expire --dry-run",
                 "cleanup",
@@ -182,6 +192,29 @@ class InstallIT {
 
     @Test
     @Order(5)
+    void rotatesEncryptionKeyWithoutRestart() throws IOException {
+        Path oldKeyFile =
+                Files.copy(configFile.resolveSibling("encryption-key.json"), configFile.resolveSibling("old-key.json"));
+        String keyId = runCli("key", "add", "--json").parseJson().path("key_id").asText();
+        AGENTS.forEach(agent -> copyFile("encryption-key.json", agent.getDirectory()));
+        runCli("key", "promote", keyId);
+        AGENTS.forEach(agent -> copyFile("encryption-key.json", agent.getDirectory()));
+        runCli("backup");
+        runCli("verify", "latest", "--read-data");
+
+        Path oldConfigFile = new ConfigFile(configFile)
+                .writeCopy(
+                        configFile.resolveSibling("old.yaml"),
+                        Map.of("repository.encryption_key_file", oldKeyFile.toString()))
+                .path();
+        JsonNode failure =
+                distribution.runCli(oldConfigFile, "verify", "latest", "--json").parseJson();
+        assertThat(failure.path("reason_code").asText()).isEqualTo("encryption_key_error");
+        assertThat(failure.path("reason").asText()).contains(keyId);
+    }
+
+    @Test
+    @Order(6)
     void presentsRenewedCertificatesWithoutRestart() throws IOException {
         TlsFiles files = new ServiceConfiguration(Configuration.load(configFile), Optional.empty())
                 .getApiSettings()
@@ -203,7 +236,7 @@ class InstallIT {
     }
 
     @Test
-    @Order(6)
+    @Order(7)
     void keepsSecretsOutOfLogsArgumentsAndOutput() throws IOException {
         String token =
                 Files.readString(configFile.resolveSibling("admin.token")).strip();
@@ -258,8 +291,8 @@ class InstallIT {
     private static void copyFile(String relativePath, Path nodeDirectory) {
         Path target = nodeDirectory.resolve(relativePath);
         Unchecked.run(() -> Files.createDirectories(target.getParent()));
-        Unchecked.run(
-                () -> Files.copy(configFile.resolveSibling(relativePath), target, StandardCopyOption.REPLACE_EXISTING));
+        Path copy = Unchecked.call(() -> Files.copy(configFile.resolveSibling(relativePath), Path.of(target + ".new")));
+        Unchecked.run(() -> Files.move(copy, target, StandardCopyOption.ATOMIC_MOVE));
     }
 
     private static void awaitAttachedPlugins() {

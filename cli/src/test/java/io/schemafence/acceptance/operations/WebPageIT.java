@@ -141,9 +141,8 @@ class WebPageIT {
                 .isEqualTo(List.of(cluster.getManager(1).getUrl()));
         assertThat(browser.manage().logs().get(LogType.BROWSER))
                 .map(LogEntry::getMessage)
-                .singleElement()
-                .asString()
-                .contains("401");
+                .anyMatch(message -> message.contains("401"))
+                .allMatch(message -> message.contains("Failed to load resource"));
         cluster.getManager(1).kill();
         awaitText("error", "This page is not current");
     }
