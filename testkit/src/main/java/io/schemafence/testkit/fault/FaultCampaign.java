@@ -103,10 +103,12 @@ public final class FaultCampaign {
             BackupAuditor.executeWithRetries(
                     session, "ALTER TABLE " + KEYSPACE + ".table2 WITH memtable_flush_period_in_ms = 1000");
             workload.sendWrites(3000);
+            workload.setTableDropsEnabled(false);
             workload.start();
             runFaultFreeBackup();
             for (Round round : rounds) {
                 log.appendEvent("round", round.toString());
+                workload.setTableDropsEnabled(round.dropsTables());
                 source.getNode(1 + random.nextInt(source.getNodes().size())).flushTables(KEYSPACE, "table0", "table1");
                 if (round.restores()) {
                     runRestoreRound(round);

@@ -18,9 +18,9 @@ import java.util.stream.Collectors;
  *     backup's request
  * @param cancels whether a second client cancels the backups that it sees running
  */
-record Round(boolean restores, List<Fault> faults, double progress, Duration faultDuration, boolean cancels) {
+record Round(int index, List<Fault> faults, double progress, Duration faultDuration, boolean cancels) {
     private static final int MAX_SIMULTANEOUS_FAULTS = 3;
-    private static final int ROUNDS_PER_RESTORE = 5;
+    private static final int ROUNDS_PER_CYCLE = 5;
 
     /** Draws kinds without replacement, so that each occurs once before any occurs twice. */
     static List<Round> planRounds(CampaignSettings settings, List<Fault.Kind> kinds, int nodeCount, int managerCount) {
@@ -43,7 +43,7 @@ record Round(boolean restores, List<Fault> faults, double progress, Duration fau
         List<Round> rounds = new ArrayList<>();
         while (!pending.isEmpty()) {
             rounds.add(new Round(
-                    rounds.size() % ROUNDS_PER_RESTORE == 2,
+                    rounds.size(),
                     removeCompatibleFaults(pending, 1 + random.nextInt(MAX_SIMULTANEOUS_FAULTS)),
                     Math.max(0, random.nextDouble(-0.2, 0.8)),
                     Duration.ofMillis(
@@ -51,6 +51,15 @@ record Round(boolean restores, List<Fault> faults, double progress, Duration fau
                     random.nextInt(12) == 0));
         }
         return rounds;
+    }
+
+    boolean restores() {
+        return index % ROUNDS_PER_CYCLE == 2;
+    }
+
+    /** In the other rounds memtables outlive a backup, so that the next one saves only their changes. */
+    boolean dropsTables() {
+        return restores() || index % ROUNDS_PER_CYCLE == 3;
     }
 
     boolean affectsDatabase() {
@@ -68,7 +77,7 @@ record Round(boolean restores, List<Fault> faults, double progress, Duration fau
                 && faults.stream()
                         .noneMatch(fault -> fault.kind().getComponent() == Fault.Component.STORE
                                 || fault.kind() == Fault.Kind.PARTITION_ALL_NODES
-                                || (restores && fault.kind() == Fault.Kind.FILL_AGENT_DISK));
+                                || (restores() && fault.kind() == Fault.Kind.FILL_AGENT_DISK));
     }
 
     private static List<Fault> removeCompatibleFaults(Deque<Fault> pending, int maxCount) {

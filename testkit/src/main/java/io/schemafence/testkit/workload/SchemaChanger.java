@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 final class SchemaChanger {
     private static final int MAX_TARGET_COUNT = 8;
 
-    /** A temporary table if {@code column} is empty, otherwise an added column of a permanent table. */
+    /** A temporary table if {@code column} is empty, otherwise an added column of one of the more often written half of the permanent tables. */
     record Target(String table, String column) {}
 
     private final CqlSession session;
@@ -23,12 +23,17 @@ final class SchemaChanger {
     private final Random random;
     private final AtomicLong acknowledgedCount = new AtomicLong();
     private volatile List<Target> targets = List.of();
+    private volatile boolean tableDropsEnabled = true;
 
     SchemaChanger(CqlSession session, History history, WorkloadSettings settings) {
         this.session = session;
         this.history = history;
         this.settings = settings;
         this.random = new Random(settings.seed());
+    }
+
+    void setTableDropsEnabled(boolean enabled) {
+        tableDropsEnabled = enabled;
     }
 
     List<Target> getTargets() {
@@ -41,11 +46,14 @@ final class SchemaChanger {
 
     /** Executes one random change and waits for its outcome. */
     synchronized void changeSchema() {
-        if (random.nextInt(MAX_TARGET_COUNT) >= targets.size()) {
+        List<Target> droppableTargets = targets.stream()
+                .filter(candidate -> tableDropsEnabled || !candidate.column().isEmpty())
+                .toList();
+        if (random.nextInt(MAX_TARGET_COUNT) >= droppableTargets.size()) {
             createTarget();
             return;
         }
-        Target target = selectElement(targets);
+        Target target = selectElement(droppableTargets);
         if (target.column().isEmpty() && random.nextInt(4) == 0) {
             executeChange(Kind.TRUNCATE, target);
             return;
@@ -56,9 +64,10 @@ final class SchemaChanger {
 
     private void createTarget() {
         long suffix = history.nextTimestamp();
-        Target target = random.nextBoolean()
+        List<String> alteredTables = settings.getTableNames().subList(0, (settings.tableCount() + 1) / 2);
+        Target target = random.nextBoolean() && targets.size() < MAX_TARGET_COUNT
                 ? new Target(selectElement(settings.getKeyspaceNames()) + ".temporary" + suffix, "")
-                : new Target(selectElement(settings.getTableNames()), "added" + suffix);
+                : new Target(selectElement(alteredTables), "added" + suffix);
         if (executeChange(target.column().isEmpty() ? Kind.CREATE_TABLE : Kind.ADD_COLUMN, target)) {
             targets = Stream.concat(targets.stream(), Stream.of(target)).toList();
         }

@@ -84,6 +84,11 @@ public final class Workload implements AutoCloseable {
         schemaChanger.changeSchema();
     }
 
+    /** Cassandra flushes all tables when it drops one, so memtables live long only while drops are disabled. */
+    public void setTableDropsEnabled(boolean enabled) {
+        schemaChanger.setTableDropsEnabled(enabled);
+    }
+
     public History getHistory() {
         return history;
     }
