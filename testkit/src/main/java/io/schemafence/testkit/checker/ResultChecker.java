@@ -1,8 +1,6 @@
 package io.schemafence.testkit.checker;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.time.Instant;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,8 +22,12 @@ public final class ResultChecker {
 
     private ResultChecker() {}
 
-    /** Assumes that nothing but schemafence changed the repository, so no backup may be damaged. */
-    public static List<Violation> checkResults(List<CommandRecord> commands) {
+    /**
+     * Assumes that nothing but schemafence changed the repository, so no backup may be damaged.
+     *
+     * @param joinMicrosByAddress when each added node had joined; until then, coverage {@code all} may lack it
+     */
+    public static List<Violation> checkResults(List<CommandRecord> commands, Map<String, Long> joinMicrosByAddress) {
         Set<Violation> violations = new LinkedHashSet<>();
         Map<String, List<Observation>> observationsById = commands.stream()
                 .flatMap(command -> command.getBackups().stream().map(backup -> new Observation(command, backup)))
@@ -36,7 +38,7 @@ public final class ResultChecker {
                 findSchemaProblem(observation)
                         .ifPresent(problem ->
                                 violations.add(new Violation(Violation.Kind.UNPROVEN_SCHEMA, id + " " + problem)));
-                findResultProblem(observation, commands)
+                findResultProblem(observation, joinMicrosByAddress)
                         .ifPresent(problem ->
                                 violations.add(new Violation(Violation.Kind.INCONSISTENT_RESULT, id + " " + problem)));
             }
@@ -66,7 +68,7 @@ public final class ResultChecker {
                 .map(node -> "has schema_epoch " + schemaEpoch + " before the snapshot of " + node);
     }
 
-    private static Optional<String> findResultProblem(Observation observation, List<CommandRecord> commands) {
+    private static Optional<String> findResultProblem(Observation observation, Map<String, Long> joinMicrosByAddress) {
         JsonNode backup = observation.backup();
         String status = observation.getStatus();
         String coverage = backup.path("coverage").asText();
@@ -86,25 +88,18 @@ public final class ResultChecker {
                     ? Optional.empty()
                     : Optional.of("is " + status + " without a reason");
         }
-        boolean covered = coverage.equals("quorum") || (coverage.equals("all") && !lacksReplica(backup, commands));
+        boolean covered = coverage.equals("quorum")
+                || (coverage.equals("all") && !lacksReplica(observation, joinMicrosByAddress));
         return covered
                 ? Optional.empty()
                 : Optional.of("is restorable with coverage " + coverage + " and missing_nodes "
                         + backup.path("missing_nodes"));
     }
 
-    /** A missing node that no earlier backup has saved is still joining, and so is not a replica. */
-    private static boolean lacksReplica(JsonNode backup, List<CommandRecord> commands) {
-        List<String> missingHostIds = backup.path("missing_nodes").findValuesAsText("host_id");
-        return !missingHostIds.isEmpty()
-                && commands.stream()
-                        .flatMap(command -> command.getBackups().stream())
-                        .filter(other ->
-                                !Collections.disjoint(other.path("nodes").findValuesAsText("host_id"), missingHostIds))
-                        .anyMatch(
-                                other -> Instant.parse(other.path("started_at").asText())
-                                        .isBefore(Instant.parse(
-                                                backup.path("started_at").asText())));
+    private static boolean lacksReplica(Observation observation, Map<String, Long> joinMicrosByAddress) {
+        return observation.backup().path("missing_nodes").findValuesAsText("address").stream()
+                .anyMatch(address -> joinMicrosByAddress.getOrDefault(address, 0L)
+                        < observation.command().startMicros());
     }
 
     /** A final status never changes, and a committed backup stays listed until a client asks to expire it. */

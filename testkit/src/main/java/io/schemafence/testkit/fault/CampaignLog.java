@@ -5,6 +5,7 @@ import com.google.common.collect.ObjectArrays;
 import io.schemafence.testkit.checker.CommandRecord;
 import io.schemafence.testkit.checker.ResultChecker;
 import io.schemafence.testkit.checker.Violation;
+import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.cluster.Cli;
 import io.schemafence.testkit.cluster.Documents;
 import io.schemafence.testkit.process.CommandResult;
@@ -28,6 +29,8 @@ public final class CampaignLog {
     private final List<CommandRecord> commands = new CopyOnWriteArrayList<>();
     private final List<Violation> violations = new CopyOnWriteArrayList<>();
     private final Map<String, Long> counts = new ConcurrentHashMap<>();
+
+    private final Map<String, Long> joinMicrosByAddress = new ConcurrentHashMap<>();
 
     CampaignLog(Path file) {
         this.file = file;
@@ -57,7 +60,8 @@ public final class CampaignLog {
 
     /** Ends a campaign: checks the recorded commands against each other, and adds the counts of {@code workload}. */
     void addResults(Workload workload) {
-        ResultChecker.checkResults(commands).forEach(violation -> addViolation(violation.kind(), violation.detail()));
+        ResultChecker.checkResults(commands, joinMicrosByAddress)
+                .forEach(violation -> addViolation(violation.kind(), violation.detail()));
         addCount("writes acknowledged", workload.getAcknowledgedWriteCount());
         addCount("schema changes acknowledged", workload.getAcknowledgedSchemaChangeCount());
     }
@@ -66,6 +70,10 @@ public final class CampaignLog {
         Violation violation = new Violation(kind, detail);
         violations.add(violation);
         appendEvent("violation", violation);
+    }
+
+    void recordJoin(CassandraNode node) {
+        joinMicrosByAddress.put(node.getAddress(), History.convertToMicros(Instant.now()));
     }
 
     void addCount(String name, long increment) {

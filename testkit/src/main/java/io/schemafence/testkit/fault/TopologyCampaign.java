@@ -60,11 +60,13 @@ public final class TopologyCampaign {
             changes.forEach((name, action) -> {
                 log.appendEvent("change", name);
                 log.addCount("changes", 1);
+                int initialNodeCount = source.getNodes().size();
                 Future<?> change = executor.submit(action);
                 do {
                     runBackup();
                 } while (!change.isDone());
                 Unchecked.run(change::get);
+                source.getNodes().stream().skip(initialNodeCount).forEach(log::recordJoin);
                 CommandRecord backupAfterChange = runBackup();
                 if (backupAfterChange.exitCode() != 0) {
                     log.addViolation(Violation.Kind.NO_RECOVERY, "after " + name + ": " + backupAfterChange);

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.schemafence.testkit.cluster.Documents;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ResultCheckerTest {
@@ -45,26 +46,26 @@ class ResultCheckerTest {
 
     @Test
     void acceptsCoverageAllOnlyIfTheMissingNodeIsJoining() {
-        CommandRecord first = createCommand(1, createBackup(), "backup");
-        ObjectNode second = createBackup().put("id", "second").put("started_at", "2027-01-08T03:00:00Z");
-        second.putArray("missing_nodes").addObject().put("host_id", "joining");
-        assertThat(findViolations(first, createCommand(2, second, "backup"))).isEmpty();
-        second.putArray("missing_nodes").addObject().put("host_id", "replica");
-        assertThat(findViolations(first, createCommand(2, second, "backup")))
-                .containsExactly(Violation.Kind.INCONSISTENT_RESULT);
+        ObjectNode backup = createBackup();
+        backup.putArray("missing_nodes").addObject().put("address", "127.0.10.4");
+        List<CommandRecord> commands = List.of(createCommand(2, backup, "backup"));
+        assertThat(ResultChecker.checkResults(commands, Map.of("127.0.10.4", 25L)))
+                .isEmpty();
+        assertThat(ResultChecker.checkResults(commands, Map.of("127.0.10.4", 15L)))
+                .hasSize(1);
+        assertThat(ResultChecker.checkResults(commands, Map.of())).hasSize(1);
     }
 
     private static ObjectNode createBackup() {
         ObjectNode backup = Documents.JSON
                 .createObjectNode()
                 .put("id", "first")
-                .put("started_at", "2027-01-08T02:00:00Z")
                 .put("status", "restorable")
                 .put("coverage", "all")
                 .put("schema_epoch", 7)
                 .put("reason", "text")
                 .put("reason_code", "code");
-        backup.putArray("nodes").addObject().put("host_id", "replica").put("snapshot_epoch", 7);
+        backup.putArray("nodes").addObject().put("snapshot_epoch", 7);
         return backup;
     }
 
@@ -77,7 +78,7 @@ class ResultCheckerTest {
     }
 
     private static List<Violation.Kind> findViolations(CommandRecord... commands) {
-        return ResultChecker.checkResults(List.of(commands)).stream()
+        return ResultChecker.checkResults(List.of(commands), Map.of()).stream()
                 .map(Violation::kind)
                 .toList();
     }
