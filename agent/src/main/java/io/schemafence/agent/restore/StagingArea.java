@@ -96,7 +96,7 @@ final class StagingArea implements Closeable {
         return Optional.ofNullable(resumedSstables.get(taskName));
     }
 
-    /** Returns the directory with the most free space, or fails before the node's disk is full. */
+    /** Returns a directory on the disk with the most free space, or fails before the node's disk is full. */
     Path selectDirectory(long expectedBytes) throws IOException {
         Path directory = Collections.max(
                 outputDirectories,
@@ -106,7 +106,9 @@ final class StagingArea implements Closeable {
             throw new IOException(directory + " has " + freeBytes + " free bytes, but the next SSTable needs "
                     + expectedBytes + " and " + FREE_SPACE_FLOOR + " must stay free");
         }
-        return directory;
+        // Threads that create files in one directory spin on its lock.
+        return Files.createDirectories(
+                directory.resolve(Integer.toHexString(Thread.currentThread().hashCode())));
     }
 
     void recordSstable(String taskName, StagedSstable sstable) throws IOException {

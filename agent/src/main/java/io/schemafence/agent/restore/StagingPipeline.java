@@ -40,7 +40,7 @@ public final class StagingPipeline implements Closeable {
     /** More than the cores of a small node, because building a small SSTable mostly waits for syncs. */
     private static final int WORKER_COUNT = 8;
 
-    private static final int DOWNLOAD_THREAD_COUNT = Integer.getInteger("schemafence.restore.downloads", 8);
+    private static final int DOWNLOAD_THREAD_COUNT = 16;
     private static final int PREFETCH_MEMORY_BYTES = 20 << 20;
     /** Divided among the pipelines that are running. */
     private static final int EXTENT_MEMORY_BYTES = 72 << 20;

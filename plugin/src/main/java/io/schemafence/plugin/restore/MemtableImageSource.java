@@ -61,6 +61,11 @@ final class MemtableImageSource implements PartitionSource {
     }
 
     @Override
+    public void skipPartition() throws IOException {
+        decoder.skipPartition(data);
+    }
+
+    @Override
     public UnfilteredRowIterator readPartition(DecoratedKey key) throws IOException {
         return decoder.readPartition(key, data);
     }

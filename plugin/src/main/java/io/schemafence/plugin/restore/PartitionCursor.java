@@ -72,7 +72,7 @@ final class PartitionCursor {
             if (token > rangeStart) {
                 return true;
             }
-            source.readPartition(key).forEachRemaining(skipped -> {});
+            source.skipPartition();
         }
         return false;
     }

@@ -4,10 +4,12 @@ import java.io.IOException;
 import org.apache.cassandra.db.DecoratedKey;
 import org.apache.cassandra.db.DeletionTime;
 import org.apache.cassandra.db.SerializationHeader;
+import org.apache.cassandra.db.UnfilteredDeserializer;
 import org.apache.cassandra.db.rows.AbstractUnfilteredRowIterator;
 import org.apache.cassandra.db.rows.DeserializationHelper;
 import org.apache.cassandra.db.rows.Unfiltered;
 import org.apache.cassandra.db.rows.UnfilteredRowIterator;
+import org.apache.cassandra.db.rows.UnfilteredSerializer;
 import org.apache.cassandra.dht.Murmur3Partitioner;
 import org.apache.cassandra.io.sstable.SSTableSimpleIterator;
 import org.apache.cassandra.io.sstable.format.Version;
@@ -31,6 +33,18 @@ final class PartitionDecoder {
 
     static DecoratedKey readKey(DataInputPlus input) throws IOException {
         return Murmur3Partitioner.instance.decorateKey(ByteBufferUtil.readWithShortLength(input));
+    }
+
+    /** Skips what follows the key, without decoding a cell. */
+    void skipPartition(DataInputPlus input) throws IOException {
+        deletionSerializer.skip(input);
+        if (header.hasStatic()) {
+            UnfilteredSerializer.serializer.skipStaticRow(input, header, helper);
+        }
+        UnfilteredDeserializer rows = UnfilteredDeserializer.create(metadata, input, header, helper);
+        while (rows.hasNext()) {
+            rows.skipNext();
+        }
     }
 
     /** Reads what follows the key. Rows are read from {@code input} as the result is consumed. */

@@ -34,6 +34,8 @@ interface PartitionSource {
     @Nullable
     DecoratedKey readKey() throws IOException;
 
+    void skipPartition() throws IOException;
+
     /** Returns the partition whose key was read last, without the cells of dropped columns. */
     UnfilteredRowIterator readPartition(DecoratedKey key) throws IOException;
 }

@@ -108,6 +108,11 @@ final class SstableSource implements PartitionSource {
         return decoder.readPartition(key, requireNonNull(data));
     }
 
+    @Override
+    public void skipPartition() throws IOException {
+        decoder.skipPartition(requireNonNull(data));
+    }
+
     private static StatsComponent readStatistics(InputFiles files, MergeInput input, Version version)
             throws IOException {
         InputFile file = requireFile(input, SstableComponents.STATISTICS);

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -69,15 +70,21 @@ public final class ExtentLoader {
     }
 
     CompletableFuture<ExtentContent> loadExtent(Extent extent) {
+        boolean fitsInMemory = tryReserveMemory(extent, memoryLimit.getAsInt());
         return CompletableFuture.supplyAsync(
-                () -> tryReserveMemory(Extents.getContentLength(extent))
-                        ? loadIntoMemory(extent)
-                        : loadIntoFile(extent),
-                executor);
+                () -> fitsInMemory ? loadIntoMemory(extent) : loadIntoFile(extent), executor);
     }
 
-    private boolean tryReserveMemory(int byteCount) {
-        if (memoryBytes.addAndGet(byteCount) <= memoryLimit.getAsInt()) {
+    /** Loads an extent that nobody waits for yet, unless it would go to disk or push another one there. */
+    Optional<CompletableFuture<ExtentContent>> preloadExtent(Extent extent) {
+        return tryReserveMemory(extent, memoryLimit.getAsInt() / 10 * 9)
+                ? Optional.of(CompletableFuture.supplyAsync(() -> loadIntoMemory(extent), executor))
+                : Optional.empty();
+    }
+
+    private boolean tryReserveMemory(Extent extent, int limit) {
+        int byteCount = Extents.getContentLength(extent);
+        if (memoryBytes.addAndGet(byteCount) <= limit) {
             return true;
         }
         memoryBytes.addAndGet(-byteCount);

@@ -2,7 +2,6 @@ package io.schemafence.agent.restore.stream;
 
 import com.google.common.io.ByteSink;
 import com.sun.nio.file.ExtendedOpenOption;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -18,8 +17,8 @@ import java.nio.file.StandardOpenOption;
  */
 final class FileRegion extends ByteSink {
     private static final int ALIGNMENT = 4096;
-    private static final int BUFFER_BYTES = Integer.getInteger("schemafence.restore.buffer", 2 << 20);
-    private static final String MODE = System.getProperty("schemafence.restore.write", "direct");
+    private static final int BUFFER_BYTES = 1 << 20;
+
     private static final ThreadLocal<ByteBuffer> BUFFER =
             ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(BUFFER_BYTES + ALIGNMENT)
                     .alignedSlice(ALIGNMENT)
@@ -37,8 +36,7 @@ final class FileRegion extends ByteSink {
 
     /** Returns a region of a file that will be synced. */
     static FileRegion forDurableFile(Path path, long offset, int length) {
-        return new FileRegion(
-                path, offset, MODE.equals("direct") && offset % ALIGNMENT == 0 && length % ALIGNMENT == 0);
+        return new FileRegion(path, offset, offset % ALIGNMENT == 0 && length % ALIGNMENT == 0);
     }
 
     /** Returns the start of a file that is read and deleted soon, and so need not reach the disk. */
@@ -56,18 +54,8 @@ final class FileRegion extends ByteSink {
                 // The file system has no direct I/O. Any other error recurs below.
             }
         }
-        FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE).position(offset);
-        if (MODE.equals("sync")) {
-            return new BufferedOutputStream(Channels.newOutputStream(channel)) {
-                @Override
-                public void close() throws IOException {
-                    flush();
-                    channel.force(false);
-                    super.close();
-                }
-            };
-        }
-        return Channels.newOutputStream(channel);
+        return Channels.newOutputStream(
+                FileChannel.open(path, StandardOpenOption.WRITE).position(offset));
     }
 
     private static final class DirectOutput extends OutputStream {

@@ -84,9 +84,9 @@ public final class StreamedFile {
         for (int index = currentIndex + 1;
                 index < file.getExtentsCount() && extentOffsets[index] < readAheadEnd;
                 index++) {
-            if (!held.containsKey(index) && !extents.isConsumed(file.getExtents(index))) {
-                var unused = holdExtent(index);
-            }
+            var unused = held.computeIfAbsent(
+                    index,
+                    key -> extents.acquireExtentEarly(file.getExtents(key)).orElse(null));
         }
     }
 

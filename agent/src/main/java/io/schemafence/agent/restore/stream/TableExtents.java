@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -83,9 +84,15 @@ public final class TableExtents implements AutoCloseable {
                                 new ExtentLoader.MemoryContent(ByteBuffer.wrap(bytes), () -> {})));
     }
 
-    /** Returns whether a task has already read past the extent, so that no other task is likely to need it. */
-    synchronized boolean isConsumed(Extent extent) {
-        return consumed.contains(extent);
+    /**
+     * Like {@link #acquireExtent}, unless memory is short, or a task has already read past the extent so that it belongs
+     * to that task's part of the file.
+     */
+    synchronized Optional<CompletableFuture<ExtentContent>> acquireExtentEarly(Extent extent) {
+        if (!loaded.containsKey(extent) && !consumed.contains(extent) && !prefetched.containsKey(extent)) {
+            loader.preloadExtent(extent).ifPresent(content -> loaded.put(extent, content));
+        }
+        return loaded.containsKey(extent) ? Optional.of(acquireExtent(extent)) : Optional.empty();
     }
 
     synchronized void releaseExtent(Extent extent) {

@@ -59,7 +59,7 @@ class FileStreamTest {
     }
 
     @Test
-    void holdsAtMostTwoExtentsOfAScan() throws IOException {
+    void keepsOnlyTheCurrentExtentOfAScanOnDisk() throws IOException {
         store.put("pack", content);
         ExtentLoader loader = createLoader(0);
         try (TableExtents extents = new TableExtents(loader, Map.of())) {
@@ -67,7 +67,7 @@ class FileStreamTest {
                     server.registerFile(new StreamedFile(extents, describeFile(), Retention.NONE, EXTENT_LENGTH / 2));
             for (int offset = 0; offset < FILE_SIZE; offset += 700) {
                 assertContent(streamId, offset, offset + 700);
-                assertThat(spillDirectory.toFile().list()).hasSizeBetween(1, 2);
+                assertThat(spillDirectory.toFile().list()).hasSize(1);
             }
         }
         assertThat(loader.getDownloadedBytes()).isEqualTo(FILE_SIZE);

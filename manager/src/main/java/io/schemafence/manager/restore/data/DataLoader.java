@@ -1,8 +1,6 @@
 package io.schemafence.manager.restore.data;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.base.Throwables;
+import io.schemafence.manager.operation.ConcurrentTasks;
 import io.schemafence.protocol.agent.AwaitRestoreRequest.Milestone;
 import io.schemafence.protocol.agent.ImportTablesRequest;
 import io.schemafence.protocol.agent.KeyspaceStagingPlan;
@@ -20,12 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionService;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorCompletionService;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 
 /**
  * Loads the data of one restore on all target nodes.
@@ -98,7 +91,7 @@ public final class DataLoader {
         nodes.stream().map(NodeLoader::endRestore).toList().forEach(CompletableFuture::join);
     }
 
-    /** Returns what the nodes reported last, during one of the methods that wait. */
+    /** Returns what the nodes reported last, without waiting. */
     public LoadProgress getProgress() {
         return LoadProgress.combineNodes(
                 nodes.stream().map(NodeLoader::getProgress).toList());
@@ -120,29 +113,7 @@ public final class DataLoader {
         return groups.values().stream().map(KeyspaceStagingPlan.Builder::build).toList();
     }
 
-    /** Runs the action on all nodes at once. The first failure interrupts the others. */
-    private void runOnAllNodes(NodeAction action) throws InterruptedException {
-        ExecutorService executor = Executors.newCachedThreadPool();
-        try {
-            CompletionService<NodeLoader> completions = new ExecutorCompletionService<>(executor);
-            for (NodeLoader node : nodes) {
-                var unused = completions.submit(() -> {
-                    action.run(node);
-                    return node;
-                });
-            }
-            for (int index = 0; index < nodes.size(); index++) {
-                completions.take().get();
-            }
-        } catch (ExecutionException e) {
-            Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
-            throw new IllegalStateException(e);
-        } finally {
-            executor.shutdownNow();
-        }
-    }
-
-    private interface NodeAction {
-        void run(NodeLoader node) throws InterruptedException;
+    private void runOnAllNodes(ConcurrentTasks.Task<NodeLoader> task) throws InterruptedException {
+        ConcurrentTasks.runForEach(nodes, Math.max(1, nodes.size()), task);
     }
 }

@@ -1,5 +1,6 @@
 package io.schemafence.manager.restore.data;
 
+import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +45,7 @@ final class NodeLoader {
     private final TargetNode node;
     private final StagingPlan plan;
     private final List<ImportTablesRequest> releases = new ArrayList<>();
+    private final AtomicBoolean refreshing = new AtomicBoolean();
     private boolean planSent;
     private int sentReleaseCount;
     private volatile NodeRestoreProgress progress = NodeRestoreProgress.getDefaultInstance();
@@ -60,8 +63,31 @@ final class NodeLoader {
         return node.hostId();
     }
 
+    /** Returns the last report at once, and asks for a new one unless a request is already under way. */
     NodeRestoreProgress getProgress() {
+        if (refreshing.compareAndSet(false, true)) {
+            AwaitRestoreRequest request = AwaitRestoreRequest.newBuilder()
+                    .setRestoreId(plan.getRestoreId())
+                    .setMilestone(Milestone.STAGED)
+                    .build();
+            Futures.transform(
+                            NodeRestoreGrpc.newFutureStub(node.channels().get())
+                                    .withDeadlineAfter(CALL_TIMEOUT)
+                                    .awaitRestore(request),
+                            this::updateProgress,
+                            Runnable::run)
+                    .addListener(() -> refreshing.set(false), Runnable::run);
+        }
+
         return progress;
+    }
+
+    /** Reports can arrive out of order, and the last one counts every imported table. */
+    private synchronized NodeRestoreProgress updateProgress(NodeRestoreProgress report) {
+        if (report.getImportedTableCount() >= progress.getImportedTableCount()) {
+            progress = report;
+        }
+        return report;
     }
 
     RestoreEstimate estimateSize() {
@@ -140,8 +166,7 @@ final class NodeLoader {
     }
 
     private boolean pollMilestone(AwaitRestoreRequest request) {
-        NodeRestoreProgress reply = createStub().awaitRestore(request);
-        progress = reply;
+        NodeRestoreProgress reply = updateProgress(createStub().awaitRestore(request));
         if (reply.getRetryable()) {
             throw Status.UNAVAILABLE.withDescription(reply.getFailure()).asRuntimeException();
         }

@@ -1,0 +1,283 @@
+package io.schemafence.acceptance.restoredata;
+
+import static io.schemafence.acceptance.restoredata.TableRows.createKeyspace;
+import static io.schemafence.acceptance.restoredata.TableRows.readRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
+import io.schemafence.acceptance.AcceptanceFixture;
+import io.schemafence.acceptance.TestCluster;
+import io.schemafence.manager.restore.data.DataLoader;
+import io.schemafence.protocol.id.Epoch;
+import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.testkit.cluster.ClusterSettings;
+import io.schemafence.testkit.process.CommandResult;
+import io.schemafence.testkit.process.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The failure cases of the data path, between two single nodes that have the same host ID. */
+class ImportIT {
+    @RegisterExtension
+    static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
+
+    private static final String BLOB_COLUMNS = " (k int PRIMARY KEY, v blob)";
+    private static final String COUNTER_COLUMNS = " (k int PRIMARY KEY, v counter)";
+    private static final String UNCOMPRESSED = " WITH compression = {'enabled': false}";
+
+    private static TestCluster source;
+    private static TestCluster target;
+    private static DirectLoads loads;
+    private static String backupId;
+    private static Path repository;
+
+    @BeforeAll
+    static void backUpSource() {
+        repository = FIXTURE.createDirectory();
+        Consumer<ClusterSettings.Builder> oneNode = settings ->
+                settings.nodeCount(1).repository(repository.toUri()).configureNodes(TableRows::extendTimeouts);
+        target = FIXTURE.startCluster(oneNode.andThen(settings -> settings.configureNodes(
+                node -> node.putYaml("data_file_directories", List.of("storage/data", "storage/second")))));
+        source = FIXTURE.startCluster(oneNode);
+        target.executeDdl(createKeyspace("existing", 1));
+        source.executeDdl(
+                createKeyspace("shop", 1),
+                "CREATE TABLE shop.copied" + BLOB_COLUMNS + UNCOMPRESSED,
+                "CREATE TABLE shop.merged" + BLOB_COLUMNS + UNCOMPRESSED,
+                "CREATE TABLE shop.small" + BLOB_COLUMNS + UNCOMPRESSED,
+                "CREATE TABLE shop.counters" + COUNTER_COLUMNS,
+                "CREATE TYPE shop.address (street text, zip int)",
+                "CREATE TABLE shop.altered (k int, c int, name text, home frozen<address>, note text, tags list<int>, PRIMARY KEY (k, c))");
+        TableRows.insertBlobs(source, "shop.copied", 0, 1000, 2000);
+        TableRows.insertBlobs(source, "shop.small", 1000, 10, 2000);
+        source.executeCql("UPDATE shop.counters SET v = v + 100 WHERE k = 1");
+        source.executeCql(
+                "INSERT INTO shop.altered (k, c, name, home, note, tags) VALUES (1, 1, 'a', {street: 's', zip: 1}, 'old', [1])");
+        source.getNode(1).flushTables("shop");
+        TableRows.insertBlobs(source, "shop.merged", 2000, 1000, 2000);
+        source.executeCql("UPDATE shop.counters SET v = v + 20 WHERE k = 1");
+        source.executeDdl("ALTER TABLE shop.altered DROP (name, home, note)", "ALTER TABLE shop.altered ADD note text");
+        source.executeCql("INSERT INTO shop.altered (k, c, note, tags) VALUES (2, 2, 'new', [2, 3])");
+        backupId = source.runJson("backup").get("id").asText();
+        loads = FIXTURE.registerResource(new DirectLoads(target, repository, backupId));
+    }
+
+    @Test
+    void writesAfterARestoreSurviveACrash() {
+        assertThat(target.getNode(1).getHostId()).isEqualTo(source.getNode(1).getHostId());
+        target.runJson("restore", backupId, "--include", "shop.*", "--rename", "shop=crash");
+        for (String table : List.of("copied", "merged")) {
+            Path dataFile = Iterables.getOnlyElement(TableFiles.listDataFiles(target.getNode(1), "crash", table));
+            assertThat(target.getNode(1)
+                            .runTool("org.apache.cassandra.tools.SSTableMetadataViewer", dataFile.toString())
+                            .requireSuccess()
+                            .stdout())
+                    .contains("Originating host id: --", "Replay positions covered: {}");
+            target.executeCql("INSERT INTO crash." + table + " (k, v) VALUES (-1, 0x01)");
+        }
+
+        restartTargetNode();
+
+        for (String table : List.of("copied", "merged")) {
+            assertThat(readRows(target, "SELECT * FROM crash." + table))
+                    .hasSize(1001)
+                    .containsAll(readSourceRows(table));
+        }
+        target.getNode(1).compactTables("crash");
+        assertThat(readRows(target, "SELECT * FROM crash.altered")).hasSize(2);
+        assertThat(target.executeCql("SELECT note FROM crash.altered WHERE k = 1")
+                        .one()
+                        .isNull(0))
+                .isTrue();
+    }
+
+    @Test
+    void counterUpdatesBeforeAndAfterTheImportAddToTheRestoredValue() throws InterruptedException {
+        target.executeDdl("CREATE TABLE existing.counters" + COUNTER_COLUMNS);
+        target.executeCql("UPDATE existing.counters SET v = v + 3 WHERE k = 1");
+        DataLoader loader = loads.createLoader(RestoreId.generate(), "counters", "existing", "counters");
+
+        loads.importTable(loader, "existing", "counters");
+        loader.endRestore();
+
+        assertThat(target.executeCql("SELECT v FROM existing.counters").one().getLong(0))
+                .isEqualTo(123);
+        target.executeCql("UPDATE existing.counters SET v = v + 4000 WHERE k = 1");
+        assertThat(target.executeCql("SELECT v FROM existing.counters").one().getLong(0))
+                .isEqualTo(4123);
+    }
+
+    @Test
+    void resumesAfterAgentAndNodeAreKilledWithoutDownloadingOrImportingTwice() throws InterruptedException {
+        target.executeDdl("CREATE TABLE existing.resumed" + BLOB_COLUMNS);
+        RestoreId restoreId = RestoreId.generate();
+        DataLoader loader = loads.createLoader(restoreId, "merged", "existing", "resumed");
+        loader.awaitStaged();
+        assertThat(loader.getProgress().downloadedBytes()).isGreaterThan(2_000_000);
+        assertThat(readRows(target, "SELECT * FROM existing.resumed")).isEmpty();
+
+        TableId tableId = loads.readTableId("existing", "resumed");
+        Epoch epoch = new Epoch(target.getNode(1).getEpoch());
+        restartTargetAgent();
+        target.getNode(1).kill();
+        target.getNode(1).launch();
+        loader.releaseTables(List.of(tableId), epoch);
+        loader.awaitImported();
+        assertThat(loader.getProgress().downloadedBytes()).isZero();
+        restartTargetAgent();
+        loader.awaitImported();
+        loader.endRestore();
+
+        target.getNode(1).awaitReady();
+        target.awaitConnectivity();
+        assertThat(readRows(target, "SELECT * FROM existing.resumed")).isEqualTo(readSourceRows("merged"));
+        assertThat(TableFiles.listDataFiles(target.getNode(1), "existing", "resumed"))
+                .hasSize(1);
+        DataLoader lateManager = loads.createLoader(restoreId, "merged", "existing", "resumed");
+        assertThatThrownBy(lateManager::startStaging).hasMessageContaining("has already ended");
+    }
+
+    @Test
+    void buildsTheIndexesOfAnExistingTable() throws InterruptedException {
+        target.executeDdl(
+                "CREATE TABLE existing.indexed (k int, c int, note text, tags list<int>, PRIMARY KEY (k, c))",
+                "CREATE INDEX ON existing.indexed (note) USING 'sai'",
+                "CREATE INDEX ON existing.indexed (tags) USING 'legacy_local_table'");
+        Polling.waitUntil(
+                "both indexes are built",
+                () -> target.executeCql("SELECT * FROM system.\"IndexInfo\" WHERE table_name = 'existing'")
+                                .all()
+                                .size()
+                        == 2);
+        DataLoader loader = loads.createLoader(RestoreId.generate(), "altered", "existing", "indexed");
+
+        loads.importTable(loader, "existing", "indexed");
+        loader.endRestore();
+
+        assertThat(target.executeCql("SELECT k FROM existing.indexed WHERE note = 'new'")
+                        .one()
+                        .getInt(0))
+                .isEqualTo(2);
+        assertThat(target.executeCql("SELECT k FROM existing.indexed WHERE tags CONTAINS 1")
+                        .one()
+                        .getInt(0))
+                .isEqualTo(1);
+    }
+
+    @Test
+    void importsNothingIntoATableThatWasCreatedAgain() throws InterruptedException {
+        target.executeDdl("CREATE TABLE existing.recreated" + BLOB_COLUMNS);
+        TableId plannedId = loads.readTableId("existing", "recreated");
+        DataLoader loader = loads.createLoader(RestoreId.generate(), "small", "existing", "recreated");
+        target.executeDdl("DROP TABLE existing.recreated", "CREATE TABLE existing.recreated" + BLOB_COLUMNS);
+
+        loader.releaseTables(List.of(plannedId), new Epoch(target.getNode(1).getEpoch()));
+
+        assertThatThrownBy(loader::awaitImported)
+                .hasMessageContaining("existing.recreated")
+                .hasMessageContaining("has been dropped");
+        loader.endRestore();
+        assertThat(readRows(target, "SELECT * FROM existing.recreated")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"copied, 500", "merged, 2500", "small, 1005"})
+    void aCorruptObjectFailsTheRestoreAndIsNamedWithItsTable(String table, int key) throws IOException {
+        byte[] value = ByteString.copyFrom(
+                        source.executeCql("SELECT v FROM shop." + table + " WHERE k = ?", key)
+                                .one()
+                                .getByteBuffer(0),
+                        16)
+                .toByteArray();
+        Path pack = findPack(value);
+        byte[] original = Files.readAllBytes(pack);
+        byte[] corrupt = original.clone();
+        corrupt[Bytes.indexOf(original, value)] ^= 1;
+        Files.write(pack, corrupt);
+        try {
+            assertRestoreFails(table, "corrupt_" + table, pack);
+            Files.delete(pack);
+            assertRestoreFails(table, "missing_" + table, pack);
+        } finally {
+            Files.write(pack, original);
+        }
+    }
+
+    @Test
+    void stockImportAcceptsADownload() throws IOException {
+        Path output = FIXTURE.createDirectory().resolve("download");
+        assertThat(source.runJson("download", backupId, "--output-directory", output.toString(), "--include", "shop.*")
+                        .get("table_count")
+                        .asInt())
+                .isEqualTo(5);
+
+        target.executeDdl(Files.readString(output.resolve("schema.cql")).strip().split(";\\s*"));
+        for (String table : List.of("copied", "merged", "small", "counters", "altered")) {
+            Path directory = output.resolve(Path.of(source.getNode(1).getHostId(), "shop", table));
+            target.getNode(1)
+                    .runNodetool("import", "--extended-verify", "shop", table, directory.toString())
+                    .requireSuccess();
+        }
+
+        for (String table : List.of("copied", "merged", "small", "counters")) {
+            assertThat(readRows(target, "SELECT * FROM shop." + table))
+                    .isNotEmpty()
+                    .isEqualTo(readSourceRows(table));
+        }
+        assertThat(target.executeCql("SELECT JSON k, note, tags FROM shop.altered WHERE k IN (1, 2)")
+                        .map(row -> row.getString(0)))
+                .containsExactly(
+                        "{\"k\": 1, \"note\": null, \"tags\": [1]}", "{\"k\": 2, \"note\": \"new\", \"tags\": [2, 3]}");
+        assertThat(source.runCli("download", backupId, "--output-directory", output.toString())
+                        .stderr())
+                .contains("not an empty directory");
+    }
+
+    private static void assertRestoreFails(String table, String keyspace, Path pack) {
+        CommandResult result =
+                target.runCli("restore", backupId, "--include", "shop." + table, "--rename", "shop=" + keyspace);
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.stdout() + result.stderr())
+                .contains(keyspace + "." + table, repository.relativize(pack).toString());
+        assertThat(TableFiles.listDataFiles(target.getNode(1), keyspace, table)).isEmpty();
+        Polling.waitUntil(
+                "the staging directory is deleted",
+                () -> TableFiles.listStagedFiles(target.getNode(1)).isEmpty());
+    }
+
+    private static Path findPack(byte[] value) throws IOException {
+        for (Path file : TableFiles.listFiles(repository)) {
+            if (Bytes.indexOf(Files.readAllBytes(file), value) >= 0) {
+                return file;
+            }
+        }
+        throw new AssertionError("No object holds the value");
+    }
+
+    private static List<String> readSourceRows(String table) {
+        return readRows(source, "SELECT * FROM shop." + table);
+    }
+
+    private static void restartTargetAgent() {
+        target.getAgent(1).kill();
+        target.getAgent(1).start();
+    }
+
+    private static void restartTargetNode() {
+        target.getNode(1).kill();
+        target.getNode(1).start();
+        target.awaitConnectivity();
+    }
+}
