@@ -19,6 +19,7 @@ import io.schemafence.repository.schema.SchemaStore;
 import io.schemafence.repository.store.ObjectStore;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -28,6 +29,7 @@ final class AttemptFinisher {
     private final ObjectStore store;
     private final SchemaStore schemaStore;
     private final SnapshotClient snapshots;
+    private volatile IdentityHashMap<TableHeader, TableDefinition> previouslyPassed = new IdentityHashMap<>();
 
     AttemptFinisher(ObjectStore store, SnapshotClient snapshots) {
         this.store = store;
@@ -102,15 +104,26 @@ final class AttemptFinisher {
         return schemaStore.read(request.getSchema());
     }
 
-    private static void checkHeaders(
+    /** Headers are interned and the schema store caches definitions, so a pair that has passed is known by identity. */
+    @SuppressWarnings("ReferenceEquality")
+    private void checkHeaders(
             List<TableHeader> headers, Map<TableId, TableDefinition> tables, NodeManifest.Builder manifest) {
+        IdentityHashMap<TableHeader, TableDefinition> passed = new IdentityHashMap<>(headers.size());
         for (TableHeader header : headers) {
             TableDefinition table = tables.get(header.tableId());
-            List<String> mismatches = table == null
-                    ? List.of("The schema lacks a table that has files")
+            if (table == null) {
+                addMismatch(manifest, header.tableId().toBytes(), "The schema lacks a table that has files");
+                continue;
+            }
+            List<String> mismatches = previouslyPassed.get(header) == table
+                    ? List.of()
                     : HeaderCheck.findMismatches(header.header(), table);
             mismatches.forEach(detail -> addMismatch(manifest, header.tableId().toBytes(), detail));
+            if (mismatches.isEmpty()) {
+                passed.put(header, table);
+            }
         }
+        previouslyPassed = passed;
     }
 
     private static void addMismatch(NodeManifest.Builder manifest, ByteString tableId, String detail) {

@@ -26,7 +26,7 @@ public record EntrySummary(
 
     /** The entry has {@code byteCount} stored bytes in {@code pack}, all before {@code endOffset}. */
     public record PackUsage(NumberedKey pack, int byteCount, int endOffset) {
-        private PackUsage merge(PackUsage other) {
+        PackUsage merge(PackUsage other) {
             return new PackUsage(pack, byteCount + other.byteCount, Math.max(endOffset, other.endOffset));
         }
     }

@@ -4,6 +4,7 @@ import io.schemafence.agent.source.FilePosition;
 import io.schemafence.agent.source.Fingerprint;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.Extent;
+import io.schemafence.repository.manifest.NumberedKey;
 import io.schemafence.repository.manifest.ObjectListing;
 import java.util.Collection;
 import java.util.Collections;
@@ -18,13 +19,18 @@ public final class ReuseIndex {
     private final ResumableExtents resumableExtents;
     private final Map<Fingerprint, StoredEntry> entriesByFingerprint = new HashMap<>();
     private final Map<Long, StoredEntry> entriesByName = new HashMap<>();
+    private final Map<NumberedKey, EntrySummary.PackUsage> packUsages = new HashMap<>();
 
     /** Of two equal entries in {@code baseEntries}, the first is used. */
     ReuseIndex(List<StoredEntry> baseEntries, ObjectListing listing, ResumableExtents resumableExtents) {
         this.listing = listing;
         this.resumableExtents = resumableExtents;
         for (StoredEntry entry : baseEntries) {
-            entriesByFingerprint.putIfAbsent(entry.getSummary().fingerprint(), entry);
+            if (entriesByFingerprint.putIfAbsent(entry.getSummary().fingerprint(), entry) == null) {
+                entry.getSummary()
+                        .packs()
+                        .forEach(usage -> packUsages.merge(usage.pack(), usage, EntrySummary.PackUsage::merge));
+            }
             entriesByName.putIfAbsent(entry.getSummary().nameHash(), entry);
         }
     }
@@ -35,6 +41,11 @@ public final class ReuseIndex {
 
     public Collection<StoredEntry> listBaseEntries() {
         return Collections.unmodifiableCollection(entriesByFingerprint.values());
+    }
+
+    /** Returns what all base entries together use of each pack. */
+    public Collection<EntrySummary.PackUsage> listPackUsages() {
+        return Collections.unmodifiableCollection(packUsages.values());
     }
 
     /** Returns the base entry with exactly these files. Its packs may have vanished. */

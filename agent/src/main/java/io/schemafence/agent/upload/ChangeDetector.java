@@ -1,25 +1,28 @@
 package io.schemafence.agent.upload;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.schemafence.agent.reuse.EntrySummary;
 import io.schemafence.agent.reuse.ReuseIndex;
+import io.schemafence.agent.reuse.Segment;
 import io.schemafence.agent.reuse.StoredEntry;
 import io.schemafence.agent.source.Fingerprint;
 import io.schemafence.agent.source.SnapshotSource;
 import io.schemafence.agent.source.SourceEntry;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.repository.manifest.NumberedKey;
-import io.schemafence.repository.manifest.ObjectListing;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Compares one snapshot with the repository, and releases the pins of what is stored. An entry whose handle is known
@@ -48,10 +51,9 @@ final class ChangeDetector {
             snapshot.describeEntries(batch).forEach(this::matchEntry);
         }
         long newBytes = changedBytes;
-        ObjectListing listing = reuseIndex.getListing();
-        markChanged(usage -> listing.getSize(usage.pack()) < usage.endOffset());
+        markChanged(findVanishedPacks());
         Set<NumberedKey> sparsePacks = RepackPolicy.selectPacks(measurePacks());
-        markChanged(usage -> sparsePacks.contains(usage.pack()));
+        markChanged(sparsePacks);
 
         snapshot.releaseEntries(List.copyOf(storedEntries.keySet()));
         List<Long> changedHandles = snapshot.listHandles().stream()
@@ -93,28 +95,51 @@ final class ChangeDetector {
         }
     }
 
-    private void markChanged(Predicate<EntrySummary.PackUsage> unusable) {
+    private Set<NumberedKey> findVanishedPacks() {
+        return reuseIndex.listPackUsages().stream()
+                .filter(usage -> reuseIndex.getListing().getSize(usage.pack()) < usage.endOffset())
+                .map(EntrySummary.PackUsage::pack)
+                .collect(Collectors.toSet());
+    }
+
+    private void markChanged(Set<NumberedKey> unusablePacks) {
+        if (unusablePacks.isEmpty()) {
+            return;
+        }
         for (Iterator<StoredEntry> entries = storedEntries.values().iterator(); entries.hasNext(); ) {
             EntrySummary summary = entries.next().getSummary();
-            if (Iterables.any(summary.packs(), unusable::test)) {
+            if (Iterables.any(summary.packs(), usage -> unusablePacks.contains(usage.pack()))) {
                 entries.remove();
                 changedBytes += summary.size();
             }
         }
     }
 
-    /** The entries of tables that are not selected count as live, or backing up one table would repack all of it. */
-    private List<RepackPolicy.Occupancy<NumberedKey>> measurePacks() {
-        Set<TableId> selectedTables = snapshot.listTableIds();
-        List<StoredEntry> unselectedEntries = reuseIndex.listBaseEntries().stream()
-                .filter(entry -> !selectedTables.contains(
-                        entry.getSummary().tableHeader().tableId()))
-                .toList();
-        Map<NumberedKey, Integer> liveBytes = new HashMap<>();
-        for (StoredEntry entry : Iterables.concat(storedEntries.values(), unselectedEntries)) {
-            entry.getSummary().packs().forEach(usage -> liveBytes.merge(usage.pack(), usage.byteCount(), Integer::sum));
+    /** The entries of tables that are not selected stay live, or backing up one table would repack all of it. */
+    private List<EntrySummary> listDeadEntries() {
+        Map<Segment, BitSet> liveEntries = StoredEntry.groupBySegment(storedEntries.values());
+        Supplier<Set<TableId>> selectedTables = Suppliers.memoize(snapshot::listTableIds);
+        List<EntrySummary> deadEntries = new ArrayList<>();
+        for (StoredEntry entry : reuseIndex.listBaseEntries()) {
+            BitSet liveIndexes = liveEntries.get(entry.segment());
+            if ((liveIndexes == null || !liveIndexes.get(entry.index()))
+                    && selectedTables
+                            .get()
+                            .contains(entry.getSummary().tableHeader().tableId())) {
+                deadEntries.add(entry.getSummary());
+            }
         }
+        return deadEntries;
+    }
+
+    private List<RepackPolicy.Occupancy<NumberedKey>> measurePacks() {
+        Map<NumberedKey, Integer> liveBytes = new HashMap<>();
+        reuseIndex.listPackUsages().forEach(usage -> liveBytes.put(usage.pack(), usage.byteCount()));
+        listDeadEntries()
+                .forEach(entry -> entry.packs()
+                        .forEach(usage -> liveBytes.merge(usage.pack(), -usage.byteCount(), Integer::sum)));
         return liveBytes.entrySet().stream()
+                .filter(pack -> pack.getValue() > 0)
                 .map(pack -> new RepackPolicy.Occupancy<>(
                         pack.getKey(), reuseIndex.getListing().getSize(pack.getKey()), pack.getValue()))
                 .toList();
