@@ -60,6 +60,8 @@ A 5 s timeout would nearly halve the worst case. It stays at 10 s because an ear
 
 - A start record carries only the fingerprints that the catalog lacks, to stay small. When the node that was asked first
   was itself new, the record held no known fingerprint, and the cluster was refused as foreign for good.
+- While the few nodes that the catalog knew were unreachable, the cluster was declared foreign. That is now reported as
+  undecided, and retried.
 - The placement history starts at the epoch of the node that was asked at the request. While that node lagged behind two
   range movements, every backup was `incomplete` with all nodes up. The history now starts no earlier than the schema of
   a pinned backup, so the retry succeeds.
@@ -69,6 +71,10 @@ A 5 s timeout would nearly halve the worst case. It stays at 10 s because an ear
 Lease renewals were first planned as catalog records. Records are never deleted, so they became heartbeat objects outside
 the log. Silence is counted in successful polls rather than seconds, so a store outage, during which nobody can send a
 heartbeat, causes no takeover.
+
+A store that still lists but takes over 5 s for every write would make two managers take a backup from each other forever,
+each time repeating its snapshots. We found this by reading, not in a run. The timeout now doubles from the third
+takeover on, which leaves the cost of one or two real faults as it was.
 
 ## Schedules under clock skew
 

@@ -24,6 +24,19 @@ as a delta from the last capture, and is stored as one delta over a shared base.
 
 Left: the state read before the snapshot could travel in the snapshot's answer, which would save one call of six.
 
+## Against the number of tables
+
+Two real nodes, 9,000 tables, writes and a schema change every 3 s, a directory repository; 13 incremental backups:
+
+| Step | Range |
+| --- | --- |
+| Barrier and capture, as a delta | 26 to 57 ms |
+| Storing the schema, as a delta | 6 to 18 ms; 437 ms for the whole schema in the first backup |
+| Root manifest and commit record | 5 to 11 ms |
+| Snapshot, which is the nodes' time | 172 to 4,567 ms, median 217 ms |
+
+The first two overlap with the uploads, so we stopped here.
+
 ## Warm-up
 
 A backup runs once an hour, so its code is rarely warm. The first backup after a start took seven times as long as the

@@ -68,8 +68,9 @@ final class NodeLiveness {
         return !knownDown && !loop.hasElapsed(markedDown ? MARKED_DOWN_TIMEOUT : timeout, lastAnswerTime);
     }
 
-    /** Returns whether to wait for the node when coverage does not hold. */
+    /** Returns whether to wait for the node when coverage does not hold. The failure detector alone may be wrong. */
     boolean isAwaitedIfRequired() {
-        return !markedDown && !loop.hasElapsed(timeout.multipliedBy(REQUIRED_NODE_TIMEOUT_FACTOR), lastAnswerTime);
+        return !(markedDown && failure.isPresent())
+                && !loop.hasElapsed(timeout.multipliedBy(REQUIRED_NODE_TIMEOUT_FACTOR), lastAnswerTime);
     }
 }

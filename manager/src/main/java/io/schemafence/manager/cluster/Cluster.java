@@ -150,6 +150,8 @@ public final class Cluster {
     /**
      * Identifies the cluster of {@code contact} to a repository. Every node is asked only when {@code owner} does not
      * know {@code contact}. Otherwise the identity adds the nodes that this manager has seen and {@code owner} has not.
+     *
+     * @throws ClusterUnavailableException if only an unreachable node could show that this cluster is the owner
      */
     public ClusterIdentity identifyCluster(NodeState contact, @Nullable ClusterIdentity owner)
             throws InterruptedException {
@@ -166,9 +168,17 @@ public final class Cluster {
                                     .toList(),
                             DOWN_NODE_TIMEOUT)
                     : readStates(contact, contact.getMembersList(), STATE_TIMEOUT);
-            return createIdentity(
+            ClusterIdentity identity = createIdentity(
                     contact.getClusterName(),
                     Stream.concat(Stream.of(contact), view.getStates().stream()).toList());
+            if (owner != null
+                    && !owner.isSameCluster(identity)
+                    && view.getStates().size() < view.nodes().size()) {
+                throw new ClusterUnavailableException(
+                        "Some nodes are unreachable, and the repository knows none of the others, so it may belong to another cluster."
+                                + " Start those nodes or, if this cluster replaces the owner, run `schemafence repository adopt`");
+            }
+            return identity;
         }
         Stream<NodeState> unknownNodes =
                 lastStates.values().stream().filter(state -> !knownFingerprints.contains(formatFingerprint(state)));

@@ -2,9 +2,13 @@ package io.schemafence.manager.cluster;
 
 import com.google.common.base.Throwables;
 
-/** No agent could describe the cluster. */
+/** Too few agents answer to describe or identify the cluster. */
 public final class ClusterUnavailableException extends RuntimeException {
     private static final long serialVersionUID = 1L;
+
+    ClusterUnavailableException(String message) {
+        super(message);
+    }
 
     public ClusterUnavailableException(Throwable cause) {
         super(

@@ -8,9 +8,11 @@ import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.Lease;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -27,6 +29,7 @@ public final class OperationRunner implements AutoCloseable {
     /** A lease is taken over after this many polls without a heartbeat from its holder. */
     static final int LEASE_POLL_COUNT = 5;
 
+    private static final int MAX_TIMEOUT_DOUBLING_COUNT = 5;
     private static final Logger LOGGER = LoggerFactory.getLogger(OperationRunner.class);
     private static final Duration REMOTE_END_POLL_INTERVAL = Duration.ofMillis(250);
 
@@ -34,6 +37,7 @@ public final class OperationRunner implements AutoCloseable {
 
     private final Map<OperationId, LocalRun> localRuns = new ConcurrentHashMap<>();
     private final Map<Lease, Integer> pollCountsByLease = new HashMap<>();
+    private final Map<OperationId, Set<Lease>> observedLeases = new HashMap<>();
     private final List<OperationResumer> resumers = new CopyOnWriteArrayList<>();
     private final Catalog catalog;
     private final ManagerLiveness liveness;
@@ -106,12 +110,18 @@ public final class OperationRunner implements AutoCloseable {
         Map<OperationId, Lease> otherLeases = new LinkedHashMap<>(state.leases());
         otherLeases.keySet().removeAll(localRuns.keySet());
         liveness.observeHeartbeats(!otherLeases.isEmpty());
+        observedLeases.keySet().retainAll(state.leases().keySet());
+        state.leases()
+                .forEach((id, lease) -> observedLeases
+                        .computeIfAbsent(id, key -> new HashSet<>())
+                        .add(lease));
         pollCountsByLease.keySet().retainAll(otherLeases.values());
         otherLeases.forEach((id, lease) -> {
             int pollCount = pollCountsByLease.merge(lease, 1, Integer::sum);
+            int timeoutPollCount = computeTimeoutPollCount(id);
             if (liveness.isPredecessor(lease.managerId())
-                    || (pollCount > LEASE_POLL_COUNT
-                            && !liveness.isOtherManagerActive(lease.managerId(), LEASE_POLL_COUNT))) {
+                    || (pollCount > timeoutPollCount
+                            && !liveness.isOtherManagerActive(lease.managerId(), timeoutPollCount))) {
                 takeOverOperation(id, lease, state);
             }
         });
@@ -121,6 +131,15 @@ public final class OperationRunner implements AutoCloseable {
     @Override
     public void close() {
         localRuns.keySet().forEach(this::interruptOperation);
+    }
+
+    /**
+     * Doubles from the third takeover on. If the store delays every heartbeat, managers would otherwise take an operation
+     * from each other without end.
+     */
+    private int computeTimeoutPollCount(OperationId id) {
+        int leaseCount = observedLeases.getOrDefault(id, Set.of()).size();
+        return LEASE_POLL_COUNT << Math.min(Math.max(0, leaseCount - 2), MAX_TIMEOUT_DOUBLING_COUNT);
     }
 
     private void takeOverOperation(OperationId id, Lease lease, CatalogState state) {

@@ -1,6 +1,7 @@
 package io.schemafence.manager.operation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
@@ -68,6 +69,26 @@ class OperationRunnerTest {
         assertThat(standby.holdsLease()).isTrue();
         holder.runner.pollLeases();
         assertThat(holder.stopped.await(5, TimeUnit.MINUTES)).isTrue();
+    }
+
+    @Test
+    void managersWhoseHeartbeatsAreAllLateStopTakingTheLeaseFromEachOther() {
+        List<TestManager> managers = List.of(holder, new TestManager("second"));
+        List<Long> positions = new ArrayList<>();
+        for (int heartbeatIndex = 0; heartbeatIndex < 10; heartbeatIndex++) {
+            for (int pollIndex = 0; pollIndex < 3 * OperationRunner.LEASE_POLL_COUNT; pollIndex++) {
+                for (TestManager manager : managers) {
+                    manager.runner.pollLeases();
+                    if (!manager.holdsLease() && manager.runner.hasRunningOperations()) {
+                        await().atMost(Duration.ofMinutes(5)).until(() -> !manager.runner.hasRunningOperations());
+                    }
+                }
+            }
+            managers.forEach(manager -> manager.liveness.sendHeartbeat(true));
+            positions.add(holder.catalog.read().position());
+        }
+        assertThat(positions.get(0)).isGreaterThan(1);
+        assertThat(positions.subList(5, 10)).containsOnly(positions.get(5));
     }
 
     @Test
