@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
             BenchCommand.Faults.class,
             BenchCommand.Restore.class,
             DensityCommand.class,
+            HistoryCommand.class,
             RingCommand.class
         })
 public final class BenchCommand {
