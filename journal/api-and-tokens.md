@@ -40,5 +40,9 @@ restart, and "no backup yet" would be an absent series; it is `+Inf`, so the ale
 reaches every agent, per scrape. The web page first made that call every second during a backup; it now repeats it every
 15 s, or when a backup changes its status.
 
+Only the lease holder knows a running backup's progress, so with two managers the page showed none for about half of the
+scheduled backups. Trying each manager in the command would not have helped the page, so the manager that is asked fetches
+the progress from the others, with the caller's token.
+
 The page spaces backups evenly and not by time: under the default retention, a linear axis would squeeze 48 hourly backups
 into about 1% of the width.

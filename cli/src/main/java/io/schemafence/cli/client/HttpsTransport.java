@@ -7,20 +7,19 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 
 /** Sends single requests over HTTPS to servers whose certificate has the manager role. */
-final class HttpsTransport {
+public final class HttpsTransport {
     private final SSLSocketFactory socketFactory;
-    private final String token;
 
-    HttpsTransport(ClientSettings settings) {
-        socketFactory = ManagerTls.createContext(settings.trustedCertificates()).getSocketFactory();
+    public HttpsTransport(Path trustedCertificates) {
+        socketFactory = ManagerTls.createContext(trustedCertificates).getSocketFactory();
         // Otherwise the first connection builds the default factory, which parses every public authority's certificate.
         HttpsURLConnection.setDefaultSSLSocketFactory(socketFactory);
-        token = settings.token();
     }
 
     /**
@@ -29,7 +28,7 @@ final class HttpsTransport {
      * @throws ApiException if the manager answers with an error
      * @throws IOException if no manager answers within {@code timeout}; it may still have applied the request
      */
-    JsonNode sendRequest(URI manager, ApiCall call, Duration timeout) throws IOException {
+    public JsonNode sendRequest(URI manager, ApiCall call, String token, Duration timeout) throws IOException {
         HttpsURLConnection connection =
                 (HttpsURLConnection) URI.create(manager + call.target()).toURL().openConnection();
         connection.setSSLSocketFactory(socketFactory);

@@ -33,13 +33,15 @@ public final class ManagerClient {
 
     private final List<URI> managers;
     private final HttpsTransport transport;
+    private final String token;
     private final Output output;
     private int managerIndex;
     private final FutureTask<URI> firstConnection = new FutureTask<>(() -> selectManager(Duration.ZERO));
 
     public ManagerClient(ClientSettings settings, Output output) {
         this.managers = settings.managers();
-        this.transport = new HttpsTransport(settings);
+        this.transport = new HttpsTransport(settings.trustedCertificates());
+        this.token = settings.token();
         this.output = output;
     }
 
@@ -79,7 +81,7 @@ public final class ManagerClient {
         Duration timeout = expectedDuration;
         while (true) {
             try {
-                return transport.sendRequest(managers.get(managerIndex), call, timeout);
+                return transport.sendRequest(managers.get(managerIndex), call, token, timeout);
             } catch (IOException e) {
                 timeout = timeout.multipliedBy(2);
                 if (timeout.compareTo(MAX_RESPONSE_TIMEOUT) > 0) {
@@ -94,14 +96,14 @@ public final class ManagerClient {
 
     /** Sends {@code call} to one manager, without failover. */
     public JsonNode sendRequestTo(URI manager, ApiCall call) throws IOException {
-        return transport.sendRequest(manager, call, MAX_CONNECT_TIMEOUT);
+        return transport.sendRequest(manager, call, token, MAX_CONNECT_TIMEOUT);
     }
 
     /** Asks each manager once, briefly, and returns the first successful response. */
     public Optional<JsonNode> findResponse(ApiCall call) {
         for (URI manager : managers) {
             try {
-                return Optional.of(transport.sendRequest(manager, call, FIRST_CONNECT_TIMEOUT));
+                return Optional.of(transport.sendRequest(manager, call, token, FIRST_CONNECT_TIMEOUT));
             } catch (IOException | ApiException e) {
                 output.printMessage("Manager " + manager + ": " + e.getMessage());
             }
@@ -149,7 +151,7 @@ public final class ManagerClient {
             boolean timedOut = false;
             while (failures.size() < managers.size()) {
                 try {
-                    transport.sendRequest(managers.get(managerIndex), ApiCall.LIVENESS_CHECK, timeout);
+                    transport.sendRequest(managers.get(managerIndex), ApiCall.LIVENESS_CHECK, token, timeout);
                     return managers.get(managerIndex);
                 } catch (IOException e) {
                     timedOut |= e instanceof SocketTimeoutException;

@@ -1,17 +1,13 @@
 package io.schemafence.cli.service;
 
 import io.schemafence.cli.client.ApiCall;
-import io.schemafence.cli.client.ClientSettings;
-import io.schemafence.cli.client.ManagerClient;
-import io.schemafence.cli.output.Output;
+import io.schemafence.cli.client.HttpsTransport;
 import io.schemafence.manager.api.ApiJson;
 import io.schemafence.manager.api.ApiSettings;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.Writer;
 import java.net.URI;
 import java.net.URISyntaxException;
-import java.util.List;
+import java.time.Duration;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -20,6 +16,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ApiWarmUp {
     private static final int HANDSHAKE_COUNT = 10;
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     private ApiWarmUp() {}
 
@@ -31,15 +28,12 @@ final class ApiWarmUp {
 
     private static void sendRequests(ApiSettings settings) {
         ApiJson.prepareBackupCodecs();
-        PrintWriter discarded = new PrintWriter(Writer.nullWriter());
         try {
             String host = settings.listenAddress().equals("0.0.0.0") ? "127.0.0.1" : settings.listenAddress();
             URI url = new URI("https", null, host, settings.port(), null, null, null);
-            ClientSettings clientSettings =
-                    new ClientSettings(List.of(url), settings.tls().trustedCertificates(), "none");
             for (int index = 0; index < HANDSHAKE_COUNT; index++) {
-                new ManagerClient(clientSettings, new Output(discarded, discarded, false))
-                        .sendRequestTo(url, ApiCall.LIVENESS_CHECK);
+                new HttpsTransport(settings.tls().trustedCertificates())
+                        .sendRequest(url, ApiCall.LIVENESS_CHECK, "none", TIMEOUT);
             }
         } catch (IOException | URISyntaxException e) {
             LoggerFactory.getLogger(ApiWarmUp.class).warn("The manager cannot reach its own API: {}", e.toString());

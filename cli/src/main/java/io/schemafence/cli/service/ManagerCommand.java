@@ -1,5 +1,6 @@
 package io.schemafence.cli.service;
 
+import io.schemafence.cli.client.HttpsTransport;
 import io.schemafence.cli.config.ServiceConfiguration;
 import io.schemafence.manager.Manager;
 import io.schemafence.manager.api.ApiServer;
@@ -19,7 +20,12 @@ final class ManagerCommand extends ServiceCommand {
         checkPortIsFree(apiSettings);
         Manager manager = Manager.start(configuration.getManagerSettings());
         try {
-            ApiServer server = ApiServer.start(manager, apiSettings);
+            ApiServer server = ApiServer.start(
+                    manager,
+                    apiSettings,
+                    new PeerProgress(
+                            getConfiguration().getManagerUrls(),
+                            new HttpsTransport(apiSettings.tls().trustedCertificates())));
             LoggerFactory.getLogger(ManagerCommand.class)
                     .info("Listening on https://{}:{}", apiSettings.listenAddress(), server.getPort());
             ApiWarmUp.startWarmUp(apiSettings);

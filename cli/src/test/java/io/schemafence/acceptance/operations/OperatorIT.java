@@ -15,11 +15,13 @@ import io.schemafence.testkit.process.Polling;
 import io.schemafence.testkit.process.Unchecked;
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Locale;
+import java.util.Random;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -172,6 +174,27 @@ class OperatorIT {
         assertThat(cluster.runCli("audit").stdout().replaceAll(" +", " "))
                 .containsOnlyOnce("backup_started id=" + id)
                 .containsOnlyOnce(id + " status=restorable");
+    }
+
+    @Test
+    void showsProgressOfBackupThatAnotherManagerRuns() {
+        // The rate limit lets the first read pass, so the upload must need several.
+        cluster.executeDdl("CREATE TABLE shop.images (id int PRIMARY KEY, content blob)");
+        byte[] content = new byte[4 << 20];
+        new Random(1).nextBytes(content);
+        cluster.executeCql("INSERT INTO shop.images (id, content) VALUES (1, ?)", ByteBuffer.wrap(content));
+        cluster.getNode(1).flushTables("shop");
+        cluster.runJson("rate-limit", "1B/s");
+        String id = cluster.runJson("backup", "--detach").path("id").asText();
+        Polling.waitUntil("manager 2 shows progress", () -> {
+            String backup = client.sendGet("/api/v1/backups/" + id).body();
+            assertThat(backup).contains("\"running\"");
+            return backup.contains("\"uploading\"");
+        });
+        cluster.runJson("rate-limit", "unlimited");
+        Polling.waitUntil(
+                "the backup ends",
+                () -> !client.sendGet("/api/v1/backups/" + id).body().contains("\"running\""));
     }
 
     @Test

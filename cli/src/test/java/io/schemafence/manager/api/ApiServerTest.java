@@ -168,7 +168,8 @@ class ApiServerTest {
     void clientSkipsManagerThatReportsItselfUnavailable() throws IOException, InterruptedException {
         Path tokensFile = Files.copy(configuration.getTokensFile(), directory.resolve("deleted-tokens"));
         TlsFiles files = manager.getSettings().agents().tls();
-        try (ApiServer unavailable = ApiServer.start(manager, new ApiSettings("127.0.0.1", 0, files, tokensFile))) {
+        try (ApiServer unavailable = ApiServer.start(
+                manager, new ApiSettings("127.0.0.1", 0, files, tokensFile), (id, token) -> Optional.empty())) {
             Files.delete(tokensFile);
             ApiCall call = ApiCall.of("GET", "backups");
             assertThatThrownBy(() -> createManagerClient(unavailable.getPort()).sendRequest(call))
@@ -198,7 +199,10 @@ class ApiServerTest {
                 tlsDirectory.resolve(role + ".pem"),
                 tlsDirectory.resolve(role + "-key.pem"),
                 tlsDirectory.resolve("ca.pem"));
-        return ApiServer.start(manager, new ApiSettings("127.0.0.1", 0, files, configuration.getTokensFile()));
+        return ApiServer.start(
+                manager,
+                new ApiSettings("127.0.0.1", 0, files, configuration.getTokensFile()),
+                (id, token) -> Optional.empty());
     }
 
     private static ManagerClient createManagerClient(int... ports) {

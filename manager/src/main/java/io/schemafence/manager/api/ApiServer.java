@@ -40,12 +40,14 @@ public final class ApiServer implements AutoCloseable {
 
     private final Manager manager;
     private final ApiSettings settings;
+    private final ProgressSource peers;
     private final Authorizer authorizer;
     private final MutualTls tls;
     private final CleanupRoute cleanupRoute;
     private final Javalin javalin;
 
-    private ApiServer(Manager manager, ApiSettings settings) {
+    private ApiServer(Manager manager, ApiSettings settings, ProgressSource peers) {
+        this.peers = peers;
         this.manager = manager;
         this.settings = settings;
         authorizer = new Authorizer(new TokenFile(settings.tokensFile()));
@@ -55,8 +57,8 @@ public final class ApiServer implements AutoCloseable {
     }
 
     /** Returns once the port accepts connections. */
-    public static ApiServer start(Manager manager, ApiSettings settings) throws IOException {
-        ApiServer server = new ApiServer(manager, settings);
+    public static ApiServer start(Manager manager, ApiSettings settings, ProgressSource peers) throws IOException {
+        ApiServer server = new ApiServer(manager, settings, peers);
         try {
             server.javalin.start();
             return server;
@@ -88,7 +90,7 @@ public final class ApiServer implements AutoCloseable {
 
     List<Route> createRoutes() {
         return Stream.of(
-                        new BackupRoutes(manager).getRoutes(),
+                        new BackupRoutes(manager, peers).getRoutes(),
                         new RestoreRoutes(manager.getRestoreService()).getRoutes(),
                         new ControlRoutes(manager).getRoutes(),
                         new StatusRoutes(manager, settings).getRoutes(),

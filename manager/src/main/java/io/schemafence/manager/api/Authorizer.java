@@ -33,9 +33,7 @@ final class Authorizer {
     }
 
     TokenIdentity authorizeRequest(Context context, Role requiredRole) {
-        Matcher header = BEARER_TOKEN.matcher(requireNonNullElse(context.header("Authorization"), ""));
-        TokenIdentity identity =
-                header.matches() ? findIdentity(header.group(1)).orElse(null) : null;
+        TokenIdentity identity = findToken(context).flatMap(this::findIdentity).orElse(null);
         if (identity == null) {
             context.header("WWW-Authenticate", "Bearer");
             throw new ApiException(401, "unauthorized", "The bearer token is missing, unknown or revoked");
@@ -48,6 +46,11 @@ final class Authorizer {
                             + requiredRole);
         }
         return identity;
+    }
+
+    static Optional<String> findToken(Context context) {
+        Matcher header = BEARER_TOKEN.matcher(requireNonNullElse(context.header("Authorization"), ""));
+        return header.matches() ? Optional.of(header.group(1)) : Optional.empty();
     }
 
     private Optional<TokenIdentity> findIdentity(String secret) {

@@ -11,7 +11,9 @@ import io.schemafence.manager.history.SchemaHistory;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.Repository;
+import io.schemafence.repository.backup.BackupView;
 import io.schemafence.repository.backup.BackupViews;
+import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.CatalogEvent;
 import java.io.IOException;
 import java.time.Duration;
@@ -23,9 +25,11 @@ import org.jspecify.annotations.Nullable;
 /** Starts, shows, cancels and holds backups. */
 final class BackupRoutes {
     private final BackupService backups;
+    private final ProgressSource peers;
     private final Repository repository;
 
-    BackupRoutes(Manager manager) {
+    BackupRoutes(Manager manager, ProgressSource peers) {
+        this.peers = peers;
         this.backups = manager.getBackupService();
         this.repository = manager.getRepository();
     }
@@ -41,11 +45,7 @@ final class BackupRoutes {
         return List.of(
                 Route.of(HandlerType.GET, "/backups", this::listBackups, "table"),
                 Route.of(HandlerType.POST, "/backups", this::startBackup, "wait_ms"),
-                Route.of(
-                        HandlerType.GET,
-                        "/backups/{id}",
-                        request -> backups.await(resolveId(request), request.getWaitTimeout()),
-                        "wait_ms"),
+                Route.of(HandlerType.GET, "/backups/{id}", this::showBackup, "wait_ms", "local"),
                 Route.of(
                         HandlerType.POST,
                         "/backups/{id}/cancel",
@@ -67,6 +67,21 @@ final class BackupRoutes {
     private List<?> listBackups(ApiRequest request) {
         Optional<String> table = request.findParameter("table");
         return table.isPresent() ? new SchemaHistory(repository).listBackupsOfTable(table.get()) : backups.list();
+    }
+
+    /** A long poll asks no other manager, so that a paused one cannot delay the result. */
+    private Object showBackup(ApiRequest request) throws InterruptedException {
+        BackupId id = resolveId(request);
+        BackupView backup = backups.await(id, request.getWaitTimeout());
+        boolean runsElsewhere = backup.status() == BackupStatus.RUNNING && backup.step() == null;
+        if (runsElsewhere
+                && request.getWaitTimeout().isZero()
+                && !request.findParameter("local").equals(Optional.of("true"))) {
+            return Authorizer.findToken(request.context())
+                    .flatMap(token -> peers.findProgress(id, token))
+                    .orElseGet(() -> ApiJson.toTree(backup));
+        }
+        return backup;
     }
 
     private Object startBackup(ApiRequest request) throws IOException, InterruptedException {

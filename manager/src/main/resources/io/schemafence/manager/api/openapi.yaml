@@ -51,7 +51,10 @@ paths:
     get:
       operationId: getBackup
       summary: Show a backup with its proof or progress
-      parameters: [{$ref: "#/components/parameters/Wait"}]
+      description: Without wait_ms, the progress of a backup that another manager runs is fetched from that manager.
+      parameters:
+        - {$ref: "#/components/parameters/Wait"}
+        - {name: local, in: query, description: Ask no other manager, schema: {type: boolean, default: false}}
       responses:
         "200": {$ref: "#/components/responses/Backup"}
         default: {$ref: "#/components/responses/Failure"}
