@@ -26,6 +26,9 @@ after a rare fault.
 The same gap decides another case: a node that dies between its snapshot and the second read of its truncation records
 loses that snapshot, even if its upload finishes.
 
+A node that comes back during the uploads needs a second barrier. In the first version, losing the CMS quorum meanwhile
+turned a backup that was already restorable into `data_only`. The last restorable result is now kept and committed instead.
+
 ## Store requests in series
 
 Start record, packs, node manifest, reading it back, root manifest, commit record. The schema's write overlaps the uploads,

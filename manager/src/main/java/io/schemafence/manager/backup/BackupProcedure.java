@@ -25,6 +25,8 @@ final class BackupProcedure {
     private final BackupProgress progress;
     private CompletableFuture<Optional<SchemaReference>> reusableSchema;
     private Optional<Duration> barrierStartTime = Optional.empty();
+    /** Kept across rounds, so that a fault while a late node is being added cannot cost the status. */
+    private Optional<BackupOutcome> restorableOutcome = Optional.empty();
 
     BackupProcedure(BackupContext context, NodeGroup nodes, BackupProgress progress) {
         this.context = context;
@@ -115,13 +117,20 @@ final class BackupProcedure {
         while (true) {
             List<StoredNode> stored =
                     nodes.awaitManifests(fenced.snapshots(), fenced.createFinishArguments(saveNodeSchemas));
-            if (nodes.hasSnapshotOutside(fenced.snapshots())) {
-                return Optional.empty();
-            }
+
             BackupOutcome outcome = BackupOutcome.decideOutcome(
                     assembler.assembleManifest(stored, nodes.explainMissingNodes()),
                     requireAllReplicas,
                     fenced.barrierFailure());
+            if (outcome.status() == BackupStatus.RESTORABLE && !stored.isEmpty()) {
+                restorableOutcome = Optional.of(outcome);
+            }
+            if (nodes.hasSnapshotOutside(fenced.snapshots())) {
+                return Optional.empty();
+            }
+            if (restorableOutcome.isPresent()) {
+                return restorableOutcome;
+            }
             if (outcome.status() == BackupStatus.DATA_ONLY && !saveNodeSchemas) {
                 saveNodeSchemas = true;
                 continue;

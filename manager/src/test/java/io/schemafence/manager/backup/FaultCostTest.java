@@ -84,6 +84,17 @@ class FaultCostTest {
     }
 
     @Test
+    void failedBarrierForALateNodeKeepsTheEarlierProof() throws InterruptedException {
+        nodes.get(0).running = false;
+        nodes.get(1).packUploadMillis = 60_000;
+        environment.scheduler.schedule(20_000, () -> {
+            environment.cluster.setCmsAvailable(false);
+            nodes.get(0).running = true;
+        });
+        assertRestorableWithout(runBackup(), nodes.get(0));
+    }
+
+    @Test
     void slowNodeIsLeftAtTheDeadline() throws InterruptedException {
         nodes.get(0).packUploadMillis = 2 * DEADLINE_MILLIS;
         assertRestorableWithout(runBackup(), nodes.get(0));
