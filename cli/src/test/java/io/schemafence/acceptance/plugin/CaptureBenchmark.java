@@ -15,12 +15,17 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.HdrHistogram.Histogram;
 
 /** Compares ways to capture memtables on one node, for journal/memtable-capture.md. */
 final class CaptureBenchmark {
+    private static final Map<String, Histogram> LATENCIES = new TreeMap<>();
+
     private CaptureBenchmark() {}
 
     /** Takes DIRECTORY SUBNET FLUSH_THREADS TABLES CHANGED_TABLES ROWS ROW_BYTES ROUNDS WRITES_PER_SECOND. */
@@ -34,7 +39,7 @@ final class CaptureBenchmark {
                 .disableServices()
                 .profile(JvmProfile.STANDARD)
                 .configureNodes(node -> TestNodes.configureNode(node)
-                        .heap(numbers[1] > 3000 ? "4g" : "2g")
+                        .heap(System.getProperty("heap", "2g"))
                         .putYaml("memtable_heap_space", "1000MiB")
                         .putYaml("memtable_cleanup_threshold", 0.9)
                         .putYaml("memtable_flush_writers", Math.max(2, numbers[0]))
@@ -42,7 +47,9 @@ final class CaptureBenchmark {
                         .putYaml("commitlog_segment_size", "32MiB")
                         .addJvmFlags(
                                 "-XX:ActiveProcessorCount=4",
-                                "-Xms2g",
+                                "-Xms" + System.getProperty("heap", "2g"),
+                                "-XX:+AlwaysPreTouch",
+                                "-XX:+Use" + System.getProperty("collector", "G1") + "GC",
                                 "-Dschemafence.flush_thread_count=" + numbers[0]))
                 .build();
         try (LocalCluster cluster = LocalCluster.create(Path.of(arguments[0]), settings)) {
@@ -61,10 +68,21 @@ final class CaptureBenchmark {
                         measureSnapshot(node, client, handles);
                     } else {
                         measureLatency(
-                                node, client, new RowStream(dataset, 1000 + round, numbers[2], numbers[4]), numbers[6]);
+                                round,
+                                node,
+                                client,
+                                new RowStream(dataset, 1000 + round, numbers[2], numbers[4]),
+                                numbers[6]);
                     }
                 }
-                System.out.print("unchanged: ");
+                LATENCIES.forEach((name, latencies) -> System.out.printf(
+                        "pooled %s: count %d, p50 %d us, p95 %d us, p99 %d us%n",
+                        name,
+                        latencies.getTotalCount(),
+                        latencies.getValueAtPercentile(50) / 1000,
+                        latencies.getValueAtPercentile(95) / 1000,
+                        latencies.getValueAtPercentile(99) / 1000));
+                System.out.print("last: ");
                 measureSnapshot(node, client, handles);
             }
         }
@@ -102,22 +120,29 @@ final class CaptureBenchmark {
         return (System.nanoTime() - startNanos) / 1_000_000;
     }
 
-    private static void measureLatency(CassandraNode node, RowClient client, RowStream stream, int writesPerSecond)
-            throws Exception {
+    private static void measureLatency(
+            int round, CassandraNode node, RowClient client, RowStream stream, int writesPerSecond) throws Exception {
         try (Traffic traffic = new Traffic(client, stream, writesPerSecond)) {
-            for (String window : List.of("warm-up", "control", "snapshot")) {
+            for (String window : round % 2 == 0
+                    ? List.of("warm-up", "control", "snapshot")
+                    : List.of("warm-up", "snapshot", "control")) {
                 long startNanos = System.nanoTime();
                 if (window.equals("snapshot")) {
                     new PluginProbe(node).openSnapshot("*.*").close();
                 }
                 long snapshotMillis = (System.nanoTime() - startNanos) / 1_000_000;
-                Thread.sleep(Math.max(0, (window.equals("warm-up") ? 3000 : 10_000) - snapshotMillis));
-                System.out.printf(
-                        "%s %d ms: write p99 %d us, read p99 %d us%n",
-                        window,
-                        snapshotMillis,
-                        traffic.drainLatencies(Traffic.RequestKind.WRITE).getValueAtPercentile(99) / 1000,
-                        traffic.drainLatencies(Traffic.RequestKind.READ).getValueAtPercentile(99) / 1000);
+                Thread.sleep(Math.max(0, (window.equals("warm-up") ? 1000 : 9000) - snapshotMillis));
+                for (Traffic.RequestKind kind : Traffic.RequestKind.values()) {
+                    Histogram latencies = traffic.drainLatencies(kind);
+                    System.out.printf(
+                            "%s %d ms: %s p99 %d us%n",
+                            window, snapshotMillis, kind, latencies.getValueAtPercentile(99) / 1000);
+                    if (round > 1) {
+                        LATENCIES
+                                .computeIfAbsent(kind + " " + window, name -> new Histogram(3))
+                                .add(latencies);
+                    }
+                }
             }
         }
     }
