@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import org.awaitility.Awaitility;
 
 /**
@@ -35,6 +36,8 @@ record KeyspaceContents(SortedSet<String> schema, SortedSet<String> rows) {
             "views",
             "functions",
             "aggregates");
+    /** Table IDs, and an option that system_schema shows only if Accord is enabled but DESCRIBE always does. */
+    private static final Pattern CLUSTER_SPECIFIC_FIELD = Pattern.compile("\"(base_table_id|id|fast_path)\": [^,]+");
     /** Every read uses this time, so that remaining TTLs are comparable. */
     @SuppressWarnings("TimeInStaticInitializer")
     private static final int READ_TIME_SECONDS = (int) Instant.now().getEpochSecond();
@@ -82,8 +85,8 @@ record KeyspaceContents(SortedSet<String> schema, SortedSet<String> rows) {
         List<String> schema = new ArrayList<>();
         for (String table : SCHEMA_TABLES) {
             runQuery(cluster, "SELECT JSON * FROM system_schema." + table + " WHERE keyspace_name = ?", keyspace)
-                    .forEach(
-                            row -> schema.add(row.getString(0).replaceAll("\"(base_table_)?id\": \"[-0-9a-f]+\"", "")));
+                    .forEach(row -> schema.add(
+                            CLUSTER_SPECIFIC_FIELD.matcher(row.getString(0)).replaceAll("")));
         }
         runQuery(cluster, "DESCRIBE KEYSPACE " + quoteName(keyspace))
                 .forEach(

@@ -9,6 +9,11 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.plugin.PluginClient;
+import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
+import io.schemafence.protocol.schema.SchemaChange;
+import io.schemafence.protocol.schema.SchemaMethods;
 import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.cluster.CqlSessions;
 import io.schemafence.testkit.process.CommandResult;
@@ -16,6 +21,7 @@ import io.schemafence.testkit.process.Polling;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
@@ -79,7 +85,9 @@ class LiveRestoreIT {
         String backupId = createAndBackUpKeyspace("original");
         KeyspaceContents expected = readContents(cluster, "original");
 
+        JsonNode audit = cluster.runJson("audit");
         cluster.runJson("restore", backupId, "--rename", "original=duplicate", "--read-only");
+        assertThat(cluster.runJson("audit")).isEqualTo(audit);
         cluster.runJson("restore", backupId, "--rename", "original=definitions", "--schema-only");
         assertThat(readContents(cluster, "original")).isEqualTo(expected);
         cluster.executeDdl("ALTER TYPE original.phone ADD extension int");
@@ -154,6 +162,19 @@ class LiveRestoreIT {
         assertThat(cluster.executeCql("SELECT * FROM many.table_0").getColumnDefinitions())
                 .map(column -> column.getName().asInternal())
                 .hasSameElementsAs(acknowledgedColumns);
+    }
+
+    @Test
+    void lateDropSparesANewerTableOfTheSameName() {
+        cluster.executeDdl(
+                "CREATE KEYSPACE late WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}",
+                "CREATE TABLE late.people (id int PRIMARY KEY) WITH ID = " + new UUID(1, 2));
+        String selectTables = "SELECT id FROM system_schema.tables WHERE keyspace_name = 'late'";
+
+        sendDropToPlugin("late", "people", new UUID(1, 1));
+        assertThat(cluster.executeCql(selectTables).all()).hasSize(1);
+        sendDropToPlugin("late", "people", new UUID(1, 2));
+        assertThat(cluster.executeCql(selectTables).all()).isEmpty();
     }
 
     @Test
@@ -251,6 +272,19 @@ class LiveRestoreIT {
                 "the import starts",
                 () -> cluster.runJson("show", restoreId).get("phase").asText().equals("importing"));
         return restoreId;
+    }
+
+    private static void sendDropToPlugin(String keyspace, String table, UUID plannedId) {
+        ApplySchemaChangesRequest.Builder request = ApplySchemaChangesRequest.newBuilder();
+        request.addChangesBuilder()
+                .setKeyspace(keyspace)
+                .setTableName(table)
+                .setTableId(new TableId(plannedId).toBytes())
+                .setPrecondition(SchemaChange.Precondition.SAME_TABLE_ID)
+                .addStatements("DROP TABLE " + keyspace + "." + table);
+        new PluginClient(cluster.getNode(1).getPluginSocket())
+                .call(SchemaMethods.APPLY_SCHEMA_CHANGES, request.build());
+        cluster.awaitSchemaAgreement();
     }
 
     private static String getStatus(String restoreId) {

@@ -14,6 +14,7 @@ import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.process.CommandResult;
 import java.io.IOException;
 import java.net.URI;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeAll;
@@ -31,6 +32,9 @@ class SchemaFidelityIT {
     private static TestCluster target;
     private static KeyspaceContents expected;
     private static UUID sourceTableId;
+    private static String accordBackupId;
+    private static String restoredAccordTable;
+    private static int restoredAccordValue;
     private static CommandResult withoutDatacenterMapping;
 
     @BeforeAll
@@ -40,8 +44,9 @@ class SchemaFidelityIT {
                 .cmsCount(1)
                 .repository(repository)
                 .configureNodes(node -> node.datacenter("east")));
-        try (TestCluster source =
-                FIXTURE.startCluster(settings -> settings.nodeCount(1).repository(repository))) {
+        try (TestCluster source = FIXTURE.startCluster(settings -> settings.nodeCount(1)
+                .repository(repository)
+                .configureNodes(node -> node.putYaml("accord", Map.of("enabled", true))))) {
             runScript(source);
             // Enough rows that each node's view build sends some to the other node.
             for (int id = 10; id < 50; id++) {
@@ -50,6 +55,7 @@ class SchemaFidelityIT {
             expected = readContents(source, "Shop");
             sourceTableId = source.executeCql(SELECT_TABLE_ID).one().getUuid(0);
             source.runJson("backup");
+            restoreMigratingTable(source);
         }
         target = targetStart.join();
         target.executeDdl(
@@ -150,6 +156,48 @@ class SchemaFidelityIT {
         assertThat(target.executeCql("SELECT role FROM system_auth.roles WHERE role = 'analyst'")
                         .all())
                 .hasSize(1);
+    }
+
+    @Test
+    void tableMigratingToAccordIsRestoredAsMigratedWhereAccordIsEnabled() {
+        assertThat(restoredAccordTable)
+                .contains("transactional_mode = 'full'", "transactional_migration_from = 'none'");
+        assertThat(restoredAccordValue).isEqualTo(7);
+        Refusals.assertRefused(
+                target.runCli("restore", accordBackupId, "--allow-incomplete"), "ledger.postings", "accord.enabled");
+    }
+
+    @Test
+    void printedSchemaReplaysInAnyClient() {
+        String script =
+                target.runCli("schema", "show", "latest").requireSuccess().stdout();
+
+        target.executeDdl(Splitter.on(";\n")
+                .splitToStream(script)
+                .filter(statement -> statement.contains("\"Shop\""))
+                .map(statement -> statement.replace("Shop", "Replayed").replace("datacenter1", "east"))
+                .toArray(String[]::new));
+
+        assertThat(Sets.symmetricDifference(readContents(target, "Replayed").schema(), expected.schema()))
+                .isEmpty();
+    }
+
+    private static void restoreMigratingTable(TestCluster source) {
+        source.executeDdl(
+                "CREATE KEYSPACE ledger WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}",
+                "CREATE TABLE ledger.postings (id int PRIMARY KEY, value int)");
+        source.executeCql("INSERT INTO ledger.postings (id, value) VALUES (1, 7)");
+        source.executeDdl("ALTER TABLE ledger.postings WITH transactional_mode = 'full'");
+        accordBackupId = source.runCli("backup", "--include", "ledger.*", "--json")
+                .parseJson()
+                .get("id")
+                .asText();
+        source.runJson("restore", accordBackupId, "--allow-incomplete", "--replace", "--skip-safety-backup", "--yes");
+        restoredAccordTable =
+                source.executeCql("DESCRIBE TABLE ledger.postings").one().getString("create_statement");
+        restoredAccordValue = source.executeCql("SELECT value FROM ledger.postings WHERE id = 1")
+                .one()
+                .getInt(0);
     }
 
     private static void assertRestoredExactly() {

@@ -59,7 +59,7 @@ class SchemaHistoryIT {
                 .configureEachNode((number, node) -> node.heap(HEAP)
                         .skipSchemaFlushes()
                         .putYaml("auto_snapshot", false)
-                        .putYaml("write_request_timeout", "30s")
+                        .putYaml("request_timeout", "30s")
                         .datacenter(number == 3 ? "datacenter2" : "datacenter1")))) {
             createFixedTables(source);
             backupWithDropsId = backUpWhileDropping(source);

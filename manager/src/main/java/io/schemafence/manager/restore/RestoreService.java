@@ -164,8 +164,7 @@ public final class RestoreService {
         Set<String> runningIds = new HashSet<>(getRunningIds());
         Map<String, String> marks = cluster.createSchemaClient(
                         cluster.discoverMembers().endpoints(), Duration.ZERO)
-                .describeSchema(List.of())
-                .getFillingRestoreIdsMap();
+                .readFillMarks();
         runningIds.addAll(getRunningIds());
         return marks.entrySet().stream()
                 .filter(mark -> !runningIds.contains(mark.getValue()))

@@ -22,6 +22,7 @@ import io.schemafence.protocol.schema.TableInspection;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -58,6 +59,15 @@ final class SchemaClient {
 
     SchemaDescription describeSchema(Collection<String> keyspaces) throws InterruptedException {
         return callWithRetry(() -> describeOnCmsMember(keyspaces));
+    }
+
+    /** Returns the restore ID that each marked table names, as one node sees them. Needs no CMS quorum. */
+    Map<String, String> readFillMarks() {
+        return endpoints.isEmpty()
+                ? Map.of()
+                : createStub(endpoints.get(0), CALL_TIMEOUT)
+                        .describeSchema(DescribeSchemaRequest.getDefaultInstance())
+                        .getFillingRestoreIdsMap();
     }
 
     /** Returns the reasons for which the target would reject {@code changes}. */

@@ -30,30 +30,35 @@ final class BulkCommit {
 
     private final SerializationCheck serializationCheck = new SerializationCheck();
 
-    /** Returns false if the changes are not known to be committed, and the caller must commit them one by one. */
+    /**
+     * Commits the changes of some or all keyspaces. Returns false if none is known to be committed, and the caller must
+     * commit them one by one.
+     */
     boolean tryCommit(List<SchemaChange> changes, Epoch agreedEpoch) {
         // Parsing is the slow part, and needs no lock.
-        return commitDraft(createDraft(changes), changes, agreedEpoch);
+        return commitDrafts(
+                SchemaDraft.groupByKeyspace(changes).stream()
+                        .map(keyspaceChanges -> SchemaDraft.createDraft(ClusterMetadata.current(), keyspaceChanges))
+                        .toList(),
+                agreedEpoch);
     }
 
-    private static SchemaDraft createDraft(List<SchemaChange> changes) {
-        SchemaDraft draft = new SchemaDraft(ClusterMetadata.current());
-        changes.forEach(draft::applyChange);
-        return draft;
-    }
-
-    private synchronized boolean commitDraft(SchemaDraft firstDraft, List<SchemaChange> changes, Epoch agreedEpoch) {
-        SchemaDraft draft = firstDraft;
+    private synchronized boolean commitDrafts(List<SchemaDraft> allDrafts, Epoch agreedEpoch) {
+        List<SchemaDraft> drafts = allDrafts;
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
             ClusterMetadata base = ClusterMetadataService.instance().log().waitForHighestConsecutive();
-            if (!draft.isApplicableTo(base)) {
-                draft = createDraft(changes);
-                continue;
-            }
-            if (draft.isUnchanged()) {
+            drafts = drafts.stream()
+                    .map(draft -> draft.rebaseOnto(base))
+                    .filter(SchemaDraft::isChanged)
+                    .toList();
+            if (drafts.isEmpty()) {
                 return true;
             }
-            Transformation.Result result = new AlterSchema(new FixedSchema(draft.buildKeyspaces(base))).execute(base);
+            Keyspaces keyspaces = base.schema.getKeyspaces();
+            for (SchemaDraft draft : drafts) {
+                keyspaces = keyspaces.withAddedOrUpdated(draft.buildKeyspace());
+            }
+            Transformation.Result result = new AlterSchema(new FixedSchema(keyspaces)).execute(base);
             if (result.isRejected()
                     || mayAddViewWithItsBase(base, result.success().metadata, agreedEpoch)
                     || !isSafeAsSnapshot(base, result.success().metadata)) {
@@ -62,6 +67,8 @@ final class BulkCommit {
             if (commitSuccessor(result.success().metadata)) {
                 return true;
             }
+            // A smaller entry is built sooner, so it is more likely to fit between two concurrent changes.
+            drafts = drafts.subList(0, (drafts.size() + 1) / 2);
         }
         return false;
     }

@@ -1,6 +1,7 @@
 package io.schemafence.plugin.ddl;
 
 import io.schemafence.plugin.schema.SchemaConverter;
+import io.schemafence.protocol.schema.DefinitionDigest;
 import io.schemafence.protocol.schema.SchemaChange;
 import org.apache.cassandra.cql3.QueryProcessor;
 import org.apache.cassandra.cql3.statements.schema.AlterSchemaStatement;
@@ -24,7 +25,9 @@ final class ChangeRules {
             case SAME_TABLE_ID ->
                 table != null && SchemaConverter.convertId(table.id).equals(change.getTableId());
             case SAME_DEFINITION ->
-                table != null && CONVERTER.convertTable(table).equals(change.getExpectedDefinition());
+                table != null
+                        && DefinitionDigest.computeDigest(CONVERTER.convertTable(table))
+                                .equals(change.getDefinitionDigest());
             case UNRECOGNIZED ->
                 throw new IllegalArgumentException("Unknown precondition " + change.getPreconditionValue());
         };

@@ -4,9 +4,7 @@ import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
 import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
 import io.schemafence.protocol.schema.SchemaChange;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.apache.cassandra.exceptions.RequestValidationException;
 import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.tcm.Epoch;
@@ -57,24 +55,30 @@ final class SchemaChanges {
     }
 
     private static List<String> validateChanges(List<SchemaChange> changes) {
-        ClusterMetadata metadata = ClusterMetadata.current();
-        SchemaDraft draft = new SchemaDraft(metadata);
+        return SchemaDraft.groupByKeyspace(changes).stream()
+                .flatMap(keyspaceChanges -> validateKeyspace(keyspaceChanges).stream())
+                .toList();
+    }
+
+    private static List<String> validateKeyspace(List<SchemaChange> changes) {
+        SchemaDraft draft =
+                new SchemaDraft(ClusterMetadata.current(), changes.get(0).getKeyspace());
         List<String> rejections = new ArrayList<>();
-        Set<String> rejectedKeyspaces = new HashSet<>();
         for (SchemaChange change : changes) {
             try {
-                if (!rejectedKeyspaces.contains(change.getKeyspace())) {
-                    draft.applyChange(change);
-                }
+                draft.applyChange(change);
             } catch (RequestValidationException e) {
                 rejections.add(ChangeRules.describeRejection(change, e));
                 if (change.getTableName().isEmpty()) {
-                    rejectedKeyspaces.add(change.getKeyspace());
+                    // Its tables would be rejected only as a consequence.
+                    return rejections;
                 }
             }
         }
         try {
-            draft.buildKeyspaces(metadata);
+            if (draft.isChanged()) {
+                draft.buildKeyspace();
+            }
         } catch (RequestValidationException e) {
             rejections.add(describeRejection(e));
         }

@@ -1,38 +1,64 @@
 package io.schemafence.plugin.ddl;
 
 import io.schemafence.protocol.schema.SchemaChange;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import org.apache.cassandra.schema.DistributedSchema;
 import org.apache.cassandra.schema.KeyspaceMetadata;
 import org.apache.cassandra.schema.Keyspaces;
 import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.schema.Tables;
 import org.apache.cassandra.tcm.ClusterMetadata;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Applies schema changes to a copy of one metadata's schema, with Cassandra's own statement classes. Each statement
- * sees only its own table, because it copies every table that it sees.
+ * Applies schema changes to a copy of one keyspace, with Cassandra's own statement classes. Each statement sees only its
+ * own table, because it copies every table that it sees.
  */
 final class SchemaDraft {
     private final ClusterMetadata base;
-    private final Map<String, KeyspaceMetadata> changedKeyspaces = new HashMap<>();
-    private final Map<String, Map<String, TableMetadata>> tablesByKeyspace = new HashMap<>();
+    private final String keyspaceName;
+    private final List<SchemaChange> changes = new ArrayList<>();
+    private final Map<String, TableMetadata> tables = new LinkedHashMap<>();
+    /** Current except for its tables. Null until the keyspace is created. */
+    private @Nullable KeyspaceMetadata keyspace;
 
-    SchemaDraft(ClusterMetadata base) {
+    private boolean changed;
+
+    SchemaDraft(ClusterMetadata base, String keyspaceName) {
         this.base = base;
+        this.keyspaceName = keyspaceName;
+        keyspace = base.schema.getKeyspaces().getNullable(keyspaceName);
+        if (keyspace != null) {
+            keyspace.tables.forEach(table -> tables.put(table.name, table));
+        }
+    }
+
+    static Collection<List<SchemaChange>> groupByKeyspace(List<SchemaChange> changes) {
+        return changes.stream()
+                .collect(Collectors.groupingBy(SchemaChange::getKeyspace, LinkedHashMap::new, Collectors.toList()))
+                .values();
+    }
+
+    /** Returns a draft with {@code changes}, which are at least one, all on the same keyspace. */
+    static SchemaDraft createDraft(ClusterMetadata base, List<SchemaChange> changes) {
+        SchemaDraft draft = new SchemaDraft(base, changes.get(0).getKeyspace());
+        changes.forEach(draft::applyChange);
+        return draft;
     }
 
     /** Applies all statements of {@code change}, or none if its precondition is false or one of them throws. */
     void applyChange(SchemaChange change) {
-        Map<String, TableMetadata> tables = getTables(change.getKeyspace());
+        changes.add(change);
         TableMetadata table = tables.get(change.getTableName());
         if (!ChangeRules.isPreconditionTrue(change, table)) {
             return;
         }
-        KeyspaceMetadata keyspace = changedKeyspaces.getOrDefault(
-                change.getKeyspace(), base.schema.getKeyspaces().getNullable(change.getKeyspace()));
         Keyspaces visible = keyspace == null
                 ? Keyspaces.none()
                 : Keyspaces.of(keyspace.withSwapped(table == null ? Tables.none() : Tables.of(table)));
@@ -40,46 +66,29 @@ final class SchemaDraft {
             visible = ChangeRules.prepareStatement(change, cql)
                     .apply(new ClusterMetadata(base.partitioner, base.directory, new DistributedSchema(visible)));
         }
-        KeyspaceMetadata changed = visible.get(change.getKeyspace()).orElseThrow();
+        keyspace = visible.get(keyspaceName).orElseThrow();
         tables.remove(change.getTableName());
-        changed.tables.forEach(changedTable -> tables.put(changedTable.name, changedTable));
-        changedKeyspaces.put(changed.name, changed);
+        keyspace.tables.forEach(changedTable -> tables.put(changedTable.name, changedTable));
+        changed = true;
     }
 
-    boolean isUnchanged() {
-        return changedKeyspaces.isEmpty();
-    }
-
-    /** Returns whether every keyspace that this draft has read is the same object in {@code metadata}. */
+    /** Returns the same changes applied to {@code metadata}: this draft, if the keyspace is the same object there. */
     @SuppressWarnings("ReferenceEquality") // Cassandra's equals methods ignore some fields.
-    boolean isApplicableTo(ClusterMetadata metadata) {
-        return tablesByKeyspace.keySet().stream()
-                .allMatch(name -> metadata.schema.getKeyspaces().getNullable(name)
-                        == base.schema.getKeyspaces().getNullable(name));
+    SchemaDraft rebaseOnto(ClusterMetadata metadata) {
+        return metadata.schema.getKeyspaces().getNullable(keyspaceName)
+                        == base.schema.getKeyspaces().getNullable(keyspaceName)
+                ? this
+                : createDraft(metadata, changes);
     }
 
-    /**
-     * Returns the schema of {@code metadata}, to which this draft must be applicable, with the changes. Runs the checks
-     * that span tables, such as that index names are unique.
-     */
-    Keyspaces buildKeyspaces(ClusterMetadata metadata) {
-        Keyspaces keyspaces = metadata.schema.getKeyspaces();
-        for (KeyspaceMetadata changed : changedKeyspaces.values()) {
-            KeyspaceMetadata complete =
-                    changed.withSwapped(Tables.of(getTables(changed.name).values()));
-            complete.validate(metadata);
-            keyspaces = keyspaces.withAddedOrUpdated(complete);
-        }
-        return keyspaces;
+    boolean isChanged() {
+        return changed;
     }
 
-    private Map<String, TableMetadata> getTables(String keyspaceName) {
-        return tablesByKeyspace.computeIfAbsent(keyspaceName, name -> {
-            Map<String, TableMetadata> tables = new LinkedHashMap<>();
-            base.schema
-                    .maybeGetKeyspaceMetadata(name)
-                    .ifPresent(keyspace -> keyspace.tables.forEach(table -> tables.put(table.name, table)));
-            return tables;
-        });
+    /** Returns the changed keyspace, after the checks that span tables, such as that index names are unique. */
+    KeyspaceMetadata buildKeyspace() {
+        KeyspaceMetadata complete = Objects.requireNonNull(keyspace).withSwapped(Tables.of(tables.values()));
+        complete.validate(base);
+        return complete;
     }
 }

@@ -11,6 +11,7 @@ import io.schemafence.protocol.schema.SchemaMethods;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.apache.cassandra.metrics.TCMMetrics;
+import org.apache.cassandra.schema.KeyspaceMetadata;
 import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.tcm.ClusterMetadataService;
 import org.apache.cassandra.tcm.Retry;
@@ -43,7 +44,7 @@ public final class SchemaHandlers {
 
     private static SchemaDescription describeSchema(DescribeSchemaRequest request, SchemaConverter converter) {
         if (!ClusterMetadata.current().isCMSMember()) {
-            return SchemaDescription.getDefaultInstance();
+            return describeFillMarks(ClusterMetadata.current()).build();
         }
         ClusterMetadata metadata = !request.getCatchUp()
                 ? ClusterMetadata.current()
@@ -51,15 +52,10 @@ public final class SchemaHandlers {
                         .processor()
                         .fetchLogAndWait(
                                 null, Retry.untilElapsed(CATCH_UP_TIMEOUT_NANOS, TCMMetrics.instance.fetchLogRetries));
-        SchemaDescription.Builder description = SchemaDescription.newBuilder()
+        SchemaDescription.Builder description = describeFillMarks(metadata)
                 .setCmsMember(true)
                 .setRangesMoving(!metadata.lockedRanges.locked.isEmpty())
                 .setSchema(converter.convertSchema(metadata, Set.copyOf(request.getKeyspacesList())::contains));
-        metadata.schema
-                .getKeyspaces()
-                .forEach(keyspace -> keyspace.tables.forEach(table -> FillMark.findRestoreId(table.params.comment)
-                        .ifPresent(restoreId ->
-                                description.putFillingRestoreIds(table.keyspace + "." + table.name, restoreId))));
         ClusterMembers.listMembersWithTokens(metadata).stream()
                 .filter(member -> member.getState().equals(NodeState.JOINED.name()))
                 .forEach(member -> description
@@ -70,5 +66,14 @@ public final class SchemaHandlers {
                         .setRack(member.getRack())
                         .addAllTokens(member.getTokensList()));
         return description.build();
+    }
+
+    private static SchemaDescription.Builder describeFillMarks(ClusterMetadata metadata) {
+        SchemaDescription.Builder description = SchemaDescription.newBuilder();
+        for (KeyspaceMetadata keyspace : metadata.schema.getKeyspaces()) {
+            keyspace.tables.forEach(table -> FillMark.findRestoreId(table.params.comment)
+                    .ifPresent(id -> description.putFillingRestoreIds(keyspace.name + "." + table.name, id)));
+        }
+        return description;
     }
 }

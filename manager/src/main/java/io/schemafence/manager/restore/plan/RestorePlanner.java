@@ -86,7 +86,10 @@ public final class RestorePlanner {
                 Maps.uniqueIndex(plan.getKeyspacesList(), KeyspaceDefinition::getName);
         for (TablePlan table : plan.getTablesList()) {
             Map<String, String> expected = ReplicationMapping.renameDatacenters(
-                    sourceSchema.findKeyspace(table.getSourceKeyspace()).orElseThrow(), request.datacenters());
+                    sourceSchema
+                            .findKeyspace(table.getSourceKeyspace())
+                            .orElse(KeyspaceDefinition.getDefaultInstance()),
+                    request.datacenters());
             String keyspace = table.getTarget().getKeyspace();
             if (!keyspaces
                     .getOrDefault(keyspace, KeyspaceDefinition.getDefaultInstance())

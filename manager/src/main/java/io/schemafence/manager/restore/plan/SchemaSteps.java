@@ -6,6 +6,7 @@ import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TablePlan;
 import io.schemafence.protocol.format.TablePlan.Action;
 import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.protocol.schema.DefinitionDigest;
 import io.schemafence.protocol.schema.FillMark;
 import io.schemafence.protocol.schema.SchemaChange;
 import io.schemafence.protocol.schema.SchemaChange.Precondition;
@@ -145,7 +146,9 @@ public final class SchemaSteps {
                 .setTableName(table.getName())
                 .setTableId(table.getId())
                 .setPrecondition(precondition);
-        return precondition == Precondition.SAME_DEFINITION ? change.setExpectedDefinition(table) : change;
+        return precondition == Precondition.SAME_DEFINITION
+                ? change.setDefinitionDigest(DefinitionDigest.computeDigest(table))
+                : change;
     }
 
     private static Optional<SchemaChange> withStatements(SchemaChange.Builder change, List<String> statements) {

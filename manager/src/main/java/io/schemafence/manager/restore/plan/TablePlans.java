@@ -1,5 +1,6 @@
 package io.schemafence.manager.restore.plan;
 
+import com.google.common.collect.Lists;
 import io.schemafence.protocol.format.RestorePlan;
 import io.schemafence.protocol.format.TablePlan;
 import io.schemafence.protocol.id.TableId;
@@ -11,6 +12,7 @@ import java.util.Set;
 public final class TablePlans {
     private static final int MIN_BATCH_SIZE = 125;
     private static final int MAX_BATCH_SIZE = 2_000;
+    private static final int LARGEST_BATCH_SIZE = 10_000;
     private static final int PREFERRED_BATCH_COUNT = 8;
 
     private TablePlans() {}
@@ -30,9 +32,9 @@ public final class TablePlans {
         return splitAtKeyspaces(tables, Math.max(MIN_BATCH_SIZE, tables.size() / PREFERRED_BATCH_COUNT));
     }
 
-    /** Returns few batches, for changes that are cheap to apply. */
+    /** Returns few batches, for changes that are short and cheap to apply. */
     public static List<List<TablePlan>> splitIntoLargestBatches(List<TablePlan> tables) {
-        return splitAtKeyspaces(tables, MAX_BATCH_SIZE * 3 / 4);
+        return Lists.partition(tables, LARGEST_BATCH_SIZE);
     }
 
     /** Ends a batch between keyspaces if it can, since batches that share one cannot be prepared side by side. */
