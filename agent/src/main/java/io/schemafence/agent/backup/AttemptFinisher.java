@@ -1,12 +1,13 @@
 package io.schemafence.agent.backup;
 
 import com.google.protobuf.ByteString;
-import io.schemafence.agent.reuse.TableHeader;
 import io.schemafence.agent.upload.UploadResult;
 import io.schemafence.protocol.agent.FinishAttemptRequest;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.protocol.format.SchemaLayerReference;
+import io.schemafence.protocol.format.SchemaReference;
 import io.schemafence.protocol.format.StandaloneTable;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TableFinding;
@@ -14,12 +15,10 @@ import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
 import io.schemafence.protocol.plugin.RawSchema;
 import io.schemafence.repository.manifest.NodeManifests;
-import io.schemafence.repository.schema.HeaderCheck;
-import io.schemafence.repository.schema.SchemaStore;
 import io.schemafence.repository.store.ObjectStore;
 import java.io.IOException;
+import java.lang.ref.SoftReference;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -27,21 +26,25 @@ import java.util.stream.Collectors;
 /** Checks an uploaded snapshot against a schema and writes its node manifest. Thread-safe. */
 final class AttemptFinisher {
     private final ObjectStore store;
-    private final SchemaStore schemaStore;
+
     private final SnapshotClient snapshots;
-    private volatile IdentityHashMap<TableHeader, TableDefinition> previouslyPassed = new IdentityHashMap<>();
+
+    /** Soft, because 9,000 parsed tables take tens of MB that an upload may need. */
+    private SoftReference<SchemaCache> schemaCache = new SoftReference<>(null);
 
     AttemptFinisher(ObjectStore store, SnapshotClient snapshots) {
         this.store = store;
-        this.schemaStore = new SchemaStore(store);
+
         this.snapshots = snapshots;
     }
 
-    /** Reads the schema while the upload may still run, and writes the manifest after it. */
+    /** Waits for the upload first, so that its buffers and the schema are not needed at the same time. */
     BlobReference finishAttempt(Attempt attempt, FinishAttemptRequest request) throws IOException {
         NodeSnapshot snapshot = attempt.awaitSnapshot();
         NodeManifest.Builder manifest = describeSnapshot(attempt, snapshot);
-        ClusterSchema schema = resolveSchema(attempt, request, manifest);
+        UploadResult uploaded = attempt.awaitUpload();
+        SchemaCache cache = getSchemaCache(request.getSchema());
+        ClusterSchema schema = resolveSchema(attempt, request, cache, manifest);
         Map<TableId, TableDefinition> tables = new HashMap<>();
         schema.getTablesList().forEach(table -> tables.put(TableId.fromBytes(table.getId()), table));
 
@@ -61,11 +64,10 @@ final class AttemptFinisher {
             }
         }
 
-        UploadResult result = attempt.awaitUpload()
-                .omitTables(request.getOmittedTableIdsList().stream()
-                        .map(TableId::fromBytes)
-                        .collect(Collectors.toSet()));
-        checkHeaders(result.listDistinctHeaders(), tables, manifest);
+        UploadResult result = uploaded.omitTables(request.getOmittedTableIdsList().stream()
+                .map(TableId::fromBytes)
+                .collect(Collectors.toSet()));
+        manifest.addAllHeaderMismatches(cache.findMismatches(result.listDistinctHeaders(), tables));
         long uploadedBytes = manifest.getUploadedBytes() + result.uploadedBytes();
         return NodeManifests.write(
                 store,
@@ -91,7 +93,8 @@ final class AttemptFinisher {
     }
 
     /** Returns the proven schema, or else the node's own. */
-    private ClusterSchema resolveSchema(Attempt attempt, FinishAttemptRequest request, NodeManifest.Builder manifest)
+    private ClusterSchema resolveSchema(
+            Attempt attempt, FinishAttemptRequest request, SchemaCache cache, NodeManifest.Builder manifest)
             throws IOException {
         if (request.getSaveNodeSchema() || !request.hasSchema()) {
             RawSchema rawSchema = snapshots.dumpRawSchema(attempt.getId());
@@ -101,29 +104,18 @@ final class AttemptFinisher {
             }
         }
         manifest.setCheckedSchema(request.getSchema());
-        return schemaStore.read(request.getSchema());
+        return cache.readSchema(request.getSchema());
     }
 
-    /** Headers are interned and the schema store caches definitions, so a pair that has passed is known by identity. */
-    @SuppressWarnings("ReferenceEquality")
-    private void checkHeaders(
-            List<TableHeader> headers, Map<TableId, TableDefinition> tables, NodeManifest.Builder manifest) {
-        IdentityHashMap<TableHeader, TableDefinition> passed = new IdentityHashMap<>(headers.size());
-        for (TableHeader header : headers) {
-            TableDefinition table = tables.get(header.tableId());
-            if (table == null) {
-                addMismatch(manifest, header.tableId().toBytes(), "The schema lacks a table that has files");
-                continue;
-            }
-            List<String> mismatches = previouslyPassed.get(header) == table
-                    ? List.of()
-                    : HeaderCheck.findMismatches(header.header(), table);
-            mismatches.forEach(detail -> addMismatch(manifest, header.tableId().toBytes(), detail));
-            if (mismatches.isEmpty()) {
-                passed.put(header, table);
-            }
+    private synchronized SchemaCache getSchemaCache(SchemaReference schema) {
+        SchemaLayerReference baseLayer =
+                schema.getLayersCount() > 0 ? schema.getLayers(0) : SchemaLayerReference.getDefaultInstance();
+        SchemaCache cache = schemaCache.get();
+        if (cache == null || !cache.hasBaseLayer(baseLayer)) {
+            cache = new SchemaCache(store, baseLayer);
+            schemaCache = new SoftReference<>(cache);
         }
-        previouslyPassed = passed;
+        return cache;
     }
 
     private static void addMismatch(NodeManifest.Builder manifest, ByteString tableId, String detail) {

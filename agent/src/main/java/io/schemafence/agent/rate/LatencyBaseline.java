@@ -2,12 +2,11 @@ package io.schemafence.agent.rate;
 
 import com.google.common.collect.EvictingQueue;
 import java.util.Queue;
-import java.util.function.ToDoubleFunction;
 
 /**
  * The recent tail latency of one kind of request while no upload ran.
  *
- * <p>A percentile of a short window is too noisy to compare. This counts the requests that are slower than the usual p98
+ * <p>A percentile of a short window is too noisy to compare. This counts the requests that are slower than the baseline's p99
  * instead, and tolerates as many of them as the baseline's own windows had during garbage collection and compaction.
  */
 final class LatencyBaseline {
@@ -16,7 +15,7 @@ final class LatencyBaseline {
 
     private static final int MAX_WINDOW_COUNT = 120;
     private static final int MIN_WINDOW_COUNT = 6;
-    private static final double TAIL_FRACTION = 0.02;
+    private static final double TAIL_FRACTION = 0.01;
     private static final double TOLERATED_QUANTILE = 0.9;
 
     private final Queue<LatencyWindow> windows = EvictingQueue.create(MAX_WINDOW_COUNT);
@@ -37,14 +36,12 @@ final class LatencyBaseline {
         if (windows.size() < MIN_WINDOW_COUNT || window.getRequestCount() < MIN_REQUEST_COUNT) {
             return false;
         }
-        int tailBucket = (int) computeQuantile(0.5, idle -> idle.findTailBucket(TAIL_FRACTION));
-        double toleratedFraction = computeQuantile(
-                TOLERATED_QUANTILE, idle -> (double) idle.countAbove(tailBucket) / idle.getRequestCount());
+        int tailBucket = LatencyWindow.merge(windows).findTailBucket(TAIL_FRACTION);
+        double toleratedFraction = windows.stream()
+                .mapToDouble(idle -> (double) idle.countAbove(tailBucket) / idle.getRequestCount())
+                .sorted()
+                .toArray()[(int) (TOLERATED_QUANTILE * windows.size())];
         double requestCount = (double) window.getRequestCount();
         return window.countAbove(tailBucket) > Math.max(toleratedFraction, TAIL_FRACTION) * requestCount + 1;
-    }
-
-    private double computeQuantile(double quantile, ToDoubleFunction<LatencyWindow> metric) {
-        return windows.stream().mapToDouble(metric).sorted().toArray()[(int) (quantile * windows.size())];
     }
 }

@@ -1,6 +1,7 @@
 package io.schemafence.agent.rate;
 
 import com.google.common.primitives.ImmutableLongArray;
+import java.util.Collection;
 import java.util.List;
 
 /** A histogram of the client requests of one kind during one interval. Buckets are in ascending order of latency. */
@@ -12,6 +13,20 @@ record LatencyWindow(ImmutableLongArray counts) {
             counts[i] = later.get(i) - earlier.get(i);
             if (counts[i] < 0) {
                 return new LatencyWindow(ImmutableLongArray.of());
+            }
+        }
+        return new LatencyWindow(ImmutableLongArray.copyOf(counts));
+    }
+
+    static LatencyWindow merge(Collection<LatencyWindow> windows) {
+        long[] counts = new long
+                [windows.stream()
+                        .mapToInt(window -> window.counts.length())
+                        .max()
+                        .orElse(0)];
+        for (LatencyWindow window : windows) {
+            for (int i = 0; i < window.counts.length(); i++) {
+                counts[i] += window.counts.get(i);
             }
         }
         return new LatencyWindow(ImmutableLongArray.copyOf(counts));

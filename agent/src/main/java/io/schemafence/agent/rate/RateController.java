@@ -8,9 +8,9 @@ final class RateController {
     static final double MIN_RATE = 4 << 20;
     static final double INITIAL_RATE = 24 << 20;
 
-    private static final double INCREASE_FACTOR = 1.1;
-    private static final double FIRST_DECREASE_FACTOR = 0.75;
-    private static final double REPEATED_DECREASE_FACTOR = 0.5;
+    private static final double INCREASE_FACTOR = 1.12;
+    private static final double FIRST_DECREASE_FACTOR = 0.9;
+    private static final double REPEATED_DECREASE_FACTOR = 0.65;
 
     private final LatencyBaseline readBaseline = new LatencyBaseline();
     private final LatencyBaseline writeBaseline = new LatencyBaseline();
@@ -39,8 +39,7 @@ final class RateController {
         boolean readsDegraded = isDegraded(readBaseline, reads);
         boolean degraded = isDegraded(writeBaseline, writes) || readsDegraded;
         if (degraded) {
-            double factor = previousDegraded ? REPEATED_DECREASE_FACTOR : FIRST_DECREASE_FACTOR;
-            rate = Math.max(MIN_RATE, factor * Math.min(rate, 2 * achievedRate));
+            rate = Math.max(MIN_RATE, rate * (previousDegraded ? REPEATED_DECREASE_FACTOR : FIRST_DECREASE_FACTOR));
         } else if (achievedRate > rate / 2) {
             rate *= INCREASE_FACTOR;
         }
@@ -48,12 +47,12 @@ final class RateController {
     }
 
     /**
-     * Latency at the minimum rate is the node's own, so it joins the baseline. That is how a long upload learns of traffic
+     * Latency near the minimum rate is the node's own, so it joins the baseline. That is how a long upload learns of traffic
      * that started or changed after it began.
      */
     private boolean isDegraded(LatencyBaseline baseline, LatencyWindow window) {
         boolean degraded = baseline.isMissingFor(window) || baseline.isDegraded(window);
-        if (rate <= MIN_RATE) {
+        if (rate <= 2 * MIN_RATE) {
             baseline.addWindow(window);
         }
         return degraded;

@@ -12,7 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** What change detection keeps in memory of a stored entry: about 150 bytes, and 60 more for each further pack. */
+/** What change detection keeps in memory of a stored entry: about 150 bytes, and 36 more for each further pack. */
 public record EntrySummary(
         Fingerprint fingerprint,
         long nameHash,
@@ -24,10 +24,20 @@ public record EntrySummary(
     /** An extent's share of the pack index, which is not waste. */
     private static final int INDEX_BYTES_PER_EXTENT = 60;
 
-    /** The entry has {@code byteCount} stored bytes in {@code pack}, all before {@code endOffset}. */
-    public record PackUsage(NumberedKey pack, int byteCount, int endOffset) {
+    /** The entry has {@code byteCount} stored bytes in a pack, all before {@code endOffset}. */
+    public record PackUsage(String packPrefix, int packNumber, int byteCount, int endOffset) {
+        public NumberedKey getPack() {
+            return new NumberedKey(packPrefix, packNumber);
+        }
+
+        /** Such a pack is never sparse: it is needed or not as a whole. */
+        public boolean fillsPack() {
+            return endOffset == Extents.MAX_LENGTH && byteCount == Extents.MAX_LENGTH + INDEX_BYTES_PER_EXTENT;
+        }
+
         PackUsage merge(PackUsage other) {
-            return new PackUsage(pack, byteCount + other.byteCount, Math.max(endOffset, other.endOffset));
+            return new PackUsage(
+                    packPrefix, packNumber, byteCount + other.byteCount, Math.max(endOffset, other.endOffset));
         }
     }
 
@@ -37,11 +47,11 @@ public record EntrySummary(
             BlobReference blob = extent.getBlob();
             PackUsage previous = packs.get(blob.getKey());
             NumberedKey pack =
-                    previous == null ? NumberedKey.parse(blob.getKey()).intern() : previous.pack();
+                    previous == null ? NumberedKey.parse(blob.getKey()).intern() : previous.getPack();
             packs.merge(
                     blob.getKey(),
-                    new PackUsage(
-                            pack, (int) blob.getLength() + INDEX_BYTES_PER_EXTENT, (int) Extents.getEndOffset(blob)),
+                    new PackUsage(pack.prefix(), pack.number(), (int) blob.getLength() + INDEX_BYTES_PER_EXTENT, (int)
+                            Extents.getEndOffset(blob)),
                     PackUsage::merge);
         }
         return new EntrySummary(

@@ -9,9 +9,11 @@ import io.schemafence.repository.manifest.ObjectListing;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Looks up stored entries and extents. It returns only what its {@link ReuseScope} permits. */
 public final class ReuseIndex {
@@ -20,6 +22,7 @@ public final class ReuseIndex {
     private final Map<Fingerprint, StoredEntry> entriesByFingerprint = new HashMap<>();
     private final Map<Long, StoredEntry> entriesByName = new HashMap<>();
     private final Map<NumberedKey, EntrySummary.PackUsage> packUsages = new HashMap<>();
+    private final Set<NumberedKey> vanishedPacks = new HashSet<>();
 
     /** Of two equal entries in {@code baseEntries}, the first is used. */
     ReuseIndex(List<StoredEntry> baseEntries, ObjectListing listing, ResumableExtents resumableExtents) {
@@ -27,9 +30,7 @@ public final class ReuseIndex {
         this.resumableExtents = resumableExtents;
         for (StoredEntry entry : baseEntries) {
             if (entriesByFingerprint.putIfAbsent(entry.getSummary().fingerprint(), entry) == null) {
-                entry.getSummary()
-                        .packs()
-                        .forEach(usage -> packUsages.merge(usage.pack(), usage, EntrySummary.PackUsage::merge));
+                entry.getSummary().packs().forEach(this::addUsage);
             }
             entriesByName.putIfAbsent(entry.getSummary().nameHash(), entry);
         }
@@ -43,7 +44,12 @@ public final class ReuseIndex {
         return Collections.unmodifiableCollection(entriesByFingerprint.values());
     }
 
-    /** Returns what all base entries together use of each pack. */
+    /** Returns the base entries' packs that are missing, damaged or too short. */
+    public Set<NumberedKey> getVanishedPacks() {
+        return Collections.unmodifiableSet(vanishedPacks);
+    }
+
+    /** Returns what all base entries together use of each pack that entries can share. */
     public Collection<EntrySummary.PackUsage> listPackUsages() {
         return Collections.unmodifiableCollection(packUsages.values());
     }
@@ -61,5 +67,15 @@ public final class ReuseIndex {
     /** Returns an extent that an interrupted upload stored, and whose pack exists. */
     public Optional<Extent> findResumableExtent(FilePosition position) {
         return resumableExtents.findExtent(position);
+    }
+
+    private void addUsage(EntrySummary.PackUsage usage) {
+        NumberedKey pack = usage.getPack();
+        if (listing.getSize(pack) < usage.endOffset()) {
+            vanishedPacks.add(pack);
+        }
+        if (!usage.fillsPack()) {
+            packUsages.merge(pack, usage, EntrySummary.PackUsage::merge);
+        }
     }
 }

@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 
 /**
  * Compares one snapshot with the repository, and releases the pins of what is stored. An entry whose handle is known
@@ -51,7 +50,7 @@ final class ChangeDetector {
             snapshot.describeEntries(batch).forEach(this::matchEntry);
         }
         long newBytes = changedBytes;
-        markChanged(findVanishedPacks());
+        markChanged(reuseIndex.getVanishedPacks());
         Set<NumberedKey> sparsePacks = RepackPolicy.selectPacks(measurePacks());
         markChanged(sparsePacks);
 
@@ -95,20 +94,13 @@ final class ChangeDetector {
         }
     }
 
-    private Set<NumberedKey> findVanishedPacks() {
-        return reuseIndex.listPackUsages().stream()
-                .filter(usage -> reuseIndex.getListing().getSize(usage.pack()) < usage.endOffset())
-                .map(EntrySummary.PackUsage::pack)
-                .collect(Collectors.toSet());
-    }
-
     private void markChanged(Set<NumberedKey> unusablePacks) {
         if (unusablePacks.isEmpty()) {
             return;
         }
         for (Iterator<StoredEntry> entries = storedEntries.values().iterator(); entries.hasNext(); ) {
             EntrySummary summary = entries.next().getSummary();
-            if (Iterables.any(summary.packs(), usage -> unusablePacks.contains(usage.pack()))) {
+            if (Iterables.any(summary.packs(), usage -> unusablePacks.contains(usage.getPack()))) {
                 entries.remove();
                 changedBytes += summary.size();
             }
@@ -134,10 +126,12 @@ final class ChangeDetector {
 
     private List<RepackPolicy.Occupancy<NumberedKey>> measurePacks() {
         Map<NumberedKey, Integer> liveBytes = new HashMap<>();
-        reuseIndex.listPackUsages().forEach(usage -> liveBytes.put(usage.pack(), usage.byteCount()));
+        reuseIndex.listPackUsages().forEach(usage -> liveBytes.put(usage.getPack(), usage.byteCount()));
         listDeadEntries()
                 .forEach(entry -> entry.packs()
-                        .forEach(usage -> liveBytes.merge(usage.pack(), -usage.byteCount(), Integer::sum)));
+                        .forEach(usage -> liveBytes.computeIfPresent(
+                                usage.getPack(),
+                                (pack, bytes) -> usage.fillsPack() ? bytes : bytes - usage.byteCount())));
         return liveBytes.entrySet().stream()
                 .filter(pack -> pack.getValue() > 0)
                 .map(pack -> new RepackPolicy.Occupancy<>(

@@ -55,7 +55,7 @@ public record UploadResult(
 
         for (StoredEntry entry : entries) {
             EntrySummary summary = entry.getSummary();
-            summary.packs().forEach(usage -> objects.add(usage.pack()));
+            summary.packs().forEach(usage -> objects.add(usage.getPack()));
 
             manifest.setTotalBytes(manifest.getTotalBytes() + summary.size())
                     .setFileCount(manifest.getFileCount() + summary.fileCount());

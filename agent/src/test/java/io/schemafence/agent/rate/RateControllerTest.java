@@ -13,6 +13,8 @@ import org.junit.jupiter.api.Test;
 class RateControllerTest {
     private static final double MIB = 1 << 20;
 
+    private double stallProbability;
+    private boolean stalled;
     private final Random random = new Random(1);
     private final RateController controller = new RateController();
 
@@ -42,6 +44,14 @@ class RateControllerTest {
     }
 
     @Test
+    void stallsThatTheUploadDoesNotCauseDoNotHoldTheRateDown() {
+        stallProbability = 0.1;
+        recordBaseline();
+
+        assertThat(runUpload(100 * MIB, 1)).isGreaterThan(70 * MIB);
+    }
+
+    @Test
     void ignoresTheWindowInWhichTheNodeRestarted() {
         assertThat(LatencyWindow.between(List.of(5L, 900L), List.of(50L, 3L)).getRequestCount())
                 .isZero();
@@ -68,6 +78,9 @@ class RateControllerTest {
     /** Log-normal latencies, in buckets that grow by 20% as Cassandra's do. */
     private LatencyWindow generateWindow(double scale) {
         long[] counts = new long[100];
+        // A stall often continues into the next window.
+        stalled = random.nextDouble() < (stalled ? 0.6 : stallProbability);
+        counts[60 + random.nextInt(10)] = stalled ? random.nextInt(1000) : 0;
         for (int i = 0; i < 2000; i++) {
             counts[(int) (30 + (Math.log(scale) + 0.5 * random.nextGaussian()) / Math.log(1.2))]++;
         }
