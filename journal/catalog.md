@@ -15,8 +15,12 @@ being interpreted in two ways.
 lost race they must be derived again, not only checked again. The simulation's planted bug "retry without validation"
 produced a pin of an expired backup within three seeds.
 
-`append` starts from the cached state, so an uncontended record is one PUT: if the PUT succeeds, the cache was current.
+`append` starts from the cached state, without reading the log: if the PUT succeeds, the cache was current.
 The converse needs care. A *refusal* from a cached state proves nothing, so it counts only after a fresh read.
+
+The first version sent only that PUT. It was wrong in one case: if the repository is emptied or unmounted under a running
+manager, record `n + 1` is absent too, so the PUT succeeds and the manager confirms a backup that no reader can find. An
+append now checks first that record `n` still exists, at the price of two more round trips per backup.
 
 ## Options
 

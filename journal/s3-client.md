@@ -18,7 +18,9 @@ machine. Throughput was limited by MinIO and is not compared.
 | Only an unsigned payload | 1.95 (1.73 to 2.02) | 7.8 |
 | Both (chosen) | **1.38** (1.04 to 1.42) | 6.9 |
 
-Downloads took 1.0 to 1.2 in every variant.
+Downloads took 1.0 to 1.2 in every variant. Over HTTPS, in one run each, an upload took 2.06 with the SDK's client and
+1.47 with the chosen one. Content that is streamed, so that the SDK must frame it and append the checksum, costs 0.3 more
+than content in memory: 1.60 against 1.29 over HTTP, and 1.72 against 1.47 over HTTPS.
 
 **Unsigned payload.** Over HTTP the SDK signs the payload whatever its settings say, which is a second SHA-256 pass.
 Over HTTPS it does not, so this change gains nothing there. Only uploads of 1 MiB or more are unsigned. Their readers

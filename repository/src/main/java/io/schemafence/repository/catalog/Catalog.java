@@ -65,7 +65,7 @@ public final class Catalog {
      * Atomically appends the event that {@code eventFactory} derives from the state directly before it.
      *
      * <p>Record {@code n + 1} is derived from and validated against state {@code n}, again after every lost race, so the
-     * factory must have no side effect. It may throw to refuse. An uncontended append costs one request.
+     * factory must have no side effect. It may throw to refuse. An uncontended append costs one existence check and one write.
      *
      * @param actor who asked, for the audit log
      * @return the state directly after the record, which is durable

@@ -16,8 +16,17 @@ final class RecordLog {
         this.store = store;
     }
 
-    /** Returns false if another record already has the position. */
+    /**
+     * Returns false if another record already has the position. Fails if the previous record is gone: a writer's cached
+     * state would otherwise let it confirm backups in an emptied or unmounted repository, where no reader finds them.
+     */
     boolean createRecord(CatalogRecord record) {
+        long previousPosition = record.header().position() - 1;
+        if (previousPosition > 0 && store.findSize(getKey(previousPosition)).isEmpty()) {
+            throw new StoreException(
+                    "Catalog record " + getKey(previousPosition) + " has disappeared. Mount or recover the repository,"
+                            + " or restart the managers if it was emptied on purpose");
+        }
         return store.createIfAbsent(getKey(record.header().position()), CatalogCodec.encode(record));
     }
 

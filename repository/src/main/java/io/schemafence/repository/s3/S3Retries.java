@@ -32,12 +32,13 @@ final class S3Retries {
             "XAmzContentChecksumMismatch",
             "XAmzContentSHA256Mismatch");
 
-    /** The delays add up to about 13 seconds. */
+    /** The delays add up to about 13 seconds. No attempt starts after a minute, which bounds the wait for a silent server. */
     private static final FailsafeExecutor<Object> EXECUTOR = Failsafe.with(RetryPolicy.builder()
             .handleIf(S3Retries::isTransient)
             .withBackoff(Duration.ofMillis(10), Duration.ofSeconds(4))
             .withJitter(0.5)
             .withMaxAttempts(12)
+            .withMaxDuration(Duration.ofMinutes(1))
             .build());
 
     private S3Retries() {}

@@ -67,13 +67,23 @@ class CatalogTest {
     }
 
     @Test
-    void uncontendedAppendIsOneRequest() {
+    void uncontendedAppendIsTwoRequests() {
+        fixture.takeBackup(ALL);
         MeteredObjectStore metered = new MeteredObjectStore(store);
         Catalog catalog = openCatalog(metered);
         catalog.read();
         long requestCountBefore = metered.getRequestCount();
         catalog.append("operator", new CatalogEvent.SchedulePauseChanged(true));
-        assertThat(metered.getRequestCount() - requestCountBefore).isEqualTo(1);
+        assertThat(metered.getRequestCount() - requestCountBefore).isEqualTo(2);
+    }
+
+    @Test
+    void runningWriterCommitsNothingToAnEmptiedRepository() {
+        BackupId id = fixture.startBackup(ALL);
+        store.delete(store.list("").map(StoredObject::key).toList());
+        assertThatThrownBy(() -> fixture.append(CatalogFixture.createCommit(id, BackupStatus.RESTORABLE, List.of())))
+                .hasMessageContaining("has disappeared");
+        assertThat(store.list("")).isEmpty();
     }
 
     @Test

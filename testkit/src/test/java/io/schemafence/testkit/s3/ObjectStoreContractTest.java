@@ -118,7 +118,7 @@ class ObjectStoreContractTest {
             S3Settings settings =
                     S3Settings.forEndpoint(server.getEndpoint(), S3Server.ACCESS_KEY, S3Server.SECRET_KEY);
             ObjectStore store = new HedgingObjectStore(
-                    new S3ObjectStore(server.getRepositoryUri(ObjectKeys.createToken()), settings));
+                    new S3ObjectStore(server.getRepositoryUri("a%20b+c=d/" + ObjectKeys.createToken()), settings));
             return encrypted ? addEncryption(store, directory) : store;
         }
     }
