@@ -54,6 +54,15 @@ public final class CassandraNode extends ManagedProcess {
         return Polling.isListening(getAddress(), settings.ports().cql());
     }
 
+    /** Cassandra 6.0-alpha2 applies schema changes while it replays its commit log, which can fail the replay. */
+    @Override
+    protected boolean isStartRetryable() {
+        String log = readLog();
+        int failureIndex = log.lastIndexOf("Exception encountered during startup");
+        return failureIndex > log.lastIndexOf("Configuration location")
+                && log.indexOf("CommitLogReplayer", failureIndex) >= 0;
+    }
+
     public NodeSettings getSettings() {
         return settings;
     }

@@ -1,8 +1,6 @@
 package io.schemafence.testkit.fault;
 
 import com.datastax.oss.driver.api.core.CqlSession;
-import com.fasterxml.jackson.databind.JsonNode;
-import io.schemafence.testkit.checker.BackupWindow;
 import io.schemafence.testkit.checker.CommandRecord;
 import io.schemafence.testkit.checker.Violation;
 import io.schemafence.testkit.cluster.LocalCluster;
@@ -10,22 +8,13 @@ import io.schemafence.testkit.fault.BackupAuditor.Backup;
 import io.schemafence.testkit.process.ManagedProcess;
 import io.schemafence.testkit.process.Polling;
 import io.schemafence.testkit.process.Unchecked;
-import io.schemafence.testkit.workload.History;
 import io.schemafence.testkit.workload.Workload;
 import io.schemafence.testkit.workload.WorkloadSettings;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -40,7 +29,6 @@ import java.util.stream.Stream;
 public final class FaultCampaign {
     static final String KEYSPACE =
             WorkloadSettings.createLight(0).getKeyspaceNames().get(0);
-    private static final int RETAINED_BACKUP_COUNT = 2;
 
     private final LocalCluster source;
     private final CqlSession session;
@@ -49,11 +37,8 @@ public final class FaultCampaign {
     private final CampaignLog log;
     private final BackupAuditor auditor;
     private final Random random;
+    private final BackupOperator operator;
     private final ExecutorService clientExecutor = Executors.newCachedThreadPool();
-    private final ExecutorService auditExecutor = Executors.newSingleThreadExecutor();
-    private final List<Future<?>> audits = new ArrayList<>();
-    private final Set<String> endedBackupIds = new HashSet<>();
-    private final List<Backup> auditedBackups = new CopyOnWriteArrayList<>();
     private long messagesPerBackup;
     private long messagesPerRestore;
 
@@ -72,6 +57,7 @@ public final class FaultCampaign {
         this.log = new CampaignLog(source.getDirectory().resolve("campaign.jsonl"));
         this.auditor = new BackupAuditor(target, targetSession, workload.getHistory(), log);
         this.random = new Random(settings.seed());
+        this.operator = new BackupOperator(source.getCli(), log, auditor, random);
     }
 
     /**
@@ -110,19 +96,19 @@ public final class FaultCampaign {
                 log.appendEvent("round", round.toString());
                 workload.setTableDropsEnabled(round.dropsTables());
                 source.getNode(1 + random.nextInt(source.getNodes().size())).flushTables(KEYSPACE, "table0", "table1");
-                if (round.restores()) {
+                if (round.runsRestore()) {
                     runRestoreRound(round);
                 } else {
                     runBackupRound(round);
                 }
             }
             runFaultFreeBackup();
-            auditAfterCleanup();
+            operator.auditAfterCleanup();
             source.getNodes().forEach(BackupAuditor::awaitReleasedPins);
             log.addResults(workload);
         } finally {
             clientExecutor.shutdownNow();
-            auditExecutor.shutdownNow();
+            operator.close();
             log.appendEvent("counts", log.getCounts());
             workload.getHistory().writeFile(source.getDirectory().resolve("history.jsonl"));
         }
@@ -131,27 +117,27 @@ public final class FaultCampaign {
     private void runFaultFreeBackup() {
         long epoch = source.getNode(1).getEpoch();
         long initialMessageCount = injector.getMessageCount();
-        CommandRecord backup = runCommand("backup");
+        CommandRecord backup = operator.runCommand("backup");
         messagesPerBackup = injector.getMessageCount() - initialMessageCount;
         if (backup.exitCode() != 0) {
             log.addViolation(Violation.Kind.NO_RECOVERY, backup.toString());
         }
-        collectBackups(backup, epoch);
+        operator.collectBackups(backup, epoch);
     }
 
     private void runBackupRound(Round round) {
         long epoch = source.getNode(1).getEpoch();
         long triggerCount = injector.getMessageCount() + (long) Math.ceil(round.progress() * messagesPerBackup);
-        CompletableFuture<?> cleanup = CompletableFuture.runAsync(this::expireAndCleanUp, clientExecutor);
+        CompletableFuture<?> cleanup = CompletableFuture.runAsync(operator::expireAndCleanUp, clientExecutor);
         List<Runnable> recoveries = round.progress() == 0 ? injectFaults(round) : List.of();
         CompletableFuture<CommandRecord> backup =
-                CompletableFuture.supplyAsync(() -> runCommand("backup"), clientExecutor);
+                CompletableFuture.supplyAsync(() -> operator.runCommand("backup"), clientExecutor);
         if (recoveries.isEmpty()) {
             awaitMessageCount(triggerCount, backup);
             recoveries = injectFaults(round);
         }
-        CompletableFuture<?> secondClient =
-                cleanup.thenRunAsync(round.cancels() ? this::cancelBackups : this::expireAndCleanUp, clientExecutor);
+        CompletableFuture<?> secondClient = cleanup.thenRunAsync(
+                round.cancels() ? operator::cancelBackups : operator::expireAndCleanUp, clientExecutor);
         awaitFaultDuration(round, backup);
         boolean lackedQuorum = round.progress() == 0
                 && backup.isDone()
@@ -164,17 +150,17 @@ public final class FaultCampaign {
         if (backup.join().exitCode() != 0 && round.mustSucceed()) {
             log.addViolation(Violation.Kind.NO_RECOVERY, round + ": " + backup.join());
         }
-        collectBackups(backup.join(), epoch);
+        operator.collectBackups(backup.join(), epoch);
     }
 
     /** Restores a copy of the keyspace into the live cluster. The restore may fail, but never ends with wrong rows. */
     private void runRestoreRound(Round round) {
-        awaitAudits();
-        Backup backup = findNewestRestorable()
+        operator.awaitAudits();
+        Backup backup = operator.findNewestRestorable()
                 .orElseThrow(() -> new IllegalStateException("no backup is restorable: " + log.getViolations()));
-        String prefix = "copy" + audits.size() + "_";
+        String prefix = "copy" + round.index() + "_";
         long initialMessageCount = injector.getMessageCount();
-        CommandRecord start = runCommand(
+        CommandRecord start = operator.runCommand(
                 "restore",
                 backup.id(),
                 "--detach",
@@ -187,10 +173,10 @@ public final class FaultCampaign {
             return;
         }
         CompletableFuture<CommandRecord> restore = CompletableFuture.supplyAsync(
-                () -> pollUntilEnded("show", start.output().path("id").asText()), clientExecutor);
+                () -> operator.pollUntilEnded("show", start.output().path("id").asText()), clientExecutor);
         awaitMessageCount(initialMessageCount + (long) (round.progress() * messagesPerRestore), restore);
         List<Runnable> recoveries = injectFaults(round);
-        CompletableFuture<?> cleanup = CompletableFuture.runAsync(this::expireAndCleanUp, clientExecutor);
+        CompletableFuture<?> cleanup = CompletableFuture.runAsync(operator::expireAndCleanUp, clientExecutor);
         awaitFaultDuration(round, restore);
         recoverCluster(recoveries);
         cleanup.join();
@@ -246,113 +232,9 @@ public final class FaultCampaign {
         log.appendEvent("recovered", true);
     }
 
-    /** Waits until no backup runs, and submits each new committed one to the auditor. */
-    private void collectBackups(CommandRecord request, long epochBeforeRequest) {
-        CommandRecord listing = pollUntilEnded("list");
-        for (JsonNode view : listing.getBackups()) {
-            String id = view.path("id").asText();
-            String status = view.path("status").asText();
-            if (!endedBackupIds.add(id)) {
-                continue;
-            }
-            log.addCount(
-                    "backups " + status
-                            + (status.equals("restorable")
-                                    ? " with coverage " + view.path("coverage").asText()
-                                    : ""),
-                    1);
-            // A request of an earlier round may have reached a manager late.
-            long requestMicros = Math.min(
-                    request.startMicros(),
-                    History.convertToMicros(
-                            Instant.parse(view.path("started_at").asText())));
-            if (requestMicros == request.startMicros()
-                    && view.path("schema_epoch").asLong(Long.MAX_VALUE) < epochBeforeRequest) {
-                log.addViolation(
-                        Violation.Kind.UNPROVEN_SCHEMA,
-                        "epoch " + epochBeforeRequest + " preceded the request of " + view);
-            }
-            if (!status.equals("failed")) {
-                boolean reported = request.output().path("id").asText().equals(id)
-                        && request.output().path("status").asText().equals(status);
-                submitAudit(new Backup(
-                        id,
-                        status.equals("restorable"),
-                        BackupWindow.fromBackup(requestMicros, (reported ? request : listing).endMicros(), view)));
-            }
-        }
-    }
-
-    private void submitAudit(Backup backup) {
-        audits.add(auditExecutor.submit(() -> {
-            auditor.auditBackup(backup);
-            auditedBackups.add(backup);
-        }));
-    }
-
-    /** Expires random audited backups, the base of a running one included, but keeps one that is restorable. */
-    private void expireAndCleanUp() {
-        List<Backup> candidates = new ArrayList<>(auditedBackups);
-        Collections.shuffle(candidates, random);
-        candidates.stream().filter(Backup::restorable).findFirst().ifPresent(candidates::remove);
-        List<Backup> expired =
-                candidates.stream().skip(RETAINED_BACKUP_COUNT - 1).toList();
-        if (auditedBackups.removeAll(expired)) {
-            runCommand(
-                    Stream.concat(Stream.of("expire", "--yes"), expired.stream().map(Backup::id))
-                            .toArray(String[]::new));
-        }
-        log.addCount(runCommand("cleanup").exitCode() == 0 ? "cleanups completed" : "cleanups failed", 1);
-    }
-
-    private void cancelBackups() {
-        runCommand("list").getBackups().stream()
-                .filter(FaultCampaign::isRunning)
-                .forEach(backup -> runCommand("cancel", backup.path("id").asText()));
-    }
-
-    private void auditAfterCleanup() {
-        CommandRecord cleanup = runCommand("cleanup");
-        if (cleanup.exitCode() != 0) {
-            log.addViolation(Violation.Kind.NO_RECOVERY, cleanup.toString());
-        }
-        List<Backup> auditedBeforeCleanup = List.copyOf(auditedBackups);
-        awaitAudits();
-        auditedBeforeCleanup.forEach(auditor::auditBackup);
-    }
-
-    private Optional<Backup> findNewestRestorable() {
-        return auditedBackups.stream().filter(Backup::restorable).reduce((older, newer) -> newer);
-    }
-
-    private void awaitAudits() {
-        audits.forEach(audit -> Unchecked.run(audit::get));
-    }
-
     private void awaitMessageCount(long count, Future<?> operation) {
         while (injector.getMessageCount() < count && !operation.isDone()) {
             Unchecked.run(() -> Thread.sleep(1));
         }
-    }
-
-    /** Repeats a command until it succeeds and describes no running operation. */
-    private CommandRecord pollUntilEnded(String... arguments) {
-        Deque<CommandRecord> results = new ArrayDeque<>();
-        Polling.waitUntil(List.of(arguments) + " shows no running operation", () -> {
-            CommandRecord result = runCommand(arguments);
-            results.add(result);
-            return result.exitCode() == 0
-                    && !isRunning(result.output())
-                    && result.getBackups().stream().noneMatch(FaultCampaign::isRunning);
-        });
-        return results.getLast();
-    }
-
-    private static boolean isRunning(JsonNode operation) {
-        return operation.path("status").asText().equals("running");
-    }
-
-    private CommandRecord runCommand(String... arguments) {
-        return log.runCommand(source.getCli(), arguments);
     }
 }

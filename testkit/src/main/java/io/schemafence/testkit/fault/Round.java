@@ -53,13 +53,13 @@ record Round(int index, List<Fault> faults, double progress, Duration faultDurat
         return rounds;
     }
 
-    boolean restores() {
+    boolean runsRestore() {
         return index % ROUNDS_PER_CYCLE == 2;
     }
 
     /** In the other rounds memtables outlive a backup, so that the next one saves only their changes. */
     boolean dropsTables() {
-        return restores() || index % ROUNDS_PER_CYCLE == 3;
+        return runsRestore() || index % ROUNDS_PER_CYCLE == 3;
     }
 
     boolean affectsDatabase() {
@@ -77,7 +77,7 @@ record Round(int index, List<Fault> faults, double progress, Duration faultDurat
                 && faults.stream()
                         .noneMatch(fault -> fault.kind().getComponent() == Fault.Component.STORE
                                 || fault.kind() == Fault.Kind.PARTITION_ALL_NODES
-                                || (restores() && fault.kind() == Fault.Kind.FILL_AGENT_DISK));
+                                || (runsRestore() && fault.kind() == Fault.Kind.FILL_AGENT_DISK));
     }
 
     private static List<Fault> removeCompatibleFaults(Deque<Fault> pending, int maxCount) {

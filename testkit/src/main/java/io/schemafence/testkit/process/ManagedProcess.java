@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * A background process whose identity is recorded in a directory, so that any JVM can find and signal it.
@@ -21,6 +22,7 @@ public abstract class ManagedProcess {
     private static final int THREAD_COUNT_FIELD = 17;
     private static final int START_TIME_FIELD = 19;
     private static final int LOG_TAIL_LENGTH = 4000;
+    private static final int MAX_START_RETRY_COUNT = 5;
 
     private final String name;
     private final Path directory;
@@ -35,6 +37,11 @@ public abstract class ManagedProcess {
 
     /** Returns whether the process serves requests. */
     protected abstract boolean isReady();
+
+    /** Returns whether the process exited during its start for a known cause that another start may avoid. */
+    protected boolean isStartRetryable() {
+        return false;
+    }
 
     /** Returns the variables to add to this JVM's environment. */
     protected Map<String, String> getEnvironment() {
@@ -65,9 +72,13 @@ public abstract class ManagedProcess {
 
     /** Waits until the process serves requests, and throws with the end of its log if it exits first. */
     public final void awaitReady() {
+        AtomicInteger retryCount = new AtomicInteger();
         Polling.waitUntil(name + " is ready (log: " + getLogFile() + ")", () -> {
             if (!isRunning()) {
-                throw new IllegalStateException(name + " exited. End of " + getLogFile() + ":\n" + readLogTail());
+                if (!isStartRetryable() || retryCount.incrementAndGet() > MAX_START_RETRY_COUNT) {
+                    throw new IllegalStateException(name + " exited. End of " + getLogFile() + ":\n" + readLogTail());
+                }
+                launch();
             }
             return isReady();
         });

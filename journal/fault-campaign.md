@@ -1,0 +1,74 @@
+# Checking the promises from outside
+
+The checker and the campaign were written apart from the product, and see it only through CQL, JMX and the command line.
+
+## What a restore is compared with
+
+A backup of a live cluster has no single instant, so there is no one expected state.
+
+| Option | Verdict |
+| --- | --- |
+| Stop the workload, and compare with the source | Not built: it never tests a snapshot under writes |
+| Write each key once, and look for missing keys | Not built: it cannot see a stale value or a deleted row that returns |
+| Bound each cell by the history | Used |
+
+Every write has a unique timestamp and stores it as its value, so an observed value names its write. An operation
+acknowledged before the request is required. One that was sent before the backup ended is permitted, whatever the client
+was told. Last-write-wins makes cells independent, so no search is needed. A property test compares the checker with
+brute force over all subsets of the optional operations, and `ClusterControlsIT` shows it failing on a real cluster with
+a missing row, a stale value and a missing column.
+
+A schema change that timed out can still take effect much later. Retrying it would make the history ambiguous, so the
+workload never uses a name twice and abandons such an object.
+
+The model is lenient in one place: a `TRUNCATE` permits rows to be absent but never requires it, because Cassandra itself
+can apply a delayed write after the truncation. `SchemaBarrierIT` covers the mix of truncated and untruncated replicas.
+
+## Aiming the faults
+
+A small backup takes about as long as the command's JVM takes to start, so a random delay would often miss it. Faults
+start after a random share of the messages that a fault-free backup exchanges with the agents, which does not depend on
+the machine's speed. In the first run, several faults placed beyond 0.8 of that count arrived after the result, so the
+range ends there. Kinds are drawn without replacement, so 18 faults include every kind.
+
+## Planted bugs
+
+A campaign that passes at once proves little. Four bugs were planted in a scratch copy of the product, one at a time.
+
+| Planted bug | Faults | Result |
+| --- | --- | --- |
+| Restore reads one replica per range | 8 | Caught: 9 of 12 restores had missing rows or stale values |
+| Cleanup ignores the packs of retained manifests | 8 | Caught: 22 failed verifications and restores |
+| The barrier returns the local epoch | 8 | Caught once: a schema was claimed while all nodes were partitioned. All 12 restores were right, so only the quorum check sees it |
+| A changed memtable reuses its old image | 4 | **Missed** |
+| The same, after the change below | 4 | Caught: 5 of 7 restores |
+
+The miss came from a wrong guess, that tables which nobody flushes stay in memory. The node's log showed 52 flushes of
+three such tables in under two minutes. Cassandra flushes a table on `ALTER`, and **every** dirty table on each
+`DROP TABLE`, which recycles the commit log. No memtable lived through two backups, so incremental memtable images were
+never exercised. Now half of the tables are never altered, and three rounds in five drop no table.
+
+## What the campaigns found
+
+In schemafence:
+
+- The first restores of a table with a dropped column failed in the plugin. It had been fixed minutes earlier.
+- A pinned restore that failed while its backup was being expired reported the expiry as the cause, hiding the real one.
+- `expire` reported `not_found` for a backup that the same command had just expired, when a fault delayed it.
+
+In Cassandra 6.0-alpha2:
+
+- A killed node exited during commit log replay. It applies new log entries while it replays, and a mutation of a table
+  dropped since then throws `CoordinatorBehindException`, where replay expects `UnknownTableException`. Test nodes now
+  skip mutations that fail to replay. That cannot hide a fault of ours: a lost write would be reported as a violation.
+- That was half of the defect. A table created during the replay ends it with a `NullPointerException`, which no flag
+  skips. The next start knows the table, so the launcher repeats a start that failed inside the replay.
+- A decommission under DDL failed with "Failed to transfer all hints". The topology campaign turns that transfer off.
+
+In the checker:
+
+- It required that coverage `all` has no missing node. A bootstrapping node is rightly listed as missing without being a
+  replica. The first replacement exempted nodes that no earlier backup had saved; a review rejected it, because it
+  trusted the product's own output and could not fail on a first backup. The harness now supplies the join times.
+- Requiring that coverage `quorum` names a missing node was wrong too. During a decommission every node was saved, but
+  ranges moved during the snapshots.
