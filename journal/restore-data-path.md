@@ -47,6 +47,7 @@ appear at once on each node.
   such a drop, so the rule was removed.
 - **Read-ahead broke the disk limit.** Extents that were loaded ahead went to disk when memory was short, and
   `TopologyRestoreIT` saw a peak of 65.6 MB for 40.5 MB. Now only an extent for which a merge waits can go to disk.
+  Three replicas of 824 MB then peaked at 921 MB, or 1.12x.
 - **A failed restore left its staging directory.** The manager interrupts an operation's thread when its last record is
   written, and that cancelled the call that deletes the directory. That call now has its own thread, and is retried
   while a node is down.
@@ -57,6 +58,9 @@ appear at once on each node.
   of 40 nodes with three replicas, a restore downloaded 9.5 GiB to import 1.9 GiB; the minimum for reconciling is 3x.
 - BTI files have no `Summary.db`, and we do not read their trie. They are scanned from the start, and not merged in
   parallel slices.
-- Each large input holds one extent of 16 MiB, on disk beyond 72 MiB. A table of a few hundred megabytes per node, with
+- Each large input holds one extent of 16 MiB until its last range, on disk beyond 72 MiB.
+  A table of a few hundred megabytes per node, with
   dozens of large inputs, can therefore exceed 1.5x by that fixed amount.
+- The agent holds the manifest entries of a whole table, about 330 bytes per extent by calculation. Its default heap
+  then allows roughly 3 TB of source files for one table on one target node. This was not measured.
 - Indexes are always rebuilt, even if their definition is unchanged.

@@ -60,3 +60,10 @@ file's minimum, so equal rows rarely have equal bytes. It was not built.
 
 Partitions outside the node's ranges are skipped by their row sizes instead of being decoded. With a quarter of the
 partitions selected, the best of four warm rounds took 0.58 CPU seconds against 0.76; the ranges overlap.
+
+## Download
+
+`download` of 500 tables and 200 MB spent most of its CPU time in two cold JVMs. The converter mostly renames files, so it
+runs without the optimizing compiler: 13.6 to 13.8 s of user time against 18.3 to 19.2 s, and 4.8 to 7.7 s of wall time
+against 6.2 to 8.7 s, in three alternating runs on the busy machine. Converting a large memtable image should be slower
+for it; that was not measured.

@@ -58,7 +58,8 @@ final class ConverterProcess implements Closeable {
                 List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
         OPENED_PACKAGES.forEach(name -> command.add("--add-opens=java.base/" + name + "=ALL-UNNAMED"));
         // Like cp, a download leaves syncing to the operating system.
-        command.addAll(List.of("-Xms256m", "-Xmx1g", "-XX:+UseSerialGC", "-Dcassandra.skip_sync=true"));
+        command.addAll(List.of(
+                "-Xms256m", "-Xmx1g", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Dcassandra.skip_sync=true"));
         String classpath =
                 homeDirectory.resolve("plugin/*") + File.pathSeparator + homeDirectory.resolve("cassandra/*");
         command.addAll(List.of("-cp", classpath, MAIN_CLASS, socketPath.toString()));

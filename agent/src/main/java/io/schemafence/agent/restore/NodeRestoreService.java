@@ -121,7 +121,7 @@ public final class NodeRestoreService extends NodeRestoreGrpc.NodeRestoreImplBas
         } catch (StatusRuntimeException e) {
             observer.onError(e);
         } catch (Exception e) {
-            Status status = StagingClient.isPluginUnavailable(e) ? Status.UNAVAILABLE : Status.FAILED_PRECONDITION;
+            Status status = StagingClient.isRetryable(e) ? Status.UNAVAILABLE : Status.FAILED_PRECONDITION;
             observer.onError(status.withDescription(TableRestoreException.describeFailure(e))
                     .asRuntimeException());
         }

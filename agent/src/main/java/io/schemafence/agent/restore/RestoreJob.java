@@ -79,12 +79,7 @@ final class RestoreJob implements SstableDestination, Closeable {
     public StagedSstable obtainSstable(PlannedTable table, BuildTask task, SstableFactory factory) throws IOException {
         String taskName = table.id() + "-" + task.computeName();
         Optional<StagedSstable> earlier = area.findSstable(taskName);
-        if (earlier.isPresent()) {
-            return earlier.get();
-        }
-        StagedSstable sstable = factory.buildSstable(area.selectDirectory(task.expectedBytes()));
-        area.recordSstable(taskName, sstable);
-        return sstable;
+        return earlier.isPresent() ? earlier.get() : area.buildSstable(taskName, task.expectedBytes(), factory);
     }
 
     @Override
@@ -148,7 +143,7 @@ final class RestoreJob implements SstableDestination, Closeable {
                 if (!state.hasFailed()) {
                     LOG.error("{} has failed on this node", restoreId, e);
                 }
-                state.markFailed(TableRestoreException.describeFailure(e), StagingClient.isPluginUnavailable(e));
+                state.markFailed(TableRestoreException.describeFailure(e), StagingClient.isRetryable(e));
             }
         });
     }

@@ -42,7 +42,9 @@ final class StagingArea implements Closeable {
     private static final String JOURNAL_NAME = "journal";
     private static final long FREE_SPACE_FLOOR = 256L << 20;
 
-    private final List<Path> outputDirectories = new ArrayList<>();
+    /** The expected bytes of the SSTables that are being built, by output directory. */
+    private final Map<Path, Long> reservedBytes = new HashMap<>();
+
     private final Map<String, StagedSstable> resumedSstables = new HashMap<>();
     private final Map<TableId, TableId> resumedImports = new HashMap<>();
     private final OutputStream journal;
@@ -61,7 +63,7 @@ final class StagingArea implements Closeable {
         for (Path directory : directories) {
             deleteOtherFiles(Files.createDirectories(directory), retainedFiles);
             // The plugin may still be writing for an earlier attempt, so each attempt has its own directory.
-            outputDirectories.add(Files.createTempDirectory(directory, "attempt-"));
+            reservedBytes.put(Files.createTempDirectory(directory, "attempt-"), 0L);
         }
         journal = Files.newOutputStream(journalFile, StandardOpenOption.CREATE_NEW);
         for (StagingRecord record : records) {
@@ -97,18 +99,42 @@ final class StagingArea implements Closeable {
     }
 
     /** Returns a directory on the disk with the most free space, or fails before the node's disk is full. */
-    Path selectDirectory(long expectedBytes) throws IOException {
+    synchronized Path selectDirectory(long expectedBytes) throws IOException {
         Path directory = Collections.max(
-                outputDirectories,
-                Comparator.comparingLong(path -> path.toFile().getUsableSpace()));
+                reservedBytes.keySet(),
+                Comparator.comparingLong(
+                        path -> path.toFile().getUsableSpace() - reservedBytes.getOrDefault(path, 0L)));
         long freeBytes = directory.toFile().getUsableSpace();
         if (freeBytes - expectedBytes < FREE_SPACE_FLOOR) {
             throw new IOException(directory + " has " + freeBytes + " free bytes, but the next SSTable needs "
                     + expectedBytes + " and " + FREE_SPACE_FLOOR + " must stay free");
         }
-        // Threads that create files in one directory spin on its lock.
-        return Files.createDirectories(
-                directory.resolve(Integer.toHexString(Thread.currentThread().hashCode())));
+        return directory;
+    }
+
+    /** Builds and records the SSTable of a task. */
+    StagedSstable buildSstable(String taskName, long expectedBytes, SstableDestination.SstableFactory factory)
+            throws IOException {
+        Path directory = reserveSpace(expectedBytes);
+        try {
+            // Threads that create files in one directory contend for its lock.
+            StagedSstable sstable = factory.buildSstable(Files.createDirectories(
+                    directory.resolve(Integer.toHexString(Thread.currentThread().hashCode()))));
+            recordSstable(taskName, sstable);
+            return sstable;
+        } finally {
+            addReservation(directory, -expectedBytes);
+        }
+    }
+
+    private synchronized Path reserveSpace(long byteCount) throws IOException {
+        Path directory = selectDirectory(byteCount);
+        addReservation(directory, byteCount);
+        return directory;
+    }
+
+    private synchronized void addReservation(Path directory, long byteCount) {
+        reservedBytes.merge(directory, byteCount, Long::sum);
     }
 
     void recordSstable(String taskName, StagedSstable sstable) throws IOException {

@@ -12,6 +12,7 @@ import io.schemafence.protocol.plugin.StagedSstable;
 import io.schemafence.protocol.plugin.StagingMethods;
 import io.schemafence.protocol.plugin.StagingTarget;
 import io.schemafence.protocol.plugin.StagingTargetRequest;
+import io.schemafence.repository.store.StoreException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -39,9 +40,12 @@ public final class StagingClient {
         this.socketDirectory = pluginSocket.toAbsolutePath().resolveSibling("");
     }
 
-    static boolean isPluginUnavailable(Throwable failure) {
+    /** Returns whether Cassandra or the store was unavailable, as opposed to a missing or corrupt object or a refusal. */
+    static boolean isRetryable(Throwable failure) {
         return Throwables.getCausalChain(failure).stream()
-                .anyMatch(cause -> cause instanceof PluginException e && e.getCode() == CallStatus.Code.UNAVAILABLE);
+                .anyMatch(cause -> cause instanceof PluginException e
+                        ? e.getCode() == CallStatus.Code.UNAVAILABLE
+                        : cause.getClass() == StoreException.class && cause.getCause() != null);
     }
 
     /** Returns a directory with a short path that both processes can reach. */

@@ -1,5 +1,7 @@
 package io.schemafence.agent.restore;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.schemafence.agent.restore.plan.BuildTask;
 import io.schemafence.agent.restore.plan.PlannedTable;
 import io.schemafence.agent.restore.plan.SourceEntry;
@@ -15,19 +17,25 @@ import java.util.Set;
  * The tasks of one table.
  *
  * @param counterSalt not empty if the shards of the table's counters get new IDs
+ * @param sharedFiles the files that several tasks read
  */
-record TableWork(PlannedTable table, TableDefinition definition, String counterSalt, List<BuildTask> tasks) {
+record TableWork(
+        PlannedTable table,
+        TableDefinition definition,
+        String counterSalt,
+        List<BuildTask> tasks,
+        Set<StoredFile> sharedFiles) {
     private static final int MAX_PREFETCHED_FILE_BYTES = 512 << 10;
     private static final int MAX_PREFETCHED_TABLE_BYTES = 8 << 20;
 
     static TableWork planTable(PlannedTable table, List<SourceEntry> entries, String counterSalt) {
         TableDefinition definition = table.parseDefinition();
         String salt = definition.getFlagsList().contains("COUNTER") ? counterSalt : "";
-        return new TableWork(
-                table,
-                definition,
-                salt,
-                TaskPlanner.planTasks(definition, entries, table.targetRanges(), !salt.isEmpty()));
+        List<BuildTask> tasks = TaskPlanner.planTasks(definition, entries, table.targetRanges(), !salt.isEmpty());
+        Multiset<StoredFile> readerCounts = HashMultiset.create(
+                tasks.stream().flatMap(BuildTask::streamFiles).toList());
+        readerCounts.entrySet().removeIf(file -> file.getCount() == 1);
+        return new TableWork(table, definition, salt, tasks, readerCounts.elementSet());
     }
 
     /** Returns the extents of small files, which are read together with those of other tables. */

@@ -6,6 +6,7 @@ import io.schemafence.agent.restore.stream.FileStreamServer;
 import io.schemafence.agent.restore.stream.StreamedFile;
 import io.schemafence.agent.restore.stream.StreamedFile.Retention;
 import io.schemafence.agent.restore.stream.TableExtents;
+import io.schemafence.protocol.format.StoredFile;
 import io.schemafence.protocol.plugin.BuildSstableRequest;
 import io.schemafence.protocol.plugin.InputFile;
 import io.schemafence.protocol.plugin.PluginException;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -44,7 +46,7 @@ final class TaskRunner {
                 .setOutputSequence(sequence.incrementAndGet());
         return task.copy()
                 ? copyInput(request, task.inputs().get(0), extents)
-                : mergeInputs(request, task, extents, table.tasks().size() > 1);
+                : mergeInputs(request, task, extents, table.sharedFiles());
     }
 
     private StagedSstable copyInput(BuildSstableRequest.Builder request, TaskInput input, TableExtents extents)
@@ -67,15 +69,18 @@ final class TaskRunner {
     }
 
     private StagedSstable mergeInputs(
-            BuildSstableRequest.Builder request, BuildTask task, TableExtents extents, boolean sliced)
+            BuildSstableRequest.Builder request, BuildTask task, TableExtents extents, Set<StoredFile> sharedFiles)
             throws IOException {
         Map<Long, StreamedFile> files = new HashMap<>();
         request.setStreamSocket(streams.getSocketPath().toString());
         try {
             for (TaskInput input : task.inputs()) {
                 request.addInputs(input.locateFiles((component, file) -> {
-                    StreamedFile streamed =
-                            new StreamedFile(extents, file, selectRetention(component, sliced), MAX_READ_AHEAD_BYTES);
+                    StreamedFile streamed = new StreamedFile(
+                            extents,
+                            file,
+                            selectRetention(component, sharedFiles.contains(file)),
+                            MAX_READ_AHEAD_BYTES);
                     long streamId = streams.registerFile(streamed);
                     files.put(streamId, streamed);
                     return InputFile.newBuilder().setStreamId(streamId);
@@ -92,10 +97,10 @@ final class TaskRunner {
         }
     }
 
-    private static Retention selectRetention(String component, boolean sliced) {
+    private static Retention selectRetention(String component, boolean shared) {
         if (!component.equals(SstableComponents.DATA) && !component.equals(SstableComponents.INDEX)) {
             return Retention.ALL;
         }
-        return sliced ? Retention.BOUNDARIES : Retention.NONE;
+        return shared ? Retention.BOUNDARIES : Retention.NONE;
     }
 }

@@ -150,6 +150,43 @@ class ImportIT {
     }
 
     @Test
+    void resumesAfterAnIoErrorOfTheStore() throws IOException, InterruptedException {
+        target.executeDdl("CREATE TABLE existing.outage" + BLOB_COLUMNS);
+        RestoreId restoreId = RestoreId.generate();
+        DataLoader loader = loads.createLoader(restoreId, "merged", "existing", "outage");
+        Path pack = findPack(readValuePrefix("merged", 2500));
+        byte[] content = Files.readAllBytes(pack);
+
+        Files.delete(pack);
+        Files.createDirectory(pack);
+        try {
+            loader.startStaging();
+            Polling.waitUntil(
+                    "staging has failed", () -> target.getAgent(1).readLog().contains(restoreId + " has failed"));
+        } finally {
+            Files.delete(pack);
+            Files.write(pack, content);
+        }
+        loads.importTable(loader, "existing", "outage");
+        loader.endRestore();
+
+        assertThat(readRows(target, "SELECT * FROM existing.outage")).isEqualTo(readSourceRows("merged"));
+    }
+
+    @Test
+    void resumesWhenTheNodeIsKilledAsStagingStarts() throws InterruptedException {
+        target.executeDdl("CREATE TABLE existing.interrupted" + BLOB_COLUMNS);
+        DataLoader loader = loads.createLoader(RestoreId.generate(), "merged", "existing", "interrupted");
+
+        loader.startStaging();
+        restartTargetNode();
+        loads.importTable(loader, "existing", "interrupted");
+        loader.endRestore();
+
+        assertThat(readRows(target, "SELECT * FROM existing.interrupted")).isEqualTo(readSourceRows("merged"));
+    }
+
+    @Test
     void buildsTheIndexesOfAnExistingTable() throws InterruptedException {
         target.executeDdl(
                 "CREATE TABLE existing.indexed (k int, c int, note text, tags list<int>, PRIMARY KEY (k, c))",
@@ -195,12 +232,7 @@ class ImportIT {
     @ParameterizedTest
     @CsvSource({"copied, 500", "merged, 2500", "small, 1005"})
     void aCorruptObjectFailsTheRestoreAndIsNamedWithItsTable(String table, int key) throws IOException {
-        byte[] value = ByteString.copyFrom(
-                        source.executeCql("SELECT v FROM shop." + table + " WHERE k = ?", key)
-                                .one()
-                                .getByteBuffer(0),
-                        16)
-                .toByteArray();
+        byte[] value = readValuePrefix(table, key);
         Path pack = findPack(value);
         byte[] original = Files.readAllBytes(pack);
         byte[] corrupt = original.clone();
@@ -255,6 +287,15 @@ class ImportIT {
         Polling.waitUntil(
                 "the staging directory is deleted",
                 () -> TableFiles.listStagedFiles(target.getNode(1)).isEmpty());
+    }
+
+    private static byte[] readValuePrefix(String table, int key) {
+        return ByteString.copyFrom(
+                        source.executeCql("SELECT v FROM shop." + table + " WHERE k = ?", key)
+                                .one()
+                                .getByteBuffer(0),
+                        16)
+                .toByteArray();
     }
 
     private static Path findPack(byte[] value) throws IOException {

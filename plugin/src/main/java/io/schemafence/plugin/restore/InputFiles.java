@@ -36,6 +36,13 @@ final class InputFiles implements Closeable {
         }
     }
 
+    /** Lets the agent free its buffers of a file that will not be read again. */
+    void releaseFile(InputFile file) throws IOException {
+        if (streams != null && file.hasStreamId()) {
+            streams.closeStream(file.getStreamId());
+        }
+    }
+
     private FileChannel openLocalFile(String path) throws IOException {
         FileChannel channel = localFiles.get(path);
         if (channel == null) {

@@ -2,6 +2,7 @@ package io.schemafence.plugin.restore;
 
 import com.clearspring.analytics.stream.cardinality.ICardinality;
 import io.schemafence.plugin.memtable.MemtableImageHeader;
+import io.schemafence.protocol.plugin.InputFile;
 import io.schemafence.protocol.plugin.MergeInput;
 import io.schemafence.protocol.plugin.SstableComponents;
 import java.io.IOException;
@@ -14,12 +15,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a memtable image sequentially. */
 final class MemtableImageSource implements PartitionSource {
+    private final InputFiles files;
+    private final InputFile file;
     private final FileInput data;
     private final MemtableImageHeader header;
     private final PartitionDecoder decoder;
 
     MemtableImageSource(InputFiles files, MergeInput input, TableLayout layout) throws IOException {
-        data = FileInput.openForScan(files, input.getFilesOrThrow(SstableComponents.DATA), 0);
+        this.files = files;
+        file = input.getFilesOrThrow(SstableComponents.DATA);
+        data = FileInput.openForScan(files, file, 0);
         header = MemtableImageHeader.read(data);
         decoder = new PartitionDecoder(layout, header.header(), header.version());
     }
@@ -51,6 +56,11 @@ final class MemtableImageSource implements PartitionSource {
 
     @Override
     public void seekAfter(long token) {}
+
+    @Override
+    public void finishReading() throws IOException {
+        files.releaseFile(file);
+    }
 
     @Override
     public void suspendReading() {}

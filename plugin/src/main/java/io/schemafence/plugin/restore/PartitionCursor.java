@@ -49,6 +49,10 @@ final class PartitionCursor {
         return source.readPartition(requireNonNull(key));
     }
 
+    void finishReading() throws IOException {
+        source.finishReading();
+    }
+
     /** Moves to the next key or suspension. Returns false at the end. */
     boolean moveToNext() throws IOException {
         if (key == null) {

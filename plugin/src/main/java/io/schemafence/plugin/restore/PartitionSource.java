@@ -30,6 +30,9 @@ interface PartitionSource {
     /** Releases the buffers of a seekable source. After the next seek, the key that was read last can be read again. */
     void suspendReading();
 
+    /** Releases the buffers for good, in the agent too. */
+    void finishReading() throws IOException;
+
     /** Returns the next partition's key, or null at the end. The previous partition must have been read fully. */
     @Nullable
     DecoratedKey readKey() throws IOException;

@@ -79,6 +79,8 @@ final class SstableMerge {
             for (PartitionCursor cursor : versions) {
                 if (cursor.moveToNext()) {
                     queue.add(cursor);
+                } else {
+                    cursor.finishReading();
                 }
             }
         }

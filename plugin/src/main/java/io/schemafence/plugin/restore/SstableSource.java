@@ -8,6 +8,7 @@ import io.schemafence.protocol.plugin.MergeInput;
 import io.schemafence.protocol.plugin.SstableComponents;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.EnumSet;
 import java.util.Optional;
 import org.apache.cassandra.db.DecoratedKey;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SstableSource implements PartitionSource {
     private final InputFiles files;
+    private final Collection<InputFile> components;
     private final Version version;
     private final StatsComponent statistics;
     private final PartitionDecoder decoder;
@@ -41,6 +43,7 @@ final class SstableSource implements PartitionSource {
 
     SstableSource(InputFiles files, MergeInput input, TableLayout layout) throws IOException {
         this.files = files;
+        this.components = input.getFilesMap().values();
         version = SstableName.parseVersion(input.getName());
         statistics = readStatistics(files, input, version);
         decoder = new PartitionDecoder(layout, statistics.serializationHeader(), version);
@@ -89,6 +92,14 @@ final class SstableSource implements PartitionSource {
         data = compressedData != null
                 ? compressedData.openData(partitionOffset)
                 : FileInput.openForScan(files, dataFile, partitionOffset);
+    }
+
+    @Override
+    public void finishReading() throws IOException {
+        suspendReading();
+        for (InputFile component : components) {
+            files.releaseFile(component);
+        }
     }
 
     @Override

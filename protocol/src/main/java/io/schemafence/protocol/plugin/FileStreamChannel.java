@@ -9,7 +9,8 @@ import java.nio.channels.SocketChannel;
 /**
  * A connection over which the plugin reads saved files from the agent, so that a merge needs no copy of its inputs on
  * disk. A request is a stream ID (8 bytes), an offset (8) and a maximum length (4). The reply is a length (4) and that
- * many bytes. The agent reports a failure by closing the connection. Not thread-safe.
+ * many bytes. A maximum length of 0 closes the stream, and has no reply.
+ * The agent reports a failure by closing the connection. Not thread-safe.
  */
 public final class FileStreamChannel implements Closeable {
     private static final int MAX_READ_LENGTH = 1 << 20;
@@ -26,6 +27,8 @@ public final class FileStreamChannel implements Closeable {
     public interface Handler {
         /** Returns between 1 and {@code maxLength} bytes from {@code offset}. */
         ByteBuffer readBytes(long streamId, long offset, int maxLength) throws IOException;
+
+        void closeStream(long streamId) throws IOException;
     }
 
     /** Reads at least one byte into {@code destination}. */
@@ -38,6 +41,11 @@ public final class FileStreamChannel implements Closeable {
         destination.position(destination.position() + length);
     }
 
+    /** Tells the agent that no more of the file will be read. */
+    public void closeStream(long streamId) throws IOException {
+        writeFully(request.clear().putLong(streamId).putLong(0).putInt(0).flip());
+    }
+
     /** Answers requests until the peer closes the connection. */
     public void serveRequests(Handler handler) throws IOException {
         while (channel.read(request.clear()) >= 0) {
@@ -45,11 +53,15 @@ public final class FileStreamChannel implements Closeable {
             long streamId = request.flip().getLong();
             long offset = request.getLong();
             int maxLength = request.getInt();
-            if (offset < 0 || maxLength < 1 || maxLength > MAX_READ_LENGTH) {
+            if (offset < 0 || maxLength < 0 || maxLength > MAX_READ_LENGTH) {
                 throw new IOException("Invalid read of " + maxLength + " bytes at offset " + offset);
             }
-            ByteBuffer bytes = handler.readBytes(streamId, offset, maxLength);
-            writeFully(replyLength.clear().putInt(0, bytes.remaining()), bytes);
+            if (maxLength == 0) {
+                handler.closeStream(streamId);
+            } else {
+                ByteBuffer bytes = handler.readBytes(streamId, offset, maxLength);
+                writeFully(replyLength.clear().putInt(0, bytes.remaining()), bytes);
+            }
         }
     }
 

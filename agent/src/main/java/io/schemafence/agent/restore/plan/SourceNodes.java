@@ -2,6 +2,7 @@ package io.schemafence.agent.restore.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
@@ -38,7 +39,11 @@ public final class SourceNodes {
     private final RootManifest root;
     private final Executor executor;
     private final Map<HostId, BlobReference> manifestReferences = new TreeMap<>();
-    private final Map<HostId, NodeManifestReader> manifests = new ConcurrentHashMap<>();
+    /** The indexes of dozens of dense nodes may not fit in the heap, and are then read again. */
+    private final Map<HostId, NodeManifestReader> manifests = CacheBuilder.newBuilder()
+            .softValues()
+            .<HostId, NodeManifestReader>build()
+            .asMap();
 
     /** Creates a reader that uses {@code executor} to read several nodes' manifests at once. */
     public SourceNodes(ObjectStore store, RootManifest root, Executor executor) {
@@ -148,7 +153,11 @@ public final class SourceNodes {
     }
 
     private NodeManifestReader openManifest(HostId hostId) {
-        return manifests.computeIfAbsent(
-                hostId, id -> NodeManifestReader.open(store, requireNonNull(manifestReferences.get(id))));
+        NodeManifestReader manifest = manifests.get(hostId);
+        if (manifest == null) {
+            manifest = NodeManifestReader.open(store, requireNonNull(manifestReferences.get(hostId)));
+            manifests.put(hostId, manifest);
+        }
+        return manifest;
     }
 }

@@ -84,10 +84,15 @@ public final class TaskPlanner {
             return List.of();
         }
         long expectedBytes = estimateMergedBytes(entries, targetRanges);
-        long largeInputCount = entries.stream()
-                .filter(source -> source.getSize() >= LARGE_INPUT_BYTES)
-                .count();
-        long affordableCount = expectedBytes / (MIN_SLICE_BYTES_PER_INPUT * Math.max(1, largeInputCount));
+        // With virtual nodes a table has hundreds of inputs, but few of them overlap any one token.
+        double largeInputsPerToken = entries.stream()
+                        .filter(source -> source.getSize() >= LARGE_INPUT_BYTES)
+                        .mapToDouble(source ->
+                                TokenSets.countTokens(source.getValidRanges().intersection(targetRanges)))
+                        .sum()
+                / TokenSets.countTokens(targetRanges);
+        long affordableCount =
+                expectedBytes / (MIN_SLICE_BYTES_PER_INPUT * Math.max(1, Math.round(largeInputsPerToken)));
         long usefulCount = Math.max(PARALLEL_SLICE_COUNT, expectedBytes / PREFERRED_SSTABLE_BYTES);
         int sliceCount = (int) Math.max(1, Math.min(affordableCount, usefulCount));
 

@@ -23,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Listens on an owner-only Unix socket and serves the registered files, one thread per running merge. */
-public final class FileStreamServer implements Closeable {
+public final class FileStreamServer implements FileStreamChannel.Handler, Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(FileStreamServer.class);
 
     private final Path socketPath;
@@ -83,17 +83,27 @@ public final class FileStreamServer implements Closeable {
 
     private void serveConnection(SocketChannel connection) {
         try (FileStreamChannel channel = new FileStreamChannel(connection)) {
-            channel.serveRequests(this::readBytes);
+            channel.serveRequests(this);
         } catch (IOException | RejectedExecutionException e) {
             LOG.debug("Closed a file stream; its task reports the failure", e);
         }
     }
 
-    private ByteBuffer readBytes(long streamId, long offset, int maxLength) throws IOException {
+    @Override
+    public ByteBuffer readBytes(long streamId, long offset, int maxLength) throws IOException {
+        return getFile(streamId).readBytes(offset, maxLength);
+    }
+
+    @Override
+    public void closeStream(long streamId) throws IOException {
+        getFile(streamId).finishReading();
+    }
+
+    private StreamedFile getFile(long streamId) throws IOException {
         StreamedFile file = files.get(streamId);
         if (file == null) {
             throw new IOException("No file has the stream ID " + streamId);
         }
-        return file.readBytes(offset, maxLength);
+        return file;
     }
 }

@@ -76,6 +76,12 @@ public final class StreamedFile {
         }
     }
 
+    void finishReading() {
+        if (retention == Retention.NONE) {
+            releaseExtentsBefore(file.getExtentsCount());
+        }
+    }
+
     /** The distance grows with the length of the current scan, so that a lookup loads nothing more. */
     private void readAhead(int currentIndex, long offset, int length) {
         scanLength = offset == scanEnd ? scanLength + length : length;

@@ -2,6 +2,7 @@ package io.schemafence.agent.restore.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -19,6 +20,7 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -69,6 +71,9 @@ class FileStreamTest {
                 assertContent(streamId, offset, offset + 700);
                 assertThat(spillDirectory.toFile().list()).hasSize(1);
             }
+            client.closeStream(streamId);
+            await().atMost(Duration.ofMinutes(1))
+                    .untilAsserted(() -> assertThat(spillDirectory).isEmptyDirectory());
         }
         assertThat(loader.getDownloadedBytes()).isEqualTo(FILE_SIZE);
         assertThat(spillDirectory).isEmptyDirectory();

@@ -15,6 +15,7 @@ import io.schemafence.protocol.agent.RestoreEstimate;
 import io.schemafence.protocol.agent.StagingPlan;
 import io.schemafence.protocol.id.HostId;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -35,6 +36,9 @@ final class NodeLoader {
     /** Long enough for the restart of a node with thousands of tables. */
     private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(15);
 
+    /** This long without a failure ends an outage. */
+    private static final Duration RECOVERY_PERIOD = Duration.ofMinutes(5);
+
     private static final Set<Status.Code> TRANSIENT_CODES = Set.of(
             Status.Code.UNAVAILABLE,
             Status.Code.DEADLINE_EXCEEDED,
@@ -46,6 +50,8 @@ final class NodeLoader {
     private final StagingPlan plan;
     private final List<ImportTablesRequest> releases = new ArrayList<>();
     private final AtomicBoolean refreshing = new AtomicBoolean();
+    private Instant outageStart = Instant.EPOCH;
+    private Instant lastFailure = Instant.EPOCH;
     private boolean planSent;
     private int sentReleaseCount;
     private volatile NodeRestoreProgress progress = NodeRestoreProgress.getDefaultInstance();
@@ -177,13 +183,13 @@ final class NodeLoader {
     }
 
     private boolean callWithRetries(BooleanSupplier call) throws InterruptedException {
-        long deadline = System.nanoTime() + OUTAGE_TIMEOUT.toNanos();
         while (true) {
             try {
                 sendPendingRequests();
                 return call.getAsBoolean();
             } catch (StatusRuntimeException e) {
-                if (!TRANSIENT_CODES.contains(e.getStatus().getCode()) || System.nanoTime() - deadline > 0) {
+                if (!TRANSIENT_CODES.contains(e.getStatus().getCode())
+                        || extendOutage().compareTo(OUTAGE_TIMEOUT) > 0) {
                     throw new DataLoadException(node, String.valueOf(e.getMessage()));
                 }
                 if (planSent) {
@@ -194,6 +200,16 @@ final class NodeLoader {
                 Thread.sleep(RETRY_DELAY.toMillis());
             }
         }
+    }
+
+    /** Records a failure, and returns for how long they have recurred. Polls succeed between the failures of a store. */
+    private Duration extendOutage() {
+        Instant now = Instant.now();
+        if (lastFailure.plus(RECOVERY_PERIOD).isBefore(now)) {
+            outageStart = now;
+        }
+        lastFailure = now;
+        return Duration.between(outageStart, now);
     }
 
     private void sendPendingRequests() {

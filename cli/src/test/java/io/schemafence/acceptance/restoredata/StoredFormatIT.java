@@ -1,0 +1,125 @@
+package io.schemafence.acceptance.restoredata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import io.schemafence.acceptance.AcceptanceFixture;
+import io.schemafence.acceptance.TestCluster;
+import io.schemafence.repository.encryption.Keysets;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Restores the committed repositories, which every later version must read. Never change them. For a new format, run
+ * {@code StoredFormatIT#writeFixture} with {@code -Dschemafence.fixture=NAME}, and add the name below.
+ */
+class StoredFormatIT {
+    @RegisterExtension
+    static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
+
+    private static final Path FIXTURES = Path.of("src/test/fixtures").toAbsolutePath();
+    private static final String FIXTURE_PROPERTY = "schemafence.fixture";
+    private static final String KEY_FILE_NAME = "test-keys.json";
+
+    @ParameterizedTest
+    @ValueSource(strings = {"format-1", "format-1-encrypted"})
+    void restoresARepositoryOfAnEarlierVersion(String name) throws IOException {
+        Path fixture = FIXTURE.createDirectory();
+        copyFiles(FIXTURES.resolve(name), fixture);
+        try (TestCluster target = startCluster(fixture, 1)) {
+            assertThat(target.runJson("list").findValuesAsText("status")).containsExactly("restorable", "restorable");
+            target.runJson("verify", "latest", "--read-data");
+            target.runJson("restore", "latest", "--read-only", "--replication", "datacenter1=1");
+
+            assertThat(readJson(
+                            target, "SELECT JSON id, home, note, tags, writetime(note) AS time FROM fixture.people"))
+                    .containsExactlyInAnyOrder(
+                            "{'id': 1, 'home': {'street': 'a', 'zip': 1}, 'note': 'newer', 'tags': [1, 2], 'time': 20}",
+                            "{'id': 2, 'home': null, 'note': 'kept', 'tags': null, 'time': 10}",
+                            "{'id': 4, 'home': null, 'note': 'in memory', 'tags': null, 'time': 15}",
+                            "{'id': 5, 'home': null, 'note': 'flushed', 'tags': null, 'time': 20}");
+            assertThat(readJson(target, "SELECT JSON id FROM fixture.people WHERE note = 'kept'"))
+                    .containsExactly("{'id': 2}");
+            assertThat(readJson(target, "SELECT JSON id FROM fixture.people_by_note WHERE note = 'newer'"))
+                    .containsExactly("{'id': 1}");
+            assertThat(readJson(target, "SELECT JSON total FROM fixture.visits"))
+                    .containsExactly("{'total': 111}");
+        }
+    }
+
+    /** Writes two backups of two nodes. The second reuses files of the first, and has a changed schema. */
+    @Test
+    @EnabledIfSystemProperty(named = FIXTURE_PROPERTY, matches = "[a-z0-9-]+")
+    void writeFixture() throws IOException {
+        Path destination = FIXTURES.resolve(System.getProperty(FIXTURE_PROPERTY));
+        assertThat(destination).doesNotExist();
+        Path fixture = FIXTURE.createDirectory();
+        if (destination.toString().endsWith("-encrypted")) {
+            Keysets.createKeyFile(fixture.resolve(KEY_FILE_NAME));
+        }
+        try (TestCluster source = startCluster(fixture, 2)) {
+            source.executeDdl(
+                    TableRows.createKeyspace("fixture", 2),
+                    "CREATE TYPE fixture.address (street text, zip int)",
+                    "CREATE TABLE fixture.people (id int PRIMARY KEY, home frozen<address>, note text, tags set<int>, age int)",
+                    "CREATE INDEX ON fixture.people (note) USING 'sai'",
+                    "CREATE MATERIALIZED VIEW fixture.people_by_note AS SELECT id, note FROM fixture.people WHERE id IS NOT NULL AND note IS NOT NULL PRIMARY KEY (note, id)",
+                    "CREATE TABLE fixture.visits (id int PRIMARY KEY, total counter, obsolete counter)");
+            source.executeCql(
+                    "INSERT INTO fixture.people (id, home, note, tags) VALUES (1, {street: 'a', zip: 1}, 'older', {1}) USING TIMESTAMP 10");
+            source.executeCql("INSERT INTO fixture.people (id, note) VALUES (2, 'kept') USING TIMESTAMP 10");
+            source.executeCql("INSERT INTO fixture.people (id, note) VALUES (3, 'deleted') USING TIMESTAMP 10");
+            source.executeCql("UPDATE fixture.visits SET total = total + 1, obsolete = obsolete + 1 WHERE id = 1");
+            source.getNodes().forEach(node -> node.flushTables("fixture"));
+            source.executeCql("INSERT INTO fixture.people (id, note) VALUES (4, 'in memory') USING TIMESTAMP 15");
+            source.executeCql("UPDATE fixture.visits SET total = total + 10 WHERE id = 1");
+            source.runJson("backup");
+
+            source.executeDdl("ALTER TABLE fixture.visits DROP obsolete");
+            source.executeCql("INSERT INTO fixture.people (id, note) VALUES (5, 'flushed') USING TIMESTAMP 20");
+            source.getNode(1).flushTables("fixture", "people");
+            source.executeCql(
+                    "UPDATE fixture.people USING TIMESTAMP 20 SET note = 'newer', tags = tags + {2} WHERE id = 1");
+            source.executeCql("DELETE FROM fixture.people USING TIMESTAMP 20 WHERE id = 3");
+            source.executeCql("UPDATE fixture.visits SET total = total + 100 WHERE id = 1");
+            source.runJson("backup");
+        }
+        copyFiles(fixture, destination);
+    }
+
+    private static TestCluster startCluster(Path fixture, int nodeCount) {
+        return FIXTURE.startCluster(settings -> {
+            settings.nodeCount(nodeCount)
+                    .rackCount(1)
+                    .cmsCount(1)
+                    .repository(fixture.resolve("repository").toUri())
+                    .configureNodes(TableRows::extendTimeouts);
+            if (Files.exists(fixture.resolve(KEY_FILE_NAME))) {
+                settings.putConfig(
+                        "repository.encryption_key_file",
+                        fixture.resolve(KEY_FILE_NAME).toString());
+            }
+        });
+    }
+
+    private static List<String> readJson(TestCluster cluster, String query) {
+        return cluster.executeCql(query)
+                .map(row -> row.getString(0).replace('"', '\''))
+                .all();
+    }
+
+    private static void copyFiles(Path source, Path destination) throws IOException {
+        for (Path file : TableFiles.listFiles(source)) {
+            Path copy = destination.resolve(source.relativize(file));
+            MoreFiles.createParentDirectories(copy);
+            Files.write(copy, Files.readAllBytes(file));
+        }
+    }
+}
