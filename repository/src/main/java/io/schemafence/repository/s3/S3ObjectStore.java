@@ -1,5 +1,6 @@
 package io.schemafence.repository.s3;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
 import dev.failsafe.function.CheckedSupplier;
 import io.schemafence.repository.store.ObjectContent;
@@ -16,6 +17,7 @@ import java.net.URI;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -200,9 +202,19 @@ public final class S3ObjectStore implements ObjectStore {
         return Stream.iterate(
                         Optional.of(listPage(prefix, delimiter, null)),
                         Optional::isPresent,
-                        previous -> previous.filter(ListObjectsV2Response::isTruncated)
+                        previous -> previous.filter(page -> hasNextPage(prefix, page))
                                 .map(page -> listPage(prefix, delimiter, page.nextContinuationToken())))
                 .map(Optional::orElseThrow);
+    }
+
+    private static boolean hasNextPage(String prefix, ListObjectsV2Response page) {
+        boolean hasToken = !Strings.isNullOrEmpty(page.nextContinuationToken());
+        boolean isTruncated = Objects.requireNonNullElse(page.isTruncated(), hasToken);
+        if (isTruncated && !hasToken) {
+            throw new StoreException("The server truncated the listing of " + prefix
+                    + " without a continuation token; it must support ListObjectsV2");
+        }
+        return isTruncated;
     }
 
     private ListObjectsV2Response listPage(

@@ -106,6 +106,15 @@ class S3FailureTest {
     }
 
     @Test
+    void truncatedListingWithoutATokenIsAnError() {
+        server.addResponses(
+                createResponse(200, "<ListBucketResult/>"),
+                createResponse(200, "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>"));
+        assertThat(store.list("nodes/")).isEmpty();
+        assertThatThrownBy(() -> store.list("nodes/").toList()).hasMessageContaining("without a continuation token");
+    }
+
+    @Test
     void brokenDownloadResumesAtTheNextByte() {
         server.addResponses(createResponse(206, "abcd", 10), createResponse(206, "efghij"));
         assertThat(store.readRange("object", 100, 10))
