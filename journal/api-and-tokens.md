@@ -14,7 +14,8 @@ A paused manager still accepts TCP connections, and a killed one may have starte
   from the store would have failed commands that another could serve.
 - Long polls replace sleeps: the response leaves when the commit lands.
 
-Not handled: if the response to `expire ID` is lost, the repeat reports `not_found` although the expiry succeeded.
+We first accepted that a repeated `expire ID` reports `not_found`, expecting a lost response to be rare. The fault campaign hit
+it twice. Expiring backups that have all expired already now succeeds; an ID that never existed still fails.
 
 ## Strict requests
 

@@ -1,13 +1,16 @@
 package io.schemafence.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.schemafence.cli.command.ExitCode;
 import io.schemafence.cli.command.Subcommand;
 import io.schemafence.cli.output.Formats;
 import io.schemafence.cli.output.TextTable;
+import io.schemafence.manager.api.ApiJson;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.repository.Repository;
 import io.schemafence.repository.backup.BackupViews;
+import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.verify.BackupVerifier;
 import io.schemafence.repository.verify.VerifyOptions;
 import io.schemafence.repository.verify.VerifyReport;
@@ -51,8 +54,25 @@ final class VerifyCommand extends Subcommand {
                             "user:" + System.getProperty("user.name"),
                             BackupViews.resolveBackup(repository.getCatalog().read(), backup),
                             options);
-            getOutput().printResult(report, json -> renderReport(json, options));
-            return report.intact() ? ExitCode.SUCCESS : ExitCode.FAILURE;
+            // A check that does not read everything can miss damage that an earlier one has recorded.
+            BackupStatus status = repository
+                    .getCatalog()
+                    .getCachedState()
+                    .getBackup(report.id())
+                    .getStatus();
+            boolean intact = report.intact() && (status != BackupStatus.DAMAGED || report.catalogError() != null);
+            getOutput()
+                    .printResult(
+                            ((ObjectNode) ApiJson.toTree(report))
+                                    .put("intact", intact)
+                                    .put("status", status.toString()),
+                            json -> renderReport(json, options));
+            if (report.intact() && !intact) {
+                getOutput()
+                        .printMessage(
+                                "An earlier verification found damage. Only 'verify --read-data' of the whole backup can clear it.");
+            }
+            return intact ? ExitCode.SUCCESS : ExitCode.FAILURE;
         }
     }
 

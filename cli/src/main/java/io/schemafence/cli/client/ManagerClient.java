@@ -125,7 +125,7 @@ public final class ManagerClient {
         }
     }
 
-    /** An operation outlasts an outage of the store, so a poll that fails for that reason is repeated. */
+    /** An operation outlasts an outage of the store or of a manager, so a poll that fails for one is repeated. */
     private JsonNode pollOperation(ApiCall poll) throws InterruptedException {
         long deadline = System.nanoTime() + RECONNECT_TIMEOUT.toNanos();
         while (true) {
@@ -133,7 +133,7 @@ public final class ManagerClient {
                 return sendRequest(poll);
             } catch (ApiException e) {
                 if (!poll.method().equals("GET")
-                        || !e.getReasonCode().equals(ApiException.STORE_ERROR)
+                        || e.getHttpStatus() != HttpURLConnection.HTTP_UNAVAILABLE
                         || System.nanoTime() - deadline > 0) {
                     throw e;
                 }

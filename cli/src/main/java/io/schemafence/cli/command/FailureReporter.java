@@ -4,6 +4,7 @@ import io.schemafence.cli.config.ConfigurationException;
 import io.schemafence.cli.output.Output;
 import io.schemafence.manager.api.ApiException;
 import java.net.HttpURLConnection;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
@@ -37,6 +38,9 @@ public final class FailureReporter
             return ExitCode.USAGE;
         }
         ApiException failure = ApiException.from(exception);
+        if (failure.getReasonCode().equals(ApiException.INTERNAL_ERROR)) {
+            LoggerFactory.getLogger(FailureReporter.class).debug("The command failed", exception);
+        }
         output.printFailure(failure.getReasonCode(), failure.getReason());
         return failure.getHttpStatus() == HttpURLConnection.HTTP_BAD_REQUEST ? ExitCode.USAGE : ExitCode.FAILURE;
     }

@@ -9,6 +9,11 @@ import io.schemafence.acceptance.TestCluster;
 import io.schemafence.cli.InProcessCli;
 import io.schemafence.cli.config.Configuration;
 import io.schemafence.protocol.id.BackupId;
+import io.schemafence.repository.Repository;
+import io.schemafence.repository.RepositorySettings;
+import io.schemafence.repository.catalog.CatalogEvent;
+import io.schemafence.repository.catalog.Damage;
+import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.testkit.cluster.ServiceProcess;
 import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Polling;
@@ -20,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
 import java.util.Random;
 import java.util.regex.Pattern;
@@ -93,6 +99,14 @@ class OperatorIT {
         cluster.runJson("expire", id, "--yes");
         assertThat(cluster.runJson("list").findValuesAsText("id")).doesNotContain(id);
         assertThat(cluster.runJson("cleanup").path("status").asText()).isEqualTo("completed");
+        assertThat(cluster.runJson("expire", id, "--yes")
+                        .path("expired")
+                        .path(0)
+                        .asText())
+                .isEqualTo(id);
+        assertThat(cluster.runCli("expire", BackupId.generate().value(), "--yes")
+                        .exitCode())
+                .isEqualTo(1);
 
         assertThat(cluster.runCli("audit").stdout().replaceAll(" +", " "))
                 .containsSubsequence(
@@ -195,6 +209,27 @@ class OperatorIT {
         Polling.waitUntil(
                 "the backup ends",
                 () -> !client.sendGet("/api/v1/backups/" + id).body().contains("\"running\""));
+    }
+
+    @Test
+    void keepsReportingRecordedDamageUntilEverythingIsRead() {
+        BackupId id = BackupId.parse(takeBackup());
+        try (Repository repository =
+                Repository.openForWriting(RepositorySettings.forDirectory(cluster.getRepositoryDirectory()))) {
+            repository
+                    .getCatalog()
+                    .append(
+                            "test",
+                            new CatalogEvent.DamageFound(
+                                    id, new Damage(List.of(ObjectKeys.createBackupKey(id, "schema")), List.of())));
+        }
+        CommandResult presenceCheck = cluster.runCli("verify", id.value());
+        assertThat(presenceCheck.exitCode()).isEqualTo(1);
+        assertThat(presenceCheck.stdout()).contains("damaged");
+        assertThat(cluster.runJson("verify", id.value(), "--read-data")
+                        .path("status")
+                        .asText())
+                .isEqualTo("restorable");
     }
 
     @Test

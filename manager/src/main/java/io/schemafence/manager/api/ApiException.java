@@ -18,12 +18,11 @@ import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /** A failure as the API and the command line report it: an HTTP status, a stable code and a message. */
 public final class ApiException extends RuntimeException {
 
-    public static final String STORE_ERROR = "store_error";
+    public static final String INTERNAL_ERROR = "internal_error";
 
     private final int httpStatus;
     private final String reasonCode;
@@ -34,7 +33,7 @@ public final class ApiException extends RuntimeException {
         this.reasonCode = reasonCode;
     }
 
-    /** Classifies {@code failure}, and logs its stack trace if it is unexpected. */
+    /** Classifies {@code failure}. An unexpected one gets {@link #INTERNAL_ERROR}. */
     public static ApiException from(Throwable failure) {
         Throwable cause = failure.getCause();
         if (failure instanceof ApiException classified) {
@@ -57,14 +56,16 @@ public final class ApiException extends RuntimeException {
         } else if (failure instanceof EncryptionKeyException) {
             return new ApiException(500, "encryption_key_error", failure.getMessage());
         } else if (failure instanceof StoreException) {
-            return new ApiException(503, STORE_ERROR, failure.getMessage());
+            return new ApiException(503, "store_error", failure.getMessage());
+        } else if (failure instanceof InterruptedException) {
+            return new ApiException(503, "manager_stopping", "The manager is stopping");
         } else if (failure instanceof IllegalArgumentException) {
             return new ApiException(400, "invalid_request", failure.getMessage());
         } else if (failure instanceof IOException ioFailure) {
             return new ApiException(500, "io_error", describeIoFailure(ioFailure));
         }
-        LoggerFactory.getLogger(ApiException.class).error("Unexpected failure", failure);
-        return new ApiException(500, "internal_error", requireNonNullElse(failure.getMessage(), failure.toString()));
+
+        return new ApiException(500, INTERNAL_ERROR, requireNonNullElse(failure.getMessage(), failure.toString()));
     }
 
     /** Returns a message with the cause, which the exceptions of {@code java.nio.file} state only by their type. */

@@ -28,6 +28,7 @@ import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.slf4j.LoggerFactory;
 
 /**
  * A manager's HTTPS listener. Only the health checks and the web page's static files, which hold no data, are served
@@ -118,7 +119,7 @@ public final class ApiServer implements AutoCloseable {
         for (Route route : createRoutes()) {
             routes.addHttpHandler(route.method(), route.path(), context -> handleRequest(route, context));
         }
-        routes.exception(Exception.class, (failure, context) -> sendFailure(context, ApiException.from(failure)));
+        routes.exception(Exception.class, ApiServer::handleFailure);
         routes.exception(
                 HttpResponseException.class,
                 (failure, context) -> sendFailure(
@@ -152,6 +153,14 @@ public final class ApiServer implements AutoCloseable {
             }
         }
         sendResponse(context, route.handler().handleRequest(new ApiRequest(context, identity.name())));
+    }
+
+    private static void handleFailure(Exception failure, Context context) {
+        ApiException classified = ApiException.from(failure);
+        if (classified.getReasonCode().equals(ApiException.INTERNAL_ERROR)) {
+            LoggerFactory.getLogger(ApiServer.class).error("{} {} failed", context.method(), context.path(), failure);
+        }
+        sendFailure(context, classified);
     }
 
     private static void sendFailure(Context context, ApiException failure) {

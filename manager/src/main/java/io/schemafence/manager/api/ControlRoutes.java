@@ -6,6 +6,8 @@ import io.schemafence.manager.history.AuditLog;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogEvent;
+import io.schemafence.repository.catalog.CatalogRefusalException;
+import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.retention.Expiry;
 import io.schemafence.repository.retention.RetentionPolicy;
 import java.io.IOException;
@@ -61,11 +63,25 @@ final class ControlRoutes {
         Expiry expiry = new Expiry(catalog);
         if (body.ids() != null) {
             List<BackupId> ids = body.ids().stream().map(BackupId::parse).toList();
-            return new ExpiryResult(expiry.expireBackups(request.actor(), ids, body.dryRun()), body.dryRun());
+            try {
+                return new ExpiryResult(expiry.expireBackups(request.actor(), ids, body.dryRun()), body.dryRun());
+            } catch (CatalogRefusalException e) {
+                // A client repeats a request whose response it has lost.
+                if (body.dryRun() || !haveExpired(ids, catalog.read())) {
+                    throw e;
+                }
+                return new ExpiryResult(ids, false);
+            }
         }
         RetentionPolicy policy = manager.getSettings().retention();
         return new ExpiryResult(
                 policy == null ? List.of() : expiry.applyPolicy(request.actor(), policy, body.dryRun()), body.dryRun());
+    }
+
+    private static boolean haveExpired(List<BackupId> ids, CatalogState state) {
+        return ids.stream()
+                .allMatch(id -> state.expiredBackups().containsKey(id)
+                        || state.cleanup().removedBackups().contains(id));
     }
 
     private Map<String, Object> adoptRepository(ApiRequest request) throws InterruptedException {
