@@ -22,7 +22,7 @@ One real node with 4 JVM processors, so one capture thread. It had 1,000 MiB of 
 1,000 random bytes. The three variants ran at the same time on a shared 32-core machine with a load average of 20 to 50,
 so only large ratios mean anything. Each round wrote new rows and took one snapshot, with an `ALTER TABLE` starting 20 ms
 into it. Cells are the range over the rounds after the first. CPU is the whole node's, with compilation, garbage
-collection, compaction and the `ALTER`. The program is `CaptureBenchmark`.
+collection, compaction and the `ALTER`. `CaptureBenchmark` and the flush variants are in commit `b085d96`.
 
 1,000 changed tables, 10 MB in each round, 3 rounds:
 
@@ -51,7 +51,8 @@ obvious implementation is one read (`readOrdering`) around the whole scan. But m
 for reads, the latter on the metadata log's thread, so a slow disk would stop both. `MemtableGuard` ends the read around
 every disk operation and every 256 rows. On resuming it checks that the memtable is still in the table's view. If not,
 the scan is abandoned, and the rows come from the SSTable instead. `SnapshotIT` blocks a capture on a named pipe, and runs
-`CREATE`, `ALTER`, a flush, `TRUNCATE` and `DROP` meanwhile.
+`CREATE`, `ALTER`, a flush, `TRUNCATE` and `DROP` meanwhile. Resuming an iterator is safe because no memtable of
+6.0-alpha2 reuses memory before it is discarded. Check that again for each new Cassandra version.
 
 **One view.** An image is kept only if its memtable is in the same view as the pinned SSTables. Otherwise a flush and a
 compaction between the two steps could purge a tombstone whose shadowed rows are still in the image.

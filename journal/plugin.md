@@ -47,3 +47,10 @@ Cassandra's jar open.
 **Placement history comes from a log listener.** The alternative was to replay the local log from a metadata snapshot for
 each backup; the spike measured 250 ms to deserialize one at 9,000 tables. The listener converts placements only when
 they change, and keeps at most 8 MiB of them.
+
+## A suspected descriptor leak
+
+In the `many-tables` benchmark, the node's open descriptors rose from 9,251 to 13,800 at a constant 4,700 SSTables, which
+looked like unreleased references. It is Cassandra's behavior: a flushed SSTable holds two descriptors, and a compacted
+one three, because it opens `Index.db` twice. With 100 SSTables the count went from 200 to 300 after the first compaction
+and stayed there for three more rounds, both without the plugin and with a snapshot in each round.

@@ -30,7 +30,7 @@ its `SERIAL` read shows that a Paxos majority is alive.
 | --- | --- |
 | It can miss a change whose commit reached one replica only | The schema is captured at the maximum of the barrier's and all snapshots' epochs |
 | During a CMS reconfiguration, `QUORUM` is sized from a replication factor that the members do not match yet | The barrier fails if the local metadata shows a reconfiguration. A lagging node may not know of one, so the captured metadata reports it too |
-| The range read can choose an unresponsive member and wait 10 s | The plugin makes one attempt, and the manager repeats it through other nodes |
+| The range read can choose an unresponsive member and wait 10 s | The read goes to every member and uses the first majority. See [barrier-hedging.md](barrier-hedging.md) |
 | After an upgrade from 5.0 there is no log | An epoch below 1 fails with the name of the command that creates it |
 
 Waiting for the local node to reach the barrier's epoch polls every 2 ms, and asks a live CMS member for the log after

@@ -13,7 +13,7 @@ import io.schemafence.plugin.node.PluginDirectory;
 import io.schemafence.plugin.node.PluginThreads;
 import io.schemafence.plugin.restore.StagingHandlers;
 import io.schemafence.plugin.schema.SchemaConverter;
-import io.schemafence.plugin.snapshot.Snapshots;
+import io.schemafence.plugin.snapshot.SnapshotHandlers;
 import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.MethodTable;
 import io.schemafence.protocol.plugin.PluginBuild;
@@ -91,7 +91,7 @@ public final class Plugin implements AutoCloseable {
         SchemaConverter converter = new SchemaConverter();
         PlacementLog placements = PlacementLog.start();
         resources.push(placements);
-        Snapshots snapshots = Snapshots.start(instanceId, spoolDirectory, converter);
+        SnapshotHandlers snapshots = new SnapshotHandlers(instanceId, spoolDirectory, converter);
         resources.push(snapshots);
 
         resources.push(BulkEntryRecorder.start());

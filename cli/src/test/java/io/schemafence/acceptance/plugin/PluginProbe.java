@@ -3,6 +3,7 @@ package io.schemafence.acceptance.plugin;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
+import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.CreateSnapshotRequest;
 import io.schemafence.protocol.plugin.NodeState;
@@ -28,7 +29,7 @@ record PluginProbe(PluginClient client) {
 
     static CreateSnapshotRequest.Builder describeSnapshot(String include) {
         return CreateSnapshotRequest.newBuilder()
-                .setAttemptId(UUID.randomUUID().toString())
+                .setAttemptId(AttemptId.generate().value())
                 .addIncludes(include)
                 .setLeaseMillis(Polling.TIMEOUT.toMillis());
     }
@@ -78,7 +79,7 @@ record PluginProbe(PluginClient client) {
         }
 
         List<PinnedEntry> describeEntries() {
-            return Lists.partition(pinned.getHandlesList(), PluginMethods.MAXIMUM_DESCRIBED_ENTRIES).stream()
+            return Lists.partition(pinned.getHandlesList(), PluginMethods.MAX_DESCRIBED_ENTRIES).stream()
                     .map(handles -> SnapshotEntriesRequest.newBuilder()
                             .setAttemptId(attemptId)
                             .addAllHandles(handles)

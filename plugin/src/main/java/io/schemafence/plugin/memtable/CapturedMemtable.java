@@ -23,17 +23,17 @@ record CapturedMemtable(
     /** Each image costs a restore one merge input. A larger memtable, which costs more to store again, may have more. */
     private static final int BASE_IMAGE_LIMIT = 24;
 
-    private static final int MAXIMUM_IMAGE_LIMIT = 128;
+    private static final int MAX_IMAGE_LIMIT = 128;
     private static final long BYTES_PER_EXTRA_IMAGE = 16 << 10;
     /** Below this, another image's header and manifest entry outweigh the rows that it omits. */
-    private static final long MINIMUM_INCREMENTAL_BYTES = 1024;
+    private static final long MIN_INCREMENTAL_BYTES = 1024;
 
     /** Returns whether the next capture should add an image of the changed rows instead of replacing all images. */
     boolean isWorthExtending() {
         long imageBytes =
                 images.stream().mapToLong(image -> image.region().getLength()).sum();
-        long imageLimit = Math.min(MAXIMUM_IMAGE_LIMIT, BASE_IMAGE_LIMIT + contentBytes / BYTES_PER_EXTRA_IMAGE);
-        return images.size() < imageLimit && contentBytes >= MINIMUM_INCREMENTAL_BYTES && imageBytes < 2 * contentBytes;
+        long imageLimit = Math.min(MAX_IMAGE_LIMIT, BASE_IMAGE_LIMIT + contentBytes / BYTES_PER_EXTRA_IMAGE);
+        return images.size() < imageLimit && contentBytes >= MIN_INCREMENTAL_BYTES && imageBytes < 2 * contentBytes;
     }
 
     Stream<SpoolRegion> streamRegions() {

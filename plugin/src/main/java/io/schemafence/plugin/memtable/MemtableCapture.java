@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MemtableCapture {
     /** Bounds the heap that descriptions take. Above it, a changed memtable is reduced to one image. */
-    private static final int MAXIMUM_IMAGE_COUNT = 40_000;
+    private static final int MAX_IMAGE_COUNT = 40_000;
 
     private final Map<Long, CapturedMemtable> capturesByMemtableId = new ConcurrentHashMap<>();
     private final AtomicInteger imageCount = new AtomicInteger();
@@ -63,7 +63,7 @@ public final class MemtableCapture {
             CaptureOutput output,
             Runnable cancellationCheck)
             throws IOException {
-        boolean extend = previous != null && previous.isWorthExtending() && imageCount.get() < MAXIMUM_IMAGE_COUNT;
+        boolean extend = previous != null && previous.isWorthExtending() && imageCount.get() < MAX_IMAGE_COUNT;
         CapturedMemtable capture;
         try (MemtableGuard guard = new MemtableGuard(store, memtable, cancellationCheck)) {
             guard.acquire();

@@ -18,7 +18,7 @@ final class RowHashes {
     private static final int PAIR_BYTES = 2 * Long.BYTES;
     private static final int BUFFER_BYTES = 4096 * PAIR_BYTES;
     /** The further rows of a partition always count as changed. */
-    private static final int MAXIMUM_HASHES_PER_TOKEN = 1 << 17;
+    private static final int MAX_HASHES_PER_TOKEN = 1 << 17;
 
     private final @Nullable SpoolRegion region;
     private final DiskAccess disk;
@@ -46,7 +46,7 @@ final class RowHashes {
         while (fillBuffer() && buffer.getLong(buffer.position()) <= token) {
             boolean matches = buffer.getLong() == token;
             long hash = buffer.getLong();
-            if (matches && hashCount < MAXIMUM_HASHES_PER_TOKEN) {
+            if (matches && hashCount < MAX_HASHES_PER_TOKEN) {
                 if (hashCount == hashes.length) {
                     hashes = Arrays.copyOf(hashes, 2 * hashCount);
                 }

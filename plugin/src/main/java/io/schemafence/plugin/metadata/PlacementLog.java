@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows the local metadata log and keeps the recent changes of placements and Accord tables. Thread-safe. */
 public final class PlacementLog implements ChangeListener, AutoCloseable {
-    private static final long MAXIMUM_RETAINED_BYTES = 8 << 20;
+    private static final long MAX_RETAINED_BYTES = 8 << 20;
     private static final int BYTES_PER_NAME = 64;
 
     private final PlacementConverter converter = new PlacementConverter();
@@ -103,7 +103,7 @@ public final class PlacementLog implements ChangeListener, AutoCloseable {
     private void removeOldStates() {
         long retainedBytes =
                 states.values().stream().mapToLong(State::estimateBytes).sum();
-        while (states.size() > 1 && retainedBytes > MAXIMUM_RETAINED_BYTES) {
+        while (states.size() > 1 && retainedBytes > MAX_RETAINED_BYTES) {
             retainedBytes -= states.pollFirstEntry().getValue().estimateBytes();
         }
     }

@@ -20,9 +20,8 @@ import org.apache.cassandra.schema.TableMetadata;
 
 /** Pins the tables of one snapshot at a time, on at most a quarter of the node's processors. Thread-safe. */
 final class CaptureWorkers implements AutoCloseable {
-    private static final int THREAD_COUNT = TablePinner.FLUSH_THREAD_COUNT > 0
-            ? TablePinner.FLUSH_THREAD_COUNT
-            : Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
+    private static final int THREAD_COUNT =
+            Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
 
     private final ExecutorService executor =
             Executors.newFixedThreadPool(THREAD_COUNT, PluginThreads.createFactory("capture"));

@@ -2,12 +2,13 @@ package io.schemafence.plugin.snapshot;
 
 import io.schemafence.plugin.memtable.CaptureOutput;
 import io.schemafence.plugin.memtable.MemtableCapture;
-import io.schemafence.plugin.memtable.MemtableFlush;
 import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.PluginException;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.TimeoutException;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.Keyspace;
 import org.apache.cassandra.db.lifecycle.View;
@@ -20,13 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds one table's memtables, SSTables and definition to a snapshot. */
 final class TablePinner {
-    /**
-     * If positive, this many tables are flushed at a time instead of being captured in place, so that a backup holds
-     * only SSTables. It is slower and delays schema changes: set it only to repeat the comparison in
-     * journal/memtable-capture.md.
-     */
-    static final int FLUSH_THREAD_COUNT = Integer.getInteger("schemafence.flush_thread_count", 0);
-
     private final MemtableCapture memtables;
     private final SstablePinner sstables;
 
@@ -85,13 +79,9 @@ final class TablePinner {
 
     /** Memtables come first, because rows move from them to SSTables and never back. */
     private void pinData(Snapshot snapshot, ColumnFamilyStore store, CaptureOutput output, List<Pin> pins)
-            throws Exception {
-        if (FLUSH_THREAD_COUNT > 0) {
-            MemtableFlush.flushTable(store);
-        } else {
-            memtables.captureTable(
-                    store, output, snapshot::checkActive, image -> pins.add(new ImagePin(store.metadata.id, image)));
-        }
+            throws IOException, TimeoutException {
+        memtables.captureTable(
+                store, output, snapshot::checkActive, image -> pins.add(new ImagePin(store.metadata.id, image)));
         View view = sstables.pinTable(store, pins);
         // After a flush, a compaction can purge a tombstone that shadows rows of the image.
         for (Iterator<Pin> iterator = pins.iterator(); iterator.hasNext(); ) {

@@ -9,7 +9,7 @@ import com.google.protobuf.Empty;
  */
 public final class PluginMethods {
     /** Bounds the memory that one {@link #DESCRIBE_ENTRIES} call takes in the node. */
-    public static final int MAXIMUM_DESCRIBED_ENTRIES = 2048;
+    public static final int MAX_DESCRIBED_ENTRIES = 2048;
 
     public static final PluginMethod<Empty, PluginInfo> GET_INFO =
             new PluginMethod<>("GetInfo", Empty.parser(), PluginInfo.parser());

@@ -28,10 +28,10 @@ import java.util.function.BiConsumer;
  * reaches the thread's uncaught exception handler, which in Cassandra can stop the node.
  */
 public final class PluginServer implements AutoCloseable {
-    static final int MAXIMUM_REQUEST_BYTES = 16 << 20;
+    static final int MAX_REQUEST_BYTES = 16 << 20;
 
-    private static final int MAXIMUM_HEADER_BYTES = 1024;
-    private static final int MAXIMUM_CONCURRENT_CALLS = 32;
+    private static final int MAX_HEADER_BYTES = 1024;
+    private static final int MAX_CONCURRENT_CALLS = 32;
     private static final int BACKLOG = 256;
     private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration ACCEPT_RETRY_DELAY = Duration.ofSeconds(1);
@@ -42,7 +42,7 @@ public final class PluginServer implements AutoCloseable {
     private final MethodTable methods;
     private final ExecutorService executor;
     private final BiConsumer<String, Throwable> errorLog;
-    private final Semaphore callPermits = new Semaphore(MAXIMUM_CONCURRENT_CALLS);
+    private final Semaphore callPermits = new Semaphore(MAX_CONCURRENT_CALLS);
 
     private PluginServer(
             ServerSocketChannel listener,
@@ -130,9 +130,9 @@ public final class PluginServer implements AutoCloseable {
     private MessageLite[] computeReply(MessageChannel channel) throws IOException {
         try {
             channel.startTimeout(REQUEST_TIMEOUT);
-            String methodName = CallHeader.parseFrom(channel.readBytes(MAXIMUM_HEADER_BYTES))
-                    .getMethod();
-            byte[] request = channel.readBytes(MAXIMUM_REQUEST_BYTES);
+            String methodName =
+                    CallHeader.parseFrom(channel.readBytes(MAX_HEADER_BYTES)).getMethod();
+            byte[] request = channel.readBytes(MAX_REQUEST_BYTES);
             channel.cancelTimeout();
             return new MessageLite[] {OK, invokeHandler(methodName, request)};
         } catch (PluginException e) {

@@ -48,7 +48,7 @@ class PluginServerTest {
     @Test
     void transfersMessagesUpToLimitAndRefusesLargerOnes() {
         Random random = new Random(1);
-        for (int size : List.of(0, 1, 127, 128, 16 << 10, PluginServer.MAXIMUM_REQUEST_BYTES - 8)) {
+        for (int size : List.of(0, 1, 127, 128, 16 << 10, PluginServer.MAX_REQUEST_BYTES - 8)) {
             byte[] bytes = new byte[size];
             random.nextBytes(bytes);
             assertThat(client.call(METHOD, BytesValue.of(ByteString.copyFrom(bytes)))
@@ -56,7 +56,7 @@ class PluginServerTest {
                             .toByteArray())
                     .isEqualTo(bytes);
         }
-        BytesValue oversized = BytesValue.of(ByteString.copyFrom(new byte[PluginServer.MAXIMUM_REQUEST_BYTES]));
+        BytesValue oversized = BytesValue.of(ByteString.copyFrom(new byte[PluginServer.MAX_REQUEST_BYTES]));
         assertFailure(() -> client.call(METHOD, oversized), CallStatus.Code.RESOURCE_EXHAUSTED, "limit");
     }
 

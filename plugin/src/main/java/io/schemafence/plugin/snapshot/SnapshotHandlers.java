@@ -1,0 +1,117 @@
+package io.schemafence.plugin.snapshot;
+
+import com.google.protobuf.Empty;
+import io.schemafence.plugin.memtable.MemtableCapture;
+import io.schemafence.plugin.schema.SchemaConverter;
+import io.schemafence.plugin.spool.Spool;
+import io.schemafence.protocol.id.AttemptId;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.plugin.CreateSnapshotRequest;
+import io.schemafence.protocol.plugin.MethodTable;
+import io.schemafence.protocol.plugin.PinnedDefinitions;
+import io.schemafence.protocol.plugin.PinnedDefinitionsRequest;
+import io.schemafence.protocol.plugin.PinnedEntries;
+import io.schemafence.protocol.plugin.PinnedSnapshot;
+import io.schemafence.protocol.plugin.PluginMethods;
+import io.schemafence.protocol.plugin.SnapshotEntriesRequest;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+
+/** Serves the snapshot calls. */
+public final class SnapshotHandlers implements AutoCloseable {
+    private final String instanceId;
+    private final SchemaConverter converter;
+    private final SnapshotProcedure procedure;
+    private final RawSchemaDump rawSchema;
+    private final Snapshots snapshots;
+
+    public SnapshotHandlers(String instanceId, Path spoolDirectory, SchemaConverter converter) {
+        this.instanceId = instanceId;
+        this.converter = converter;
+        LongSupplier handles = new AtomicLong()::incrementAndGet;
+        SstablePinner sstables = new SstablePinner(handles);
+        CaptureWorkers workers = new CaptureWorkers(new MemtableCapture(new Spool(spoolDirectory), handles), sstables);
+        procedure = new SnapshotProcedure(workers, converter);
+        rawSchema = new RawSchemaDump(sstables, converter, spoolDirectory);
+        snapshots = Snapshots.start(workers);
+    }
+
+    public void register(MethodTable methods) {
+        methods.register(PluginMethods.CREATE_SNAPSHOT, this::createSnapshot);
+        methods.register(PluginMethods.DESCRIBE_ENTRIES, this::describeEntries);
+        methods.register(PluginMethods.GET_DEFINITIONS, this::getDefinitions);
+        methods.register(
+                PluginMethods.DUMP_RAW_SCHEMA,
+                request -> rawSchema.dumpSchema(snapshots.renewSnapshot(new AttemptId(request.getAttemptId()))));
+        methods.register(PluginMethods.RELEASE_ENTRIES, request -> {
+            request.getHandlesList()
+                    .forEach(snapshots.renewSnapshot(new AttemptId(request.getAttemptId()))::releaseEntry);
+            return Empty.getDefaultInstance();
+        });
+        methods.register(PluginMethods.RENEW_SNAPSHOT, request -> {
+            snapshots.renewSnapshot(new AttemptId(request.getAttemptId()));
+            return Empty.getDefaultInstance();
+        });
+        methods.register(PluginMethods.END_SNAPSHOT, request -> {
+            snapshots.endSnapshot(new AttemptId(request.getAttemptId()));
+            return Empty.getDefaultInstance();
+        });
+    }
+
+    private PinnedSnapshot createSnapshot(CreateSnapshotRequest request) {
+        if (request.getLeaseMillis() <= 0) {
+            throw new IllegalArgumentException("lease_millis must be positive, but is " + request.getLeaseMillis());
+        }
+        Snapshot candidate = new Snapshot(request);
+        Snapshot snapshot = snapshots.addIfAbsent(new AttemptId(request.getAttemptId()), candidate);
+        if (snapshot == candidate) {
+            fillSnapshot(snapshot);
+        }
+        PinnedSnapshot result = snapshot.getResult().join();
+        snapshot.checkActive();
+        snapshot.renewLease();
+        return result;
+    }
+
+    private void fillSnapshot(Snapshot snapshot) {
+        try {
+            snapshot.checkActive();
+            PinnedSnapshot result =
+                    procedure.pinTables(snapshot).setInstanceId(instanceId).build();
+            snapshot.renewLease();
+            snapshot.getResult().complete(result);
+        } catch (RuntimeException | Error e) {
+            snapshot.fail(e);
+        }
+    }
+
+    private PinnedEntries describeEntries(SnapshotEntriesRequest request) {
+        if (request.getHandlesCount() > PluginMethods.MAX_DESCRIBED_ENTRIES) {
+            throw new IllegalArgumentException("%d handles exceed the limit of %d"
+                    .formatted(request.getHandlesCount(), PluginMethods.MAX_DESCRIBED_ENTRIES));
+        }
+        Snapshot snapshot = snapshots.renewSnapshot(new AttemptId(request.getAttemptId()));
+        return PinnedEntries.newBuilder()
+                .addAllEntries(request.getHandlesList().stream()
+                        .map(snapshot::describeEntry)
+                        .toList())
+                .build();
+    }
+
+    private PinnedDefinitions getDefinitions(PinnedDefinitionsRequest request) {
+        Snapshot snapshot = snapshots.renewSnapshot(new AttemptId(request.getAttemptId()));
+        return PinnedDefinitions.newBuilder()
+                .addAllTables(request.getTableIdsList().stream()
+                        .map(tableId -> snapshot.getDefinition(
+                                TableId.fromBytes(tableId).value()))
+                        .map(pinned -> converter.convertStandaloneTable(pinned.keyspace(), pinned.table()))
+                        .toList())
+                .build();
+    }
+
+    @Override
+    public void close() {
+        snapshots.close();
+    }
+}
