@@ -125,10 +125,7 @@ public final class Manager implements AutoCloseable {
     }
 
     private void startBackgroundTasks() {
-        backgroundTasks.add(BackgroundTask.start("heartbeats", () -> {
-            liveness.sendHeartbeat(runner.hasRunningOperations());
-            return OperationRunner.POLL_INTERVAL;
-        }));
+        backgroundTasks.add(BackgroundTask.start("heartbeats", this::updateHeartbeat));
         backgroundTasks.add(BackgroundTask.start("leases", () -> {
             runner.pollLeases();
             return OperationRunner.POLL_INTERVAL;
@@ -154,6 +151,21 @@ public final class Manager implements AutoCloseable {
             backgroundTasks.add(BackgroundTask.start("schedules", scheduler::startDueBackups));
             backgroundTasks.add(BackgroundTask.start("maintenance", maintenance::runDueMaintenance));
         }
+    }
+
+    /** A manager writes nothing to another cluster's repository unless it holds a restore's lease there. */
+    private Duration updateHeartbeat() {
+        Catalog catalog = repository.getCatalog();
+        CatalogState state = catalog.getCachedState().owner() == null ? catalog.read() : catalog.getCachedState();
+        boolean holdsLease = runner.hasRunningOperations()
+                && state.leases().values().stream()
+                        .anyMatch(lease -> lease.managerId().equals(runner.getManagerId()));
+        if (holdsLease || cluster.ownsRepository(state)) {
+            liveness.sendHeartbeat(holdsLease);
+        } else {
+            liveness.unregisterManager();
+        }
+        return OperationRunner.POLL_INTERVAL;
     }
 
     private static ExecutorService createThreadPool(String nameFormat, int threadCount) {

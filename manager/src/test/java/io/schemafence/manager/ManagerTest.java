@@ -1,6 +1,8 @@
 package io.schemafence.manager;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.grpc.Server;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
@@ -9,6 +11,8 @@ import io.schemafence.manager.backup.BackupService;
 import io.schemafence.manager.backup.BackupSettings;
 import io.schemafence.manager.certificate.CertificateAuthority;
 import io.schemafence.manager.cluster.AgentConnectionSettings;
+import io.schemafence.manager.operation.OperationRunner;
+import io.schemafence.manager.status.SystemStatus;
 import io.schemafence.protocol.plugin.CaptureSchemaResponse;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.selection.TableSelection;
@@ -17,9 +21,12 @@ import io.schemafence.repository.Repository;
 import io.schemafence.repository.RepositorySettings;
 import io.schemafence.repository.backup.BackupView;
 import io.schemafence.repository.catalog.BackupStatus;
+import io.schemafence.repository.catalog.CatalogEvent;
+import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.Coverage;
 import io.schemafence.repository.store.MemoryObjectStore;
 import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.StoredObject;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -82,6 +89,26 @@ class ManagerTest {
         BackupView backup = runBackup(TableSelection.ALL);
         assertThat(backup.status()).isEqualTo(BackupStatus.FAILED);
         assertThat(backup.reason()).contains("same repository");
+    }
+
+    @Test
+    void writesNothingToTheRepositoryOfAnotherCluster() throws IOException, InterruptedException {
+        try (Repository repository = Repository.openForWriting(getRepositorySettings())) {
+            repository
+                    .getCatalog()
+                    .append("test", new CatalogEvent.RepositoryAdopted(new ClusterIdentity("other", List.of("node"))));
+            List<StoredObject> expectedObjects = repository.getStore().list("").toList();
+            startManager(repository.getStore());
+
+            assertThatThrownBy(() -> runBackup(TableSelection.ALL)).hasMessageContaining("repository adopt");
+            assertThat(manager.getStatusService().getStatus().problems())
+                    .map(SystemStatus.Problem::code)
+                    .contains("foreign_repository");
+            await().during(OperationRunner.POLL_INTERVAL.multipliedBy(2))
+                    .atMost(Duration.ofMinutes(1))
+                    .untilAsserted(() -> assertThat(repository.getStore().list(""))
+                            .containsExactlyInAnyOrderElementsOf(expectedObjects));
+        }
     }
 
     private BackupView runBackup(TableSelection selection) throws InterruptedException {

@@ -8,6 +8,7 @@ import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.NodeStateRequest;
+import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ClusterIdentity;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -185,6 +186,11 @@ public final class Cluster {
         return createIdentity(
                 contact.getClusterName(),
                 Stream.concat(Stream.of(contact), unknownNodes).toList());
+    }
+
+    /** Returns, without a call, whether a repository is new or belongs to the nodes that this manager has last seen. */
+    public boolean ownsRepository(CatalogState state) {
+        return state.acceptsCluster(createIdentity("", List.copyOf(lastStates.values())));
     }
 
     /** A node that is joining or has left has an outdated view, and a former member's address may serve another cluster. */

@@ -56,6 +56,7 @@ public final class ManagerLiveness {
         try {
             if (registered) {
                 heartbeats.removeSender(managerId);
+                registered = false;
             }
         } catch (StoreException e) {
             LOGGER.warn("Cannot remove the heartbeat of manager {}: {}", managerId, e.getMessage());

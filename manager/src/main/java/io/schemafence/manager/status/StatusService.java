@@ -75,12 +75,15 @@ public final class StatusService {
         try {
             state = Optional.of(repository.getCatalog().read());
             managers = liveness.listManagers();
-            repository.checkWritable();
+
         } catch (StoreException e) {
             problems.addRepositoryFailure(e);
         }
         CatalogState knownState = state.orElseGet(repository.getCatalog()::getCachedState);
         Optional<ClusterView> view = inspectCluster(knownState, problems);
+        if (state.filter(cluster::ownsRepository).isPresent()) {
+            checkWritable(problems);
+        }
         List<NodeStatus> nodes = view.map(ClusterView::nodes).orElse(List.of()).stream()
                 .map(node -> describeNode(node, knownState))
                 .toList();
@@ -101,6 +104,14 @@ public final class StatusService {
                 managers,
                 describeRepository(state.isPresent(), knownState, now),
                 describeSchedules(knownState, now));
+    }
+
+    private void checkWritable(StatusProblems problems) {
+        try {
+            repository.checkWritable();
+        } catch (StoreException e) {
+            problems.addRepositoryFailure(e);
+        }
     }
 
     private Optional<ClusterView> inspectCluster(CatalogState state, StatusProblems problems)
