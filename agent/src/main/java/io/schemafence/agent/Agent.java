@@ -21,7 +21,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,8 +34,6 @@ public final class Agent implements AutoCloseable {
 
     /** Closed in reverse order of creation. */
     private final Closer resources = Closer.create();
-
-    private final CountDownLatch closed = new CountDownLatch(1);
 
     private Agent() {}
 
@@ -56,19 +53,12 @@ public final class Agent implements AutoCloseable {
         }
     }
 
-    /** Blocks until {@link #close} has been called. */
-    public void awaitTermination() throws InterruptedException {
-        closed.await();
-    }
-
     @Override
     public void close() {
         try {
             resources.close();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
-        } finally {
-            closed.countDown();
         }
     }
 

@@ -55,7 +55,7 @@ final class AttemptFinisher {
             absentTableIds.forEach(id -> addMismatch(
                     manifest,
                     id,
-                    "The schema at epoch " + schema.getEpoch() + " lacks a table of the snapshot at epoch "
+                    "the schema at epoch " + schema.getEpoch() + " lacks a table of the snapshot at epoch "
                             + manifest.getSnapshotEpoch()));
         } else if (!absentTableIds.isEmpty()) {
             for (StandaloneTable dropped : snapshots.getDefinitions(attempt.getId(), absentTableIds)) {

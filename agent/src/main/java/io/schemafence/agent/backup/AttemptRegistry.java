@@ -1,6 +1,7 @@
 package io.schemafence.agent.backup;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import com.google.common.collect.EvictingQueue;
 import io.grpc.Status;
 import io.schemafence.protocol.agent.StartAttemptRequest;
@@ -26,11 +27,13 @@ final class AttemptRegistry {
     private static final int MAX_ENDED_IDS = 256;
 
     private final AttemptContext context;
+    private final Ticker ticker;
     private final Map<BackupId, CurrentAttempt> attempts = new HashMap<>();
     private final Queue<BackupId> endedBackups = EvictingQueue.create(MAX_ENDED_IDS);
     private final Queue<AttemptId> supersededAttempts = EvictingQueue.create(MAX_ENDED_IDS);
 
-    AttemptRegistry(AttemptContext context) {
+    AttemptRegistry(AttemptContext context, Ticker ticker) {
+        this.ticker = ticker;
         this.context = context;
     }
 
@@ -70,7 +73,7 @@ final class AttemptRegistry {
                             .withDescription("attempt " + attempt.getId() + " superseded it")
                             .asRuntimeException());
         }
-        attempts.put(backupId, new CurrentAttempt(attempt, request.getGeneration(), Stopwatch.createStarted()));
+        attempts.put(backupId, new CurrentAttempt(attempt, request.getGeneration(), Stopwatch.createStarted(ticker)));
         attempt.start();
         return attempt;
     }

@@ -1,5 +1,6 @@
 package io.schemafence.agent.backup;
 
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.Empty;
@@ -44,9 +45,12 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Implements the backup calls of agent.proto. */
 public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeBackupService.class);
     private static final Duration SUPERVISION_INTERVAL = Duration.ofSeconds(1);
     private static final Duration DEFAULT_CALL_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
@@ -78,7 +82,8 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
         SnapshotClient snapshots = new SnapshotClient(plugin, minFreeBytes);
         Uploader uploader = new Uploader(store, cacheDirectory, executor);
         attempts = new AttemptRegistry(
-                new AttemptContext(snapshots, uploader, governor, executor, new AtomicReference<>()));
+                new AttemptContext(snapshots, uploader, governor, executor, new AtomicReference<>()),
+                Ticker.systemTicker());
         finisher = new AttemptFinisher(store, snapshots);
         scheduleTask(attempts::superviseAttempts, SUPERVISION_INTERVAL);
         scheduleTask(governor::sampleIfDue, RateGovernor.UPLOAD_SAMPLE_INTERVAL);
@@ -172,7 +177,14 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
     }
 
     private void scheduleTask(Runnable task, Duration interval) {
-        var unused = timer.scheduleWithFixedDelay(task, 0, interval.toMillis(), TimeUnit.MILLISECONDS);
+        Runnable guardedTask = () -> {
+            try {
+                task.run();
+            } catch (RuntimeException e) { // The executor would otherwise cancel every later run.
+                LOG.error("A periodic task failed", e);
+            }
+        };
+        var unused = timer.scheduleWithFixedDelay(guardedTask, 0, interval.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     private static ThreadFactory createThreadFactory(String nameFormat) {

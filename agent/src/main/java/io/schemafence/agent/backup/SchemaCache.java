@@ -37,17 +37,13 @@ final class SchemaCache {
     }
 
     /** Returns each way in which {@code tables} fail to describe {@code headers}. */
-    @SuppressWarnings("ReferenceEquality")
     List<TableFinding> findMismatches(List<TableHeader> headers, Map<TableId, TableDefinition> tables) {
         List<TableFinding> findings = new ArrayList<>();
         IdentityHashMap<TableHeader, TableDefinition> passed = new IdentityHashMap<>(headers.size());
         for (TableHeader header : headers) {
             TableDefinition table = tables.get(header.tableId());
-            List<String> details = table == null
-                    ? List.of("The schema lacks a table that has files")
-                    : previouslyPassed.get(header) == table
-                            ? List.of()
-                            : HeaderCheck.findMismatches(header.header(), table);
+            List<String> details =
+                    table == null ? List.of("the schema lacks a table that has files") : checkHeader(header, table);
             if (details.isEmpty()) {
                 passed.put(header, table);
             }
@@ -58,5 +54,10 @@ final class SchemaCache {
         }
         previouslyPassed = passed;
         return findings;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private List<String> checkHeader(TableHeader header, TableDefinition table) {
+        return previouslyPassed.get(header) == table ? List.of() : HeaderCheck.findMismatches(header.header(), table);
     }
 }

@@ -2,6 +2,7 @@ package io.schemafence.agent.upload;
 
 import io.schemafence.agent.rate.Throttle;
 import io.schemafence.agent.reuse.ReuseScope;
+import io.schemafence.agent.source.SourceEntry;
 import io.schemafence.agent.source.SourceFile;
 import io.schemafence.agent.source.SourceReader;
 import io.schemafence.protocol.format.DataEntry;
@@ -37,7 +38,7 @@ final class EntryUploader {
         void acceptEntry(DataEntry entry);
 
         /** Data.db does not match Cassandra's digest. */
-        void rejectEntry(TableFinding finding);
+        void rejectEntry(SourceEntry entry, TableFinding finding);
 
         /** A file changed while it was read. The entry stays pinned, and {@code completedFiles} holds its other files. */
         void retryEntry(long handle, DataEntry completedFiles);
@@ -129,10 +130,12 @@ final class EntryUploader {
         }
         pending.findChecksumMismatch()
                 .ifPresentOrElse(
-                        detail -> listener.rejectEntry(TableFinding.newBuilder()
-                                .setTableId(entry.getTableId())
-                                .setDetail(detail)
-                                .build()),
+                        detail -> listener.rejectEntry(
+                                pending.getSource(),
+                                TableFinding.newBuilder()
+                                        .setTableId(entry.getTableId())
+                                        .setDetail(detail)
+                                        .build()),
                         () -> listener.acceptEntry(entry));
         pending.getPin().removeReference(releasedHandles);
     }

@@ -26,9 +26,12 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Stores the changes of one snapshot, and the segments that describe them. */
 final class SnapshotUpload implements EntryUploader.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(SnapshotUpload.class);
     private static final int MAX_READ_ROUNDS = 5;
 
     private final UploadResources resources;
@@ -127,6 +130,13 @@ final class SnapshotUpload implements EntryUploader.Listener {
                 .ifPresent(position -> positions.put(entry.handle(), position)));
         Map<StoredEntry, DataEntry> predecessors = resources.segmentCache().readEntries(positions.values());
         for (SourceEntry entry : entries) {
+            Optional<TableFinding> knownFailure = resources.checksumFailures().findConfirmedFailure(entry);
+            if (knownFailure.isPresent() && !retriedEntries.containsKey(entry.handle())) {
+                rejectEntry(entry, knownFailure.get());
+                releaseEntries(List.of(entry.handle()));
+                counters.pendingBytes().addAndGet(-entry.getSize());
+                continue;
+            }
             Optional<StoredEntry> position = Optional.ofNullable(positions.get(entry.handle()));
             Map<FilePosition, Extent> extents = new HashMap<>();
             position.map(predecessors::get).ifPresent(predecessor -> collectExtents(predecessor, extents));
@@ -165,7 +175,9 @@ final class SnapshotUpload implements EntryUploader.Listener {
     }
 
     @Override
-    public void rejectEntry(TableFinding finding) {
+    public void rejectEntry(SourceEntry entry, TableFinding finding) {
+        LOG.error("Backup {}: {}", scope.backupId(), finding.getDetail());
+        resources.checksumFailures().recordFailure(entry, finding);
         corruptSstables.add(finding);
     }
 

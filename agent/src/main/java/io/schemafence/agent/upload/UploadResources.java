@@ -11,4 +11,5 @@ record UploadResources(
         SegmentCache segmentCache,
         ReuseIndexLoader reuseIndexLoader,
         PagePool pagePool,
+        ChecksumFailures checksumFailures,
         BlockingDeque<ExtentEncoder> encoders) {}

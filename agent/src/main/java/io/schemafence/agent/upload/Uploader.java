@@ -35,8 +35,13 @@ public final class Uploader {
                 store, segmentCache, new LocalCache(cacheDirectory.resolve("pack-indexes")), executor);
         List<ExtentEncoder> encoders =
                 Stream.generate(ExtentEncoder::new).limit(WORKER_COUNT).toList();
-        resources =
-                new UploadResources(store, segmentCache, loader, new PagePool(), new LinkedBlockingDeque<>(encoders));
+        resources = new UploadResources(
+                store,
+                segmentCache,
+                loader,
+                new PagePool(),
+                new ChecksumFailures(),
+                new LinkedBlockingDeque<>(encoders));
     }
 
     /** Reads what the repository holds. This needs no snapshot, so it can run while one is taken. */

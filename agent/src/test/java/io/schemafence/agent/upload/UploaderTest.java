@@ -165,6 +165,9 @@ class UploaderTest {
             assertThat(finding.getDetail()).contains("corrupt-Data.db");
         });
         assertThat(fixture.backUp().manifest().getCorruptSstablesList()).hasSize(1);
+        Backup third = fixture.backUp();
+        assertThat(third.manifest().getCorruptSstablesList()).hasSize(1);
+        assertThat(third.readBytes()).isZero();
         node.removeSstable("corrupt");
         fixture.assertRestoresNode(backup);
     }

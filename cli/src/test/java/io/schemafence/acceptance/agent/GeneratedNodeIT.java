@@ -92,9 +92,9 @@ class GeneratedNodeIT {
         agent = cluster.getAgent(1);
         // The launcher's limits, under which a memory leak or an unbounded structure ends the process.
         agent.addJvmFlags(
-                "-Xmx200m",
+                "-Xmx180m",
                 "-Xms32m",
-                "-Xmn24m",
+                "-Xmn20m",
                 "-XX:+UseSerialGC",
                 "-XX:MaxDirectMemorySize=64m",
                 "-XX:CICompilerCount=2",

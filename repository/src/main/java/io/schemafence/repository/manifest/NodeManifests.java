@@ -8,7 +8,6 @@ import io.schemafence.repository.pack.Blobs;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoreException;
-import java.util.stream.Stream;
 
 /** Writes and reads the top level of node manifests. {@link NodeManifestReader} reads their entries. */
 public final class NodeManifests {
@@ -38,10 +37,5 @@ public final class NodeManifests {
                     + manifest.getFormatVersion() + ", but this release reads version " + FORMAT_VERSION);
         }
         return manifest;
-    }
-
-    /** Returns the key of every pack and segment that {@code manifest} references, without any request. */
-    public static Stream<String> listReferencedKeys(NodeManifest manifest) {
-        return ReferencedObjects.of(manifest).streamKeys();
     }
 }

@@ -1,0 +1,136 @@
+package io.schemafence.agent.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Ticker;
+import com.google.protobuf.Empty;
+import io.schemafence.agent.rate.RateGovernor;
+import io.schemafence.agent.upload.Uploader;
+import io.schemafence.protocol.agent.StartAttemptRequest;
+import io.schemafence.protocol.agent.UploadProgress;
+import io.schemafence.protocol.id.AttemptId;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.plugin.CallStatus;
+import io.schemafence.protocol.plugin.ClientLatencySample;
+import io.schemafence.protocol.plugin.MethodTable;
+import io.schemafence.protocol.plugin.NodeState;
+import io.schemafence.protocol.plugin.PinnedSnapshot;
+import io.schemafence.protocol.plugin.PluginClient;
+import io.schemafence.protocol.plugin.PluginException;
+import io.schemafence.protocol.plugin.PluginMethods;
+import io.schemafence.protocol.plugin.PluginServer;
+import io.schemafence.repository.store.ForwardingObjectStore;
+import io.schemafence.repository.store.MemoryObjectStore;
+import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.StoredObject;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Supervises an attempt that cannot finish, because its store never answers. */
+class AttemptRegistryTest {
+    private static final HostId HOST_ID = new HostId(new UUID(1, 1));
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    private final BackupId backupId = BackupId.generate();
+    private final AttemptId attemptId = AttemptId.generate();
+    private final AtomicLong nanos = new AtomicLong();
+    private final CompletableFuture<String> endedSnapshot = new CompletableFuture<>();
+    private final CompletableFuture<Stream<StoredObject>> listing = new CompletableFuture<>();
+    private final ExecutorService executor = Executors.newCachedThreadPool();
+    private final MethodTable methods = new MethodTable();
+    private PluginServer server;
+    private AttemptRegistry registry;
+    private Attempt attempt;
+
+    @BeforeEach
+    void startAttempt(@TempDir Path directory) throws IOException {
+        methods.register(
+                PluginMethods.GET_NODE_STATE,
+                request -> NodeState.newBuilder().setHostId(HOST_ID.toBytes()).build());
+        methods.register(PluginMethods.CREATE_SNAPSHOT, request -> PinnedSnapshot.getDefaultInstance());
+        methods.register(PluginMethods.RENEW_SNAPSHOT, request -> Empty.getDefaultInstance());
+        methods.register(PluginMethods.END_SNAPSHOT, request -> {
+            endedSnapshot.complete(request.getAttemptId());
+            return Empty.getDefaultInstance();
+        });
+        Path socket = directory.resolve("socket");
+        server = PluginServer.start(socket, methods, Thread::new, (message, error) -> {});
+        ObjectStore store = new ForwardingObjectStore(new MemoryObjectStore()) {
+            @Override
+            public Stream<StoredObject> list(String prefix) {
+                return listing.join();
+            }
+        };
+        AttemptContext context = new AttemptContext(
+                new SnapshotClient(new PluginClient(socket), OptionalLong.of(0)),
+                new Uploader(store, directory, executor),
+                new RateGovernor(ClientLatencySample::getDefaultInstance, nanos::get),
+                executor,
+                new AtomicReference<>());
+        registry = new AttemptRegistry(context, new Ticker() {
+            @Override
+            public long read() {
+                return nanos.get();
+            }
+        });
+        attempt = registry.startAttempt(StartAttemptRequest.newBuilder()
+                .setBackupId(backupId.value())
+                .setAttemptId(attemptId.value())
+                .setHostId(HOST_ID.toBytes())
+                .build());
+        attempt.awaitSnapshot();
+    }
+
+    @AfterEach
+    void stopServer() throws IOException {
+        listing.cancel(true);
+        executor.shutdownNow();
+        server.close();
+    }
+
+    @Test
+    void outlivesTheDeadlineAndReleasesThePinsOnceNoManagerCalls() {
+        superviseAfter(Duration.ofMinutes(4));
+        assertThat(registry.getAttempt(backupId, attemptId)).isSameAs(attempt);
+        superviseAfter(Duration.ofMinutes(4));
+        assertThat(attempt.isRunning()).isTrue();
+
+        superviseAfter(Duration.ofMinutes(2));
+
+        assertThat(endedSnapshot).succeedsWithin(TIMEOUT).isEqualTo(attemptId.value());
+        assertThatThrownBy(() -> registry.getAttempt(backupId, attemptId)).hasMessageStartingWith("NOT_FOUND");
+    }
+
+    @Test
+    void failsPermanentlyIfFreeSpaceRunsOutDuringTheUpload() throws InterruptedException {
+        methods.register(PluginMethods.RENEW_SNAPSHOT, request -> {
+            throw new PluginException(CallStatus.Code.RESOURCE_EXHAUSTED, "too little free space");
+        });
+
+        superviseAfter(Duration.ofSeconds(1));
+
+        assertThat(attempt.awaitProgress(TIMEOUT))
+                .returns("too little free space", UploadProgress::getError)
+                .returns(true, UploadProgress::getPermanent);
+    }
+
+    private void superviseAfter(Duration duration) {
+        nanos.addAndGet(duration.toNanos());
+        registry.superviseAttempts();
+    }
+}

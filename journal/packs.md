@@ -1,0 +1,69 @@
+# Packs and the upload pipeline
+
+Unless a quiet machine is named, timings come from a shared 32-core machine at a load average of 30 to 60, with MinIO on
+the same disk. CPU time and memory are more reliable there than wall time.
+
+## Problem
+
+A node has up to 720,000 files, from 10 bytes to 200 GB. The limits are one request per 16 MiB, 1.1 times the new bytes
+uploaded, and 384 MiB resident. In an earlier spike, one object per file cost MinIO 170 to 200 CPU s for 72,000 files, and
+packing under 2 s.
+
+## Layout
+
+Every object is one PUT of about 16 MiB. Multipart uploads were not built: a large file as many objects resumes, downloads
+and is repaired object by object, and leaves no invisible parts. Extent boundaries depend only on the file's size, so two
+attempts cut a file alike. Content-defined chunking was not built either: it must read a file to know that it is stored,
+and compaction compresses its output anew.
+
+Each extent costs about 60 bytes in the manifest and 60 in the pack index, which would break the 1.1 limit for tiny
+SSTables. Compressing everything but `Data.db` pays for that: 90,000 generated SSTables of 7 KB, with a compressible
+4.7 KB `Statistics.db`, are 633 MB on disk and 272 MB stored.
+
+It does not pay for incompressible memtable images. 10 MB of random rows upload as 10.4 MB in 100 tables and as 11.4 MB in
+3,000 tables, Cassandra's row encoding included. By calculation an image costs about 190 bytes of metadata, so thousands
+of images below about 2 KB exceed the limit. Their SHA-256 alone would use up the 100 KB allowance.
+
+## Buffered against streamed packs
+
+The first version (`c827cf1`) gave each of six workers a pack buffer. I had assumed 110 MiB of memory outside the heap. It is
+165 to 185 MiB with the S3 SDK, gRPC and the C2 compiler, so the heap had to shrink and the buffers had to go.
+
+A 2 GB generated sparse file to MinIO; alternating runs, six backups each in a warm JVM:
+
+| Version | Wall time | Agent CPU | Peak resident |
+| --- | --- | --- | --- |
+| Six buffers, 224 MiB heap | 2.2 to 3.4 s | 4.8 to 5.2 s | 348 to 365 MiB; 387 with a profiler |
+| Eight streams (`3654991`) | 1.9 to 2.4 s | 5.3 to 6.1 s | 214 to 217 MiB |
+
+The run does not separate the gain of streaming from that of eight connections. I expected streaming to save CPU too,
+since the bytes stay in the processor's cache. It cost about 7% more: without a precomputed checksum, the SDK frames the
+body in chunks. Of 2.7 CPU s per GB, the profile shows SHA-256 at 27%, socket writes at 16% and C2 at 19%. The roofline
+of the first two is about 1.1 CPU s per GB.
+
+Streaming has three hazards, each closed in `StreamedPack` or `PackWriter`:
+
+- A retry reads the file again, and could put other bytes under the same key. A stream fails before its trailer if its hash
+  differs from an earlier stream's.
+- An abandoned hedged request could read into a buffer that the next task owns. Reads and `close` share a lock.
+- A request that waits for a slow rate limit times out, or is hedged. Below 200 MiB/s packs are still buffered, and read
+  one at a time.
+
+Shared packs remain buffered: at most four full ones, or two on a node with over 30,000 entries.
+
+## Page cache
+
+Files of 8 MiB and more are read with `O_DIRECT`. `posix_fadvise(DONTNEED)` was rejected without a run: it needs native
+code on Java 17, and would also drop pages that the database had cached itself. The effect on the database's cache hit
+rate was not measured.
+
+## What did not help a cold first backup
+
+On a quiet 8-core machine, with a real node of 1,000 tables and a new agent JVM for each of 21 runs, a first backup took
+about 1.9 s plus 2 ms per MB. None of these moved it beyond the scatter of about 10%: `-Xms128m`, four compiler threads
+(about 20% more CPU), later C2 compilation, seven pack buffers, no compression. The fixed part is class loading and
+compilation; the first listing alone takes 0.35 s against 0.03 s later. A warm-up at start would speed up one backup per
+agent process, so there is none.
+
+The first three packs of an upload are 3 MiB, so that a small increment uses several connections. The same experiment
+could not show their gain, because flushes and compactions made the increments differ in size. It is unproven.
