@@ -109,7 +109,8 @@ public final class Manager implements AutoCloseable {
                 .getCatalog()
                 .append(
                         actor,
-                        new CatalogEvent.RepositoryAdopted(cluster.discover().getIdentity()));
+                        new CatalogEvent.RepositoryAdopted(
+                                cluster.discoverNodes().getIdentity()));
     }
 
     /** Stops the manager. Its operations stay in the catalog, and another manager, or this one restarted, finishes them. */
@@ -133,7 +134,7 @@ public final class Manager implements AutoCloseable {
         AtomicBoolean warmedUp = new AtomicBoolean();
         // Keeps TLS handshakes and dead connections out of a backup's time.
         backgroundTasks.add(BackgroundTask.start("connections", () -> {
-            cluster.discover();
+            cluster.discoverNodes();
             if (!warmedUp.getAndSet(true)) {
                 BackupWarmUp.runWarmUp(backupDependencies, clock);
             }

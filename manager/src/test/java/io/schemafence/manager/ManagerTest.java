@@ -113,7 +113,7 @@ class ManagerTest {
 
     private BackupView runBackup(TableSelection selection) throws InterruptedException {
         BackupService backups = manager.getBackupService();
-        return backups.await(backups.start(new BackupRequest("test", selection)), TIMEOUT);
+        return backups.awaitBackup(backups.startBackup(new BackupRequest("test", selection)), TIMEOUT);
     }
 
     private void startManager(ObjectStore agentStore) throws IOException {

@@ -1,7 +1,5 @@
 package io.schemafence.manager.backup;
 
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import io.schemafence.repository.catalog.Coverage;
 import java.util.List;
 
@@ -13,5 +11,4 @@ import java.util.List;
  * @param missingNodes the addresses of the other members
  * @param coverage what the reachable nodes would give
  */
-@JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
 public record BackupPlan(List<String> tables, List<String> nodes, List<String> missingNodes, Coverage coverage) {}

@@ -48,7 +48,7 @@ public final class BackupService {
     }
 
     /** Returns once the backup is in the catalog. Idempotent by the request's ID: see {@link BackupLifecycle#startBackup}. */
-    public BackupId start(BackupRequest request) throws InterruptedException {
+    public BackupId startBackup(BackupRequest request) throws InterruptedException {
         BackupLifecycle.StartedBackup started = lifecycle.startBackup(request);
         started.state()
                 .findLease(request.id())
@@ -59,16 +59,16 @@ public final class BackupService {
     }
 
     /** Returns the backup once it has ended, or with its progress after {@code timeout}, which may be zero. */
-    public BackupView await(BackupId id, Duration timeout) throws InterruptedException {
+    public BackupView awaitBackup(BackupId id, Duration timeout) throws InterruptedException {
         return showBackup(runner.awaitEnd(id, timeout), id);
     }
 
-    public List<BackupView> list() {
+    public List<BackupView> listBackups() {
         return BackupViews.listBackups(dependencies.catalog().read());
     }
 
     /** See {@link BackupLifecycle#cancelBackup}. */
-    public BackupView cancel(BackupId id, String actor) throws InterruptedException {
+    public BackupView cancelBackup(BackupId id, String actor) throws InterruptedException {
         CatalogState state = lifecycle.cancelBackup(id, actor);
         runner.interruptOperation(id);
         return showBackup(state, id);
@@ -79,8 +79,8 @@ public final class BackupService {
      *
      * @throws IllegalArgumentException if an include glob matches no table
      */
-    public BackupPlan plan(TableSelection selection) throws InterruptedException {
-        ClusterView view = dependencies.cluster().discover();
+    public BackupPlan planBackup(TableSelection selection) throws InterruptedException {
+        ClusterView view = dependencies.cluster().discoverNodes();
         if (!dependencies.catalog().read().acceptsCluster(view.getIdentity())) {
             throw new CatalogRefusalException(
                     Refusal.FOREIGN_CLUSTER,
@@ -115,6 +115,26 @@ public final class BackupService {
                         .map(node -> node.member().getAddress())
                         .toList(),
                 BackupViews.toCoverage(CoverageCheck.getLowestLevel(coverage)));
+    }
+
+    public BackupId start(BackupRequest request) throws InterruptedException {
+        return startBackup(request);
+    }
+
+    public BackupView await(BackupId id, Duration timeout) throws InterruptedException {
+        return awaitBackup(id, timeout);
+    }
+
+    public List<BackupView> list() {
+        return listBackups();
+    }
+
+    public BackupView cancel(BackupId id, String actor) throws InterruptedException {
+        return cancelBackup(id, actor);
+    }
+
+    public BackupPlan plan(TableSelection selection) throws InterruptedException {
+        return planBackup(selection);
     }
 
     private CapturedMetadata captureMetadata(ClusterView view) throws InterruptedException {

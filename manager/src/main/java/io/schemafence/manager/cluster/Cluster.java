@@ -63,14 +63,18 @@ public final class Cluster {
      *
      * @throws ClusterUnavailableException if no agent answers
      */
-    public ClusterView discover() throws InterruptedException {
-        return discover(STATE_TIMEOUT);
+    public ClusterView discoverNodes() throws InterruptedException {
+        return discoverNodes(STATE_TIMEOUT);
     }
 
-    /** Like {@link #discover()}, but waits {@code timeout} for each member. */
-    public ClusterView discover(Duration timeout) throws InterruptedException {
+    /** Like {@link #discoverNodes()}, but waits {@code timeout} for each member. */
+    public ClusterView discoverNodes(Duration timeout) throws InterruptedException {
         NodeState contact = readMembers();
         return readStates(contact, contact.getMembersList(), timeout);
+    }
+
+    public ClusterView discover() throws InterruptedException {
+        return discoverNodes();
     }
 
     private ClusterView readStates(NodeState contact, List<ClusterMember> members, Duration timeout)

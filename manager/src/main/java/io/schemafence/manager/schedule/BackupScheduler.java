@@ -51,7 +51,7 @@ public final class BackupScheduler {
 
     private void startBackup(BackupSchedule schedule, ScheduleSlot slot) throws InterruptedException {
         try {
-            BackupId id = backups.start(new BackupRequest(
+            BackupId id = backups.startBackup(new BackupRequest(
                     "schedule " + schedule.name(), schedule.selection(), false, BackupId.generate(), slot));
             LOGGER.info("Started backup {} for slot {} of schedule {}", id, slot.time(), schedule.name());
         } catch (CatalogRefusalException e) {

@@ -118,7 +118,7 @@ public final class StatusService {
             throws InterruptedException {
         ClusterView view;
         try {
-            view = cluster.discover(NODE_TIMEOUT);
+            view = cluster.discoverNodes(NODE_TIMEOUT);
         } catch (ClusterUnavailableException e) {
             problems.addClusterFailure(e);
             return Optional.empty();

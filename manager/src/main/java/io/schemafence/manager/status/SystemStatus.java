@@ -1,7 +1,5 @@
 package io.schemafence.manager.status;
 
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import io.schemafence.manager.operation.ManagerLiveness;
 import java.time.Instant;
 import java.util.List;
@@ -13,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  * @param healthy whether {@code problems} is empty
  * @param clusterName null if no agent answers
  */
-@JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
 public record SystemStatus(
         boolean healthy,
         List<Problem> problems,
@@ -35,7 +32,6 @@ public record SystemStatus(
      * @param ready whether it has finished starting and streaming
      * @param lastBackupAt the start of the newest committed backup that holds the node's data
      */
-    @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
     public record NodeStatus(
             String hostId,
             String address,
@@ -51,11 +47,9 @@ public record SystemStatus(
             @Nullable String error) {}
 
     /** The Cluster Metadata Service. {@code quorum} is whether a majority of its members is up. */
-    @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
     public record CmsStatus(int memberCount, int aliveCount, boolean quorum) {}
 
     /** The age of the newest restorable backup is measured from its start, which precedes all of its snapshots. */
-    @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
     public record RepositoryStatus(
             boolean reachable,
             int backupCount,
@@ -65,7 +59,6 @@ public record SystemStatus(
             @Nullable Long rateLimitBytesPerSecond) {}
 
     /** One configured schedule. */
-    @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
     public record ScheduleStatus(
             String name,
             String cron,

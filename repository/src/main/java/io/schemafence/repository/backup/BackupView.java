@@ -1,8 +1,6 @@
 package io.schemafence.repository.backup;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.Coverage;
 import java.time.Instant;
@@ -18,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param step what a running backup is waiting for
  * @param droppedTables the {@code keyspace.table} names that were dropped during the backup
  */
-@JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
 public record BackupView(
         String id,
         BackupStatus status,
@@ -51,7 +48,6 @@ public record BackupView(
      *     {@code snapshotting}, {@code uploading}, {@code uploaded} or {@code finishing}
      * @param pendingBytes what the node has still to upload
      */
-    @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
     public record NodeView(
             String hostId,
             String address,
@@ -65,17 +61,14 @@ public record BackupView(
             @Nullable String cassandraVersion) {}
 
     /** A member of the cluster whose data the backup lacks. A listing has no {@code reason}. */
-    @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
     public record MissingNodeView(
             String hostId, String address, @Nullable String reason) {}
 
     /** The coverage of keyspaces that share a replication. */
-    @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
     public record KeyspaceCoverageView(
             List<String> keyspaces, Coverage coverage, boolean system, int rangesAtRiskCount) {}
 
     /** A check that one table failed. */
-    @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
     public record TableProblemView(String tableId, String table, String kind, String detail, boolean preventsRestore) {}
 
     /** Returns this view of a running backup with its manager's progress. */
