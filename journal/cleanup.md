@@ -22,14 +22,13 @@ rejected without being built: they are mutable state, which a paused cleanup cou
 Both variants are in the product, since the full one is needed for late writes. `schemafence bench density` generates 120
 nodes with 198,000 live packs each, and 720 backups that each replace 3.3% of them: 593 million objects. The catalog and
 manifests are real files. The packs exist only in listings, and requests are counted as S3 would need them. Times are from
-one run on a busy machine with eight threads, without network latency.
+one run on an idle 8-core machine with a 512 MB heap, without network latency.
 
 | Cleanup | Deleted objects | Requests | Time |
 | --- | --- | --- | --- |
-| After a backup in the middle expires | 121 | 1,328 | 3.1 s |
-| After the oldest expires | 792,241 | 25,087 | 5.5 s |
-| Full, with 2 nodes | 0 | 12,035 | 5.4 s |
-| Full, calculated for 120 nodes | 0 | 680,000 | |
+| After a backup in the middle expires | 121 | 1,328 | 1.7 s |
+| After the oldest expires | 792,241 | 25,087 | 3.4 s |
+| Full | 0 | 679,561 | 44 s |
 
 The second row is the worst case: the oldest backup is the first one, and listing its own directories, 198 pages per node,
 is 95% of the requests. That listing is what finds writes that landed after the backup ended.
@@ -37,6 +36,9 @@ is 95% of the requests. That listing is what finds writes that landed after the 
 A write can also land after its backup's last listing. Only a full cleanup finds that, so one runs after every N backups
 with N retained. That adds about 940 requests per backup here, whatever N is. For the same reason the state remembers the
 last 2,000 removed backups, since an object of an unknown writer is kept.
+
+The same benchmark showed that `verify`, and every backup, listed all 4.9 million retained objects of a node. Listing only
+the referenced prefixes cut `verify` from 600,001 requests to 32,521.
 
 ## Mistakes on the way
 

@@ -14,8 +14,10 @@ import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogEvent;
+import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ClusterIdentity;
+import io.schemafence.repository.catalog.Refusal;
 import io.schemafence.repository.catalog.ScheduleSlot;
 import io.schemafence.repository.cleanup.Cleanup;
 import io.schemafence.repository.cleanup.CleanupOptions;
@@ -95,8 +97,10 @@ public final class SimulatedManager {
                         .filter(lease -> !lease.managerId().equals(managerId))
                         .isPresent());
         if (id.isPresent()) {
-            List<ClusterMember> members =
-                    lifecycle.findMembersForTakeover(state).orElseThrow();
+            List<ClusterMember> members = lifecycle
+                    .findMembersForTakeover(state)
+                    .orElseThrow(() -> new CatalogRefusalException(
+                            Refusal.FOREIGN_CLUSTER, "No node that the repository knows is reachable"));
             catalog.append(
                     managerId,
                     new CatalogEvent.LeaseAcquired(

@@ -14,9 +14,12 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Hedges one class of requests, after a multiple of the class's average latency. */
 final class RequestHedger {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RequestHedger.class);
     private static final int LATENCY_MULTIPLE = 4;
 
     private final ExecutorService executor;
@@ -34,7 +37,7 @@ final class RequestHedger {
 
     <T> T executeRead(String key, Callable<T> request) {
         try {
-            return execute(request);
+            return execute(key, request);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new StoreException("Interrupted while reading " + key);
@@ -43,14 +46,14 @@ final class RequestHedger {
 
     <T> T executeWrite(String key, Callable<T> request) {
         try {
-            return execute(request);
+            return execute(key, request);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new UnknownOutcomeException(key, new InterruptedException("the thread was interrupted"));
         }
     }
 
-    private <T> T execute(Callable<T> request) throws InterruptedException {
+    private <T> T execute(String key, Callable<T> request) throws InterruptedException {
         long startNanos = System.nanoTime();
         CompletionService<T> completions = new ExecutorCompletionService<>(executor);
         List<Future<T>> attempts = new ArrayList<>(List.of(completions.submit(request)));
@@ -61,6 +64,10 @@ final class RequestHedger {
                 if (attempts.size() == 1
                         && System.nanoTime() - startNanos >= getDelayNanos()
                         && hedgePermits.tryAcquire()) {
+                    LOGGER.info(
+                            "Hedging the request for {} after {} ms",
+                            key,
+                            TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
                     attempts.add(completions.submit(request));
                 }
             }
