@@ -58,9 +58,10 @@ appear at once on each node.
   of 40 nodes with three replicas, a restore downloaded 9.5 GiB to import 1.9 GiB; the minimum for reconciling is 3x.
 - BTI files have no `Summary.db`, and we do not read their trie. They are scanned from the start, and not merged in
   parallel slices.
-- Each large input holds one extent of 16 MiB until its last range, on disk beyond 72 MiB.
+- Each large input holds one extent of 16 MiB until its last range, on disk beyond 56 MiB.
   A table of a few hundred megabytes per node, with
   dozens of large inputs, can therefore exceed 1.5x by that fixed amount.
 - The agent holds the manifest entries of a whole table, about 330 bytes per extent by calculation. Its default heap
-  then allows roughly 3 TB of source files for one table on one target node. This was not measured.
+  then allows about 1.5 TB of saved files for one table, over the source nodes that one target reads. A larger table is
+  refused before any change, with the heap size to set. Planning one token range at a time would lift the limit.
 - Indexes are always rebuilt, even if their definition is unchanged.

@@ -56,6 +56,7 @@ record NodePlan(SourceNodes sources, List<PlannedTable> tables, List<Path> dataD
                 tables.add(PlannedTable.create(definition, replicas, targetRanges));
             }
         }
+        sources.checkEntriesFitInHeap(tables, Runtime.getRuntime().maxMemory());
         return new NodePlan(sources, tables, getDataDirectories(target));
     }
 

@@ -4,7 +4,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Status;
-import io.schemafence.agent.restore.RestoreState.Release;
+import io.schemafence.agent.restore.TableTracker.Release;
 import io.schemafence.agent.restore.plan.BuildTask;
 import io.schemafence.agent.restore.plan.PlannedTable;
 import io.schemafence.protocol.agent.AwaitRestoreRequest;
@@ -35,7 +35,7 @@ final class RestoreJob implements SstableDestination, Closeable {
     private final StagingClient plugin;
     private final StagingArea area;
     private final StagingPipeline pipeline;
-    private final RestoreState state;
+    private final TableTracker state;
     /** Runs the imports, and the pipeline's planning on one more thread. */
     private final ExecutorService executor = StagingPipeline.createThreadPool("restore", IMPORT_THREAD_COUNT + 1);
 
@@ -45,7 +45,7 @@ final class RestoreJob implements SstableDestination, Closeable {
         this.plugin = plugin;
         this.area = new StagingArea(plan.dataDirectories(), restoreId);
         this.pipeline = new StagingPipeline(store, plugin, area.selectDirectory(0));
-        this.state = new RestoreState(
+        this.state = new TableTracker(
                 Maps.uniqueIndex(plan.tables(), PlannedTable::id).keySet(),
                 (table, release) -> executeStep(() -> importTable(table, release)));
         executeStep(() -> stageTables(plan));

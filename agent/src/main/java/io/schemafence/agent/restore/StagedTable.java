@@ -1,7 +1,7 @@
 package io.schemafence.agent.restore;
 
 import com.google.common.collect.ImmutableRangeSet;
-import io.schemafence.agent.restore.RestoreState.Release;
+import io.schemafence.agent.restore.TableTracker.Release;
 import io.schemafence.agent.restore.plan.TokenSets;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.ImportSstablesRequest;

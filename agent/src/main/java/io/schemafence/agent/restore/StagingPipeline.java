@@ -8,7 +8,7 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.schemafence.agent.restore.plan.BuildTask;
 import io.schemafence.agent.restore.plan.PlannedTable;
-import io.schemafence.agent.restore.plan.SourceEntry;
+import io.schemafence.agent.restore.plan.ReplicaEntry;
 import io.schemafence.agent.restore.plan.SourceNodes;
 import io.schemafence.agent.restore.stream.ExtentLoader;
 import io.schemafence.agent.restore.stream.FileStreamServer;
@@ -34,18 +34,16 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Builds the SSTables of many tables. The calling thread reads manifests and small files one batch ahead of the workers,
- * which download, verify and merge. Memory is bounded whatever the number and size of the tables.
+ * which download, verify and merge. Memory does not depend on the number of tables.
  */
 public final class StagingPipeline implements Closeable {
     /** More than the cores of a small node, because building a small SSTable mostly waits for syncs. */
     private static final int WORKER_COUNT = 8;
 
     private static final int DOWNLOAD_THREAD_COUNT = 16;
-    private static final int PREFETCH_MEMORY_BYTES = 20 << 20;
+    private static final int PREFETCH_MEMORY_BYTES = 16 << 20;
     /** Divided among the pipelines that are running. */
-    private static final int EXTENT_MEMORY_BYTES = 72 << 20;
-    /** Stands for the parsed definition and entries of a queued table. */
-    private static final int TABLE_OVERHEAD_BYTES = 64 << 10;
+    private static final int EXTENT_MEMORY_BYTES = 56 << 20;
 
     private final ExecutorService workers = createThreadPool("restore-build", WORKER_COUNT);
     private final ExecutorService downloads = createThreadPool("restore-download", DOWNLOAD_THREAD_COUNT);
@@ -115,7 +113,7 @@ public final class StagingPipeline implements Closeable {
         IdentityHashMap<TableWork, Set<Extent>> smallExtents = new IdentityHashMap<>();
         Map<Extent, byte[]> contents;
         try {
-            ListMultimap<TableId, SourceEntry> entries = sources.readEntries(batch);
+            ListMultimap<TableId, ReplicaEntry> entries = sources.readEntries(batch);
             for (PlannedTable table : batch) {
                 TableWork work = TableWork.planTable(table, entries.get(table.id()), counterSalt);
                 smallExtents.put(work, work.selectSmallExtents());
@@ -142,8 +140,9 @@ public final class StagingPipeline implements Closeable {
 
     private void submitTable(TableWork work, Map<Extent, byte[]> prefetched, SstableDestination destination)
             throws InterruptedException {
-        int memoryBytes = TABLE_OVERHEAD_BYTES
-                + prefetched.values().stream().mapToInt(bytes -> bytes.length).sum();
+        long prefetchedBytes =
+                prefetched.values().stream().mapToLong(bytes -> bytes.length).sum();
+        int memoryBytes = (int) Math.min(PREFETCH_MEMORY_BYTES, work.estimateMemoryBytes() + prefetchedBytes);
         acquireMemory(memoryBytes);
         TableExtents extents = new TableExtents(loader, prefetched);
         List<CompletableFuture<StagedSstable>> results = work.tasks().stream()

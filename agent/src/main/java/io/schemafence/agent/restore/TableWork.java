@@ -4,7 +4,8 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.schemafence.agent.restore.plan.BuildTask;
 import io.schemafence.agent.restore.plan.PlannedTable;
-import io.schemafence.agent.restore.plan.SourceEntry;
+import io.schemafence.agent.restore.plan.ReplicaEntry;
+import io.schemafence.agent.restore.plan.SourceNodes;
 import io.schemafence.agent.restore.plan.TaskPlanner;
 import io.schemafence.protocol.format.Extent;
 import io.schemafence.protocol.format.StoredFile;
@@ -26,9 +27,10 @@ record TableWork(
         List<BuildTask> tasks,
         Set<StoredFile> sharedFiles) {
     private static final int MAX_PREFETCHED_FILE_BYTES = 512 << 10;
-    private static final int MAX_PREFETCHED_TABLE_BYTES = 8 << 20;
+    private static final int MAX_PREFETCHED_TABLE_BYTES = 4 << 20;
+    private static final int DEFINITION_MEMORY_BYTES = 32 << 10;
 
-    static TableWork planTable(PlannedTable table, List<SourceEntry> entries, String counterSalt) {
+    static TableWork planTable(PlannedTable table, List<ReplicaEntry> entries, String counterSalt) {
         TableDefinition definition = table.parseDefinition();
         String salt = definition.getFlagsList().contains("COUNTER") ? counterSalt : "";
         List<BuildTask> tasks = TaskPlanner.planTasks(definition, entries, table.targetRanges(), !salt.isEmpty());
@@ -36,6 +38,16 @@ record TableWork(
                 tasks.stream().flatMap(BuildTask::streamFiles).toList());
         readerCounts.entrySet().removeIf(file -> file.getCount() == 1);
         return new TableWork(table, definition, salt, tasks, readerCounts.elementSet());
+    }
+
+    long estimateMemoryBytes() {
+        return DEFINITION_MEMORY_BYTES
+                + SourceNodes.EXTENT_MEMORY_BYTES
+                        * tasks.stream()
+                                .flatMap(BuildTask::streamFiles)
+                                .distinct()
+                                .mapToLong(StoredFile::getExtentsCount)
+                                .sum();
     }
 
     /** Returns the extents of small files, which are read together with those of other tables. */

@@ -32,6 +32,12 @@ import java.util.function.BiConsumer;
 
 /** The saved nodes of a backup. Only the manifests of nodes that a table needs are read. Not thread-safe. */
 public final class SourceNodes {
+    /** The heap that one parsed extent takes. */
+    public static final long EXTENT_MEMORY_BYTES = 330;
+
+    /** Large tables have extents of 16 MiB, and smaller ones for tails and components. */
+    private static final long AVERAGE_EXTENT_BYTES = 8L << 20;
+
     private static final long MAX_BATCH_BYTES = 8L << 20;
     private static final int MAX_BATCH_TABLE_COUNT = 128;
 
@@ -99,12 +105,30 @@ public final class SourceNodes {
         return total.sum();
     }
 
+    /**
+     * Refuses a table whose manifest entries, which are held while it is staged, would take over a third of the heap.
+     *
+     * @throws IllegalStateException with the heap size that would suffice
+     */
+    public void checkEntriesFitInHeap(List<PlannedTable> tables, long heapBytes) {
+        Map<TableId, Long> sizes = sumTableSizes(tables);
+        tables.stream()
+                .max(Comparator.comparing(table -> sizes.getOrDefault(table.id(), 0L)))
+                .ifPresent(table -> {
+                    long savedBytes = sizes.getOrDefault(table.id(), 0L);
+                    long requiredBytes = 3 * EXTENT_MEMORY_BYTES * (savedBytes / AVERAGE_EXTENT_BYTES);
+                    if (requiredBytes > heapBytes) {
+                        throw new IllegalStateException(
+                                "The agent's heap is too small to plan " + table.getQualifiedName() + " from "
+                                        + savedBytes + " saved bytes; start the agent with SCHEMAFENCE_JAVA_OPTS=-Xmx"
+                                        + 2 * (requiredBytes >> 20) + "m for this restore");
+                    }
+                });
+    }
+
     /** Groups the tables in the order of manifests and packs, so that a batch of small tables takes few requests. */
     public List<List<PlannedTable>> groupIntoBatches(List<PlannedTable> tables) {
-        Map<TableId, Long> sizes = new ConcurrentHashMap<>();
-        visitManifests(
-                tables,
-                (hostId, manifest) -> manifest.getTableSizes().forEach((id, size) -> sizes.merge(id, size, Long::sum)));
+        Map<TableId, Long> sizes = sumTableSizes(tables);
         List<List<PlannedTable>> batches = new ArrayList<>();
         List<PlannedTable> batch = null;
         long batchBytes = 0;
@@ -123,23 +147,35 @@ public final class SourceNodes {
     }
 
     /** Returns each table's entries, in an order that is the same on every call. */
-    public ListMultimap<TableId, SourceEntry> readEntries(List<PlannedTable> tables) {
-        Map<HostId, List<SourceEntry>> entriesByNode = new ConcurrentSkipListMap<>();
+    public ListMultimap<TableId, ReplicaEntry> readEntries(List<PlannedTable> tables) {
+        Map<HostId, List<ReplicaEntry>> entriesByNode = new ConcurrentSkipListMap<>();
         visitManifests(tables, (hostId, manifest) -> {
             Map<TableId, ImmutableRangeSet<Long>> ranges = new HashMap<>();
             for (PlannedTable table : tables) {
                 ranges.computeIfAbsent(table.id(), id -> table.sourceRanges().get(hostId));
             }
-            List<SourceEntry> entries = new ArrayList<>();
+            List<ReplicaEntry> entries = new ArrayList<>();
             manifest.forEachEntry(
                     ranges::containsKey,
-                    entry -> entries.add(new SourceEntry(
+                    entry -> entries.add(new ReplicaEntry(
                             hostId, entry, requireNonNull(ranges.get(TableId.fromBytes(entry.getTableId()))))));
             entriesByNode.put(hostId, entries);
         });
         return Multimaps.index(
                 Iterables.concat(entriesByNode.values()),
                 source -> TableId.fromBytes(source.entry().getTableId()));
+    }
+
+    /** Returns the saved bytes of each table on the nodes from which it is read. */
+    private Map<TableId, Long> sumTableSizes(List<PlannedTable> tables) {
+        Map<TableId, Long> totals = new ConcurrentHashMap<>();
+        visitManifests(tables, (hostId, manifest) -> {
+            Map<TableId, Long> sizes = manifest.getTableSizes();
+            tables.stream()
+                    .filter(table -> table.sourceRanges().containsKey(hostId))
+                    .forEach(table -> totals.merge(table.id(), sizes.getOrDefault(table.id(), 0L), Long::sum));
+        });
+        return totals;
     }
 
     private void visitManifests(List<PlannedTable> tables, BiConsumer<HostId, NodeManifestReader> visitor) {

@@ -18,14 +18,14 @@ public record TaskInput(MergeInput description, Map<String, StoredFile> files) {
     /** Below this size, reading all of Data.db costs less than fetching the index as well. */
     private static final long MIN_SEEK_BYTES = 1 << 20;
 
-    static TaskInput createForMerge(SourceEntry source, ImmutableRangeSet<Long> ranges) {
+    static TaskInput createForMerge(ReplicaEntry source, ImmutableRangeSet<Long> ranges) {
         boolean seek = source.getSize() >= MIN_SEEK_BYTES && !ranges.enclosesAll(source.getBounds());
         return new TaskInput(
                 describeInput(source, ranges).build(),
                 source.selectFiles(seek ? SstableComponents.FOR_SEEK : SstableComponents.FOR_SCAN));
     }
 
-    static TaskInput createForCopy(SourceEntry source, ImmutableRangeSet<Long> ranges) {
+    static TaskInput createForCopy(ReplicaEntry source, ImmutableRangeSet<Long> ranges) {
         return new TaskInput(
                 describeInput(source, ranges)
                         .addAllExcludedRanges(
@@ -43,7 +43,7 @@ public record TaskInput(MergeInput description, Map<String, StoredFile> files) {
         return input.build();
     }
 
-    private static MergeInput.Builder describeInput(SourceEntry source, ImmutableRangeSet<Long> ranges) {
+    private static MergeInput.Builder describeInput(ReplicaEntry source, ImmutableRangeSet<Long> ranges) {
         return MergeInput.newBuilder()
                 .setMemtableImage(source.isMemtableImage())
                 .setName(source.entry().getName())

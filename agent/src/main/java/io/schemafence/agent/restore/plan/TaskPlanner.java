@@ -37,19 +37,19 @@ public final class TaskPlanner {
      */
     public static List<BuildTask> planTasks(
             TableDefinition table,
-            List<SourceEntry> entries,
+            List<ReplicaEntry> entries,
             ImmutableRangeSet<Long> targetRanges,
             boolean rewriteAll) {
-        List<SourceEntry> selected = entries.stream()
+        List<ReplicaEntry> selected = entries.stream()
                 .filter(source -> source.entry().getIndexName().isEmpty())
                 .filter(source ->
                         !source.getValidRanges().intersection(targetRanges).isEmpty())
                 .toList();
         boolean singleSource =
-                selected.stream().map(SourceEntry::hostId).distinct().count() == 1;
+                selected.stream().map(ReplicaEntry::hostId).distinct().count() == 1;
         List<BuildTask> tasks = new ArrayList<>();
-        List<SourceEntry> merged = new ArrayList<>();
-        for (SourceEntry source : selected) {
+        List<ReplicaEntry> merged = new ArrayList<>();
+        for (ReplicaEntry source : selected) {
             if (singleSource
                     && !rewriteAll
                     && (selected.size() == 1 || source.getSize() >= MIN_COPY_BYTES)
@@ -66,7 +66,7 @@ public final class TaskPlanner {
     }
 
     /** Cassandra cannot read a file with a dropped column whose name a key column now has. */
-    private static boolean isReadableAsSaved(TableDefinition table, SourceEntry source) {
+    private static boolean isReadableAsSaved(TableDefinition table, ReplicaEntry source) {
         Map<String, ColumnKind> liveKinds = new HashMap<>();
         table.getColumnsList().forEach(column -> liveKinds.put(column.getName(), column.getKind()));
         for (HeaderColumn column : source.entry().getHeader().getColumnsList()) {
@@ -79,7 +79,7 @@ public final class TaskPlanner {
         return !source.isMemtableImage();
     }
 
-    private static List<BuildTask> planMerges(List<SourceEntry> entries, ImmutableRangeSet<Long> targetRanges) {
+    private static List<BuildTask> planMerges(List<ReplicaEntry> entries, ImmutableRangeSet<Long> targetRanges) {
         if (entries.isEmpty()) {
             return List.of();
         }
@@ -97,7 +97,7 @@ public final class TaskPlanner {
         int sliceCount = (int) Math.max(1, Math.min(affordableCount, usefulCount));
 
         // Each slice would read a file without a partition index from its start, so those files form one more merge.
-        Map<Boolean, List<SourceEntry>> bySlicing = entries.stream()
+        Map<Boolean, List<ReplicaEntry>> bySlicing = entries.stream()
                 .collect(Collectors.partitioningBy(source -> sliceCount > 1
                         && source.selectFiles(Set.of(SstableComponents.SUMMARY, SstableComponents.INDEX))
                                         .size()
@@ -110,9 +110,9 @@ public final class TaskPlanner {
         return tasks;
     }
 
-    private static Optional<BuildTask> planMerge(List<SourceEntry> entries, ImmutableRangeSet<Long> slice) {
+    private static Optional<BuildTask> planMerge(List<ReplicaEntry> entries, ImmutableRangeSet<Long> slice) {
         List<TaskInput> inputs = new ArrayList<>();
-        for (SourceEntry source : entries) {
+        for (ReplicaEntry source : entries) {
             ImmutableRangeSet<Long> ranges = source.getValidRanges().intersection(slice);
             if (!ranges.isEmpty()) {
                 inputs.add(TaskInput.createForMerge(source, ranges));
@@ -123,7 +123,7 @@ public final class TaskPlanner {
                 : Optional.of(new BuildTask(false, inputs, estimateMergedBytes(entries, slice)));
     }
 
-    private static long estimateMergedBytes(List<SourceEntry> entries, ImmutableRangeSet<Long> targetRanges) {
+    private static long estimateMergedBytes(List<ReplicaEntry> entries, ImmutableRangeSet<Long> targetRanges) {
         Map<HostId, ImmutableRangeSet<Long>> ownership = new HashMap<>();
         entries.forEach(source -> ownership.put(source.hostId(), source.ownedRanges()));
         Map<HostId, Double> shares = computeShares(ownership, targetRanges);

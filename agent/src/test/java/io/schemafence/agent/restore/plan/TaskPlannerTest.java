@@ -31,7 +31,7 @@ class TaskPlannerTest {
     void readsEachValidTokenOfEachEntryExactlyOnce(@ForAll long seed) {
         Random random = new Random(seed);
         ImmutableRangeSet<Long> target = generateRanges(random);
-        List<SourceEntry> entries = new ArrayList<>();
+        List<ReplicaEntry> entries = new ArrayList<>();
         for (int node = random.nextInt(4); node >= 0; node--) {
             ImmutableRangeSet<Long> owned = random.nextBoolean() ? target : generateRanges(random);
             for (int remaining = random.nextInt(5); remaining > 0; remaining--) {
@@ -41,7 +41,7 @@ class TaskPlannerTest {
 
         List<BuildTask> tasks = TaskPlanner.planTasks(TABLE, entries, target, false);
 
-        for (SourceEntry source : entries) {
+        for (ReplicaEntry source : entries) {
             ImmutableRangeSet.Builder<Long> disjointUnion = ImmutableRangeSet.builder();
             tasks.stream()
                     .flatMap(task -> task.inputs().stream())
@@ -54,14 +54,14 @@ class TaskPlannerTest {
 
     @Test
     void copiesLargeFilesOfOneNodeAndMergesItsSmallOnes() {
-        List<SourceEntry> entries =
+        List<ReplicaEntry> entries =
                 List.of(createEntry(0, 1, GIBIBYTE), createEntry(0, 2, 1000), createEntry(0, 3, 1000));
         assertThat(planTasks(entries, false)).extracting(BuildTask::copy).containsExactly(true, false);
     }
 
     @Test
     void mergesReplicasInSlicesThatAddUpToOneReplica() {
-        List<SourceEntry> entries = IntStream.range(0, 3)
+        List<ReplicaEntry> entries = IntStream.range(0, 3)
                 .mapToObj(node -> createEntry(node, node, 8 * GIBIBYTE))
                 .toList();
         List<BuildTask> tasks = planTasks(entries, false);
@@ -81,7 +81,7 @@ class TaskPlannerTest {
 
     @Test
     void rewritesAFileWithADroppedColumnWhoseNameIsNowAKey() {
-        SourceEntry source = modifyEntry(entry ->
+        ReplicaEntry source = modifyEntry(entry ->
                 entry.getHeaderBuilder().addColumnsBuilder().setName("id").setKind(ColumnKind.COLUMN_KIND_REGULAR));
         assertThat(planTasks(List.of(source), false))
                 .extracting(BuildTask::copy)
@@ -92,36 +92,36 @@ class TaskPlannerTest {
     void skipsTheFilesOfIndexes() {
         assertThat(planTasks(List.of(modifyEntry(entry -> entry.setIndexName("by_value"))), false))
                 .isEmpty();
-        SourceEntry attached = modifyEntry(entry -> entry.addFilesBuilder().setName("oa-1-big-SAI+aa+Meta.db"));
+        ReplicaEntry attached = modifyEntry(entry -> entry.addFilesBuilder().setName("oa-1-big-SAI+aa+Meta.db"));
         assertThat(planTasks(List.of(attached), false).get(0).inputs().get(0).files())
                 .containsOnlyKeys("Data.db", "Index.db", "Summary.db");
     }
 
     @Test
     void neverUsesAPathFromTheManifest() {
-        SourceEntry inComponent = modifyEntry(entry -> entry.addFilesBuilder().setName("oa-1-big-/../../Data.db"));
+        ReplicaEntry inComponent = modifyEntry(entry -> entry.addFilesBuilder().setName("oa-1-big-/../../Data.db"));
         assertThat(planTasks(List.of(inComponent), false).get(0).inputs().get(0).files())
                 .containsOnlyKeys("Data.db", "Index.db", "Summary.db");
-        SourceEntry inPrefix = modifyEntry(entry -> entry.addFilesBuilder().setName("../oa-1-big-Data.db"));
+        ReplicaEntry inPrefix = modifyEntry(entry -> entry.addFilesBuilder().setName("../oa-1-big-Data.db"));
         assertThatThrownBy(() -> planTasks(List.of(inPrefix), false)).hasMessageContaining("../oa-1-big-Data.db");
     }
 
-    private static List<BuildTask> planTasks(List<SourceEntry> entries, boolean rewriteAll) {
+    private static List<BuildTask> planTasks(List<ReplicaEntry> entries, boolean rewriteAll) {
         return TaskPlanner.planTasks(TABLE, entries, TokenSets.WHOLE_RING, rewriteAll);
     }
 
-    private static SourceEntry modifyEntry(Consumer<DataEntry.Builder> change) {
-        SourceEntry source = createEntry(0, 1, 1000);
+    private static ReplicaEntry modifyEntry(Consumer<DataEntry.Builder> change) {
+        ReplicaEntry source = createEntry(0, 1, 1000);
         DataEntry.Builder entry = source.entry().toBuilder();
         change.accept(entry);
-        return new SourceEntry(source.hostId(), entry.build(), source.ownedRanges());
+        return new ReplicaEntry(source.hostId(), entry.build(), source.ownedRanges());
     }
 
-    private static SourceEntry createEntry(int node, int sequence, long size) {
+    private static ReplicaEntry createEntry(int node, int sequence, long size) {
         return createEntry(node, sequence, size, TokenSets.WHOLE_RING);
     }
 
-    private static SourceEntry createEntry(int node, int sequence, long size, ImmutableRangeSet<Long> owned) {
+    private static ReplicaEntry createEntry(int node, int sequence, long size, ImmutableRangeSet<Long> owned) {
         String name = "oa-" + sequence + "-big";
         DataEntry.Builder entry = DataEntry.newBuilder()
                 .setKind(DataEntry.Kind.SSTABLE)
@@ -131,7 +131,7 @@ class TaskPlannerTest {
         entry.addFilesBuilder().setName(name + "-Data.db").setSize(size);
         entry.addFilesBuilder().setName(name + "-Index.db");
         entry.addFilesBuilder().setName(name + "-Summary.db");
-        return new SourceEntry(new HostId(new UUID(0, node)), entry.build(), owned);
+        return new ReplicaEntry(new HostId(new UUID(0, node)), entry.build(), owned);
     }
 
     private static ImmutableRangeSet<Long> generateRanges(Random random) {

@@ -17,7 +17,7 @@ import java.util.Set;
  * @param ownedRanges the tokens that the source node replicated. Its rows outside them are stale: the tombstones that
  *     delete them went to other nodes
  */
-public record SourceEntry(HostId hostId, DataEntry entry, ImmutableRangeSet<Long> ownedRanges) {
+public record ReplicaEntry(HostId hostId, DataEntry entry, ImmutableRangeSet<Long> ownedRanges) {
     /** Returns the tokens from the first partition to the last. */
     ImmutableRangeSet<Long> getBounds() {
         return ImmutableRangeSet.of(

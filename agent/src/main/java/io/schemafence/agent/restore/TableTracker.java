@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 
 /** Tracks each table through staging, release and import, which is due once the first two have happened. Thread-safe. */
-final class RestoreState {
+final class TableTracker {
     /** The table into which staged SSTables go, and an epoch at which it exists. */
     record Release(TableId targetId, Epoch epoch) {}
 
@@ -23,7 +23,7 @@ final class RestoreState {
     private final NodeRestoreProgress.Builder progress = NodeRestoreProgress.newBuilder();
 
     /** Creates the state. {@code importScheduler} is called once for each table, and must not block. */
-    RestoreState(Set<TableId> tableIds, BiConsumer<StagedTable, Release> importScheduler) {
+    TableTracker(Set<TableId> tableIds, BiConsumer<StagedTable, Release> importScheduler) {
         this.tableIds = tableIds;
         this.importScheduler = importScheduler;
         progress.setTableCount(tableIds.size());

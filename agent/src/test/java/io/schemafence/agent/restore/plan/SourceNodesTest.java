@@ -1,0 +1,122 @@
+package io.schemafence.agent.restore.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.DataEntry;
+import io.schemafence.protocol.format.KeyspaceOwnership;
+import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.protocol.format.RootManifest;
+import io.schemafence.protocol.format.SegmentReference;
+import io.schemafence.protocol.format.StoredFile;
+import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.repository.manifest.NodeManifests;
+import io.schemafence.repository.manifest.SegmentWriter;
+import io.schemafence.repository.store.MemoryObjectStore;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A generated ring of 120 nodes with three replicas, in which node {@code i} replicates (i, i + 3]. */
+class SourceNodesTest {
+    private static final int NODE_COUNT = 120;
+    private static final long TABLE_BYTES_PER_NODE = 300L << 30;
+    private static final TableId TABLE_ID = new TableId(new UUID(0, 1));
+    private static final ImmutableRangeSet<Long> TARGET_RANGES = ImmutableRangeSet.of(Range.openClosed(50L, 53L));
+
+    private final MemoryObjectStore store = new MemoryObjectStore();
+    private final RootManifest root = writeBackup();
+    private final SourceNodes sources = new SourceNodes(store, root, Runnable::run);
+
+    @Test
+    void readsOnlyTheNodesThatReplicatedTheTargetsRanges() {
+        store.delete(List.of(
+                root.getNodes(47).getManifest().getKey(),
+                root.getNodes(53).getManifest().getKey()));
+
+        assertThat(sources.readEntries(planTable()).get(TABLE_ID))
+                .extracting(ReplicaEntry::hostId)
+                .isEqualTo(IntStream.rangeClosed(48, 52)
+                        .mapToObj(SourceNodesTest::createHostId)
+                        .toList());
+    }
+
+    @Test
+    void readsEveryNodeForAKeyspaceWithoutAKnownPlacement() {
+        assertThat(sources.findReplicas("dropped", TARGET_RANGES, Optional.empty()))
+                .hasSize(NODE_COUNT);
+    }
+
+    @Test
+    void estimatesTheSizeOfOneReplica() {
+        assertThat(sources.estimateRestoredBytes(planTable()))
+                .isBetween(TABLE_BYTES_PER_NODE - 5, TABLE_BYTES_PER_NODE + 5);
+    }
+
+    @Test
+    void refusesATableWhoseEntriesWouldExhaustTheHeap() {
+        sources.checkEntriesFitInHeap(planTable(), 256 << 20);
+        assertThatThrownBy(() -> sources.checkEntriesFitInHeap(planTable(), 128 << 20))
+                .hasMessageContainingAll("shop.orders", "-Xmx362m");
+    }
+
+    private List<PlannedTable> planTable() {
+        TableDefinition table = TableDefinition.newBuilder()
+                .setId(TABLE_ID.toBytes())
+                .setKeyspace("shop")
+                .setName("orders")
+                .build();
+        return List.of(PlannedTable.create(
+                table.toByteString(), sources.findReplicas("shop", TARGET_RANGES, Optional.empty()), TARGET_RANGES));
+    }
+
+    private RootManifest writeBackup() {
+        RootManifest.Builder manifest = RootManifest.newBuilder();
+        KeyspaceOwnership.Builder ownership = manifest.addOwnershipBuilder().addKeyspaces("shop");
+        for (int index = 0; index < NODE_COUNT; index++) {
+            HostId hostId = createHostId(index);
+            ownership
+                    .addNodesBuilder()
+                    .setHostId(hostId.toBytes())
+                    .addRangesBuilder()
+                    .setStart(index)
+                    .setEnd(index + 3L);
+            manifest.addNodesBuilder()
+                    .setManifest(writeNodeManifest(hostId))
+                    .getNodeBuilder()
+                    .setHostId(hostId.toBytes());
+        }
+        return manifest.build();
+    }
+
+    private BlobReference writeNodeManifest(HostId hostId) {
+        String key = "segment-" + hostId;
+        SegmentWriter writer = new SegmentWriter(key);
+        writer.addEntry(DataEntry.newBuilder()
+                .setTableId(TABLE_ID.toBytes())
+                .setKind(DataEntry.Kind.SSTABLE)
+                .setName("oa-1-big")
+                .addFiles(StoredFile.newBuilder().setName("oa-1-big-Data.db").setSize(TABLE_BYTES_PER_NODE))
+                .build());
+        SegmentWriter.EncodedSegment segment = writer.encode();
+        store.put(key, segment.bytes().toByteArray());
+        return NodeManifests.write(
+                store,
+                NodeManifest.newBuilder()
+                        .setHostId(hostId.toBytes())
+                        .setBackupId("20270108T020000Z-7f3a9c")
+                        .addSegments(SegmentReference.newBuilder().setIndex(segment.index()))
+                        .build());
+    }
+
+    private static HostId createHostId(int index) {
+        return new HostId(new UUID(0, index));
+    }
+}
