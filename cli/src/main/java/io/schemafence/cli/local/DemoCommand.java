@@ -16,15 +16,13 @@ import picocli.CommandLine.Command;
 public final class DemoCommand extends Subcommand {
     @Override
     public Integer call() {
-        try (Demo demo = new Demo(getOutput()::printMessage)) {
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-                demo.close();
-                ProcessHandle.current().children().forEach(ProcessHandle::destroyForcibly);
-            }));
+        Demo demo = new Demo(getOutput()::printMessage);
+        return FailureCleanup.runCommand(demo::close, () -> {
             Demo.Result result = demo.run();
+            demo.close();
             getOutput().printResult(result, json -> formatResult(result));
             return ExitCode.SUCCESS;
-        }
+        });
     }
 
     private static String formatResult(Demo.Result result) {

@@ -63,17 +63,17 @@ final class LocalUpCommand extends ClusterCommand {
         getOutput()
                 .printMessage("Starting the cluster on " + subnet + ".*; logs are in " + cluster.getDirectory()
                         + "/*/output.log");
-        Thread shutdownHook = new Thread(() -> {
+        Runnable cleanup = () -> {
             cluster.close();
             cluster.writeDescription();
+        };
+        return FailureCleanup.runCommand(cleanup, () -> {
+            cluster.start();
+            return printCluster(
+                    cluster,
+                    "The cluster is ready. Use it with:\n  export SCHEMAFENCE_CONFIG="
+                            + cluster.getCli().configFile().path());
         });
-        Runtime.getRuntime().addShutdownHook(shutdownHook);
-        cluster.start();
-        Runtime.getRuntime().removeShutdownHook(shutdownHook);
-        return printCluster(
-                cluster,
-                "The cluster is ready. Use it with:\n  export SCHEMAFENCE_CONFIG="
-                        + cluster.getCli().configFile().path());
     }
 
     private ClusterSettings buildSettings() {

@@ -14,7 +14,7 @@ import java.util.Map;
 public final class ClusterConfiguration {
     static final String REPOSITORY_DIRECTORY = "repository";
     static final String TLS_DIRECTORY = "tls";
-    static final String TOKEN_FILE = "admin.token";
+    private static final String TOKEN_FILE = "admin.token";
 
     private ClusterConfiguration() {}
 

@@ -106,7 +106,11 @@ public class LocalCluster implements AutoCloseable {
             agents.forEach(ManagedProcess::awaitReady);
             managers.forEach(ManagedProcess::awaitReady);
         } finally {
-            writeDescription();
+            synchronized (this) {
+                if (!closed) {
+                    writeDescription();
+                }
+            }
         }
     }
 
@@ -217,11 +221,6 @@ public class LocalCluster implements AutoCloseable {
 
     public final Path getTlsDirectory() {
         return directory.resolve(ClusterConfiguration.TLS_DIRECTORY);
-    }
-
-    /** Returns the file that holds the administrator token. */
-    public final Path getTokenFile() {
-        return directory.resolve(ClusterConfiguration.TOKEN_FILE);
     }
 
     /** Rewrites cluster.json with the current process IDs and the CMS members of the last start. */

@@ -71,9 +71,7 @@ public final class Demo implements AutoCloseable {
             window =
                     BackupWindow.fromBackup(requestMicros, workload.getHistory().nextTimestamp(), incrementalBackup);
         }
-        progress.accept("Destroying the source cluster: processes, disks and credentials");
-        source.close();
-        Directories.deleteRecursively(source.getDirectory());
+        destroyCluster(source);
 
         CheckReport report = restoreAndCheck(incrementalBackup.path("id").asText(), workload.getHistory(), window);
         return new Result(
@@ -93,6 +91,12 @@ public final class Demo implements AutoCloseable {
             Unchecked.run(resources.pop()::close);
         }
         Directories.deleteRecursively(directory);
+    }
+
+    private synchronized void destroyCluster(LocalCluster source) {
+        progress.accept("Destroying the source cluster: processes, disks and credentials");
+        source.close();
+        Directories.deleteRecursively(source.getDirectory());
     }
 
     private void loadData(LocalCluster source, Workload workload) {
