@@ -49,7 +49,7 @@ final class BackupRoutes {
                 Route.of(
                         HandlerType.POST,
                         "/backups/{id}/cancel",
-                        request -> backups.cancel(BackupId.parse(request.getId()), request.actor())),
+                        request -> backups.cancelBackup(BackupId.parse(request.getId()), request.actor())),
                 Route.of(HandlerType.PUT, "/backups/{id}/hold", request -> setHold(request, true)),
                 Route.of(HandlerType.DELETE, "/backups/{id}/hold", request -> setHold(request, false)),
                 Route.of(
@@ -66,13 +66,15 @@ final class BackupRoutes {
 
     private List<?> listBackups(ApiRequest request) {
         Optional<String> table = request.findParameter("table");
-        return table.isPresent() ? new SchemaHistory(repository).listBackupsOfTable(table.get()) : backups.list();
+        return table.isPresent()
+                ? new SchemaHistory(repository).listBackupsOfTable(table.get())
+                : backups.listBackups();
     }
 
     /** A long poll asks no other manager, so that a paused one cannot delay the result. */
     private Object showBackup(ApiRequest request) throws InterruptedException {
         BackupId id = resolveId(request);
-        BackupView backup = backups.await(id, request.getWaitTimeout());
+        BackupView backup = backups.awaitBackup(id, request.getWaitTimeout());
         boolean runsElsewhere = backup.status() == BackupStatus.RUNNING && backup.step() == null;
         if (runsElsewhere
                 && request.getWaitTimeout().isZero()
@@ -89,13 +91,13 @@ final class BackupRoutes {
         TableSelection selection = new TableSelection(
                 requireNonNullElse(body.includes(), List.of()), requireNonNullElse(body.excludes(), List.of()));
         if (body.dryRun()) {
-            return backups.plan(selection);
+            return backups.planBackup(selection);
         }
         Duration waitTimeout = request.getWaitTimeout();
         BackupId id = body.id() == null ? BackupId.generate() : BackupId.parse(body.id());
-        backups.start(new BackupRequest(request.actor(), selection, body.requireAllReplicas(), id, null));
+        backups.startBackup(new BackupRequest(request.actor(), selection, body.requireAllReplicas(), id, null));
         request.context().status(HttpStatus.ACCEPTED);
-        return backups.await(id, waitTimeout);
+        return backups.awaitBackup(id, waitTimeout);
     }
 
     private Map<String, Object> setHold(ApiRequest request, boolean held) {
