@@ -52,28 +52,28 @@ final class RestoreRoutes {
 
     List<Route> getRoutes() {
         return List.of(
-                Route.of(HandlerType.GET, "/restores", request -> restores.list()),
+                Route.of(HandlerType.GET, "/restores", request -> restores.listRestores()),
                 Route.of(HandlerType.POST, "/restores", this::startRestore, "wait_ms"),
                 Route.of(
                         HandlerType.GET,
                         "/restores/{id}",
-                        request -> restores.await(RestoreId.parse(request.getId()), request.getWaitTimeout()),
+                        request -> restores.awaitRestore(RestoreId.parse(request.getId()), request.getWaitTimeout()),
                         "wait_ms"),
                 Route.of(
                         HandlerType.POST,
                         "/restores/{id}/cancel",
-                        request -> restores.cancel(RestoreId.parse(request.getId()), request.actor())));
+                        request -> restores.cancelRestore(RestoreId.parse(request.getId()), request.actor())));
     }
 
     private Object startRestore(ApiRequest request) throws IOException, InterruptedException {
         StartBody body = request.parseBody(StartBody.class);
         if (body.dryRun()) {
-            return restores.plan(body.toRequest());
+            return restores.planRestore(body.toRequest());
         }
         Duration waitTimeout = request.getWaitTimeout();
         RestoreId id = body.id() == null ? RestoreId.generate() : RestoreId.parse(body.id());
-        restores.start(id, body.toRequest(), request.actor());
+        restores.startRestore(id, body.toRequest(), request.actor());
         request.context().status(HttpStatus.ACCEPTED);
-        return restores.await(id, waitTimeout);
+        return restores.awaitRestore(id, waitTimeout);
     }
 }

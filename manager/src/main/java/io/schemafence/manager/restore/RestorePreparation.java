@@ -24,15 +24,14 @@ import io.schemafence.protocol.format.RingNode;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.TablePlan;
 import io.schemafence.protocol.format.TablePlan.Action;
-import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.schema.SchemaChange;
 import io.schemafence.protocol.schema.SchemaDescription;
-import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.Repository;
+import io.schemafence.repository.backup.BackupViews;
 import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupStatus;
@@ -101,11 +100,7 @@ final class RestorePreparation {
     }
 
     private static BackupEntry findBackup(CatalogState catalog, RestoreRequest request) {
-        BackupEntry backup = request.backup().equals(RestoreRequest.LATEST_BACKUP)
-                ? catalog.findNewestRestorable(TableSelection.ALL)
-                        .orElseThrow(() -> new RestoreRefusedException(
-                                "The repository has no restorable backup of the whole cluster"))
-                : catalog.getBackup(BackupId.parse(request.backup()));
+        BackupEntry backup = BackupViews.resolveBackup(catalog, request.backup());
         boolean isDataOnly = backup.requireResult().status() == BackupStatus.DATA_ONLY;
         if (isDataOnly && request.schemaFrom() == null) {
             throw new RestoreRefusedException("Backup " + backup.id() + " is data_only, so it has no proven schema;"

@@ -5,6 +5,7 @@ import static io.schemafence.manager.restore.plan.TablePlans.getKeyspaceNames;
 import static io.schemafence.manager.restore.plan.TablePlans.getTargetIds;
 import static io.schemafence.manager.restore.plan.TablePlans.splitIntoBatches;
 
+import com.google.common.collect.Lists;
 import io.schemafence.manager.operation.ConcurrentTasks;
 import io.schemafence.manager.restore.data.DataLoader;
 import io.schemafence.manager.restore.plan.SchemaIndex;
@@ -39,6 +40,8 @@ final class RestoreProcedure {
     /** The committing node parses one batch while it applies another. */
     private static final int CONCURRENT_BATCH_COUNT = 2;
 
+    private static final int SHARED_CLUSTER_BATCH_SIZE = 100;
+
     private final RestoreId id;
     private final RestoreLog log;
     private final RestorePlan plan;
@@ -46,6 +49,8 @@ final class RestoreProcedure {
     private final SchemaClient schema;
     private final DataLoader data;
     private final List<TablePlan> userTables;
+    /** The grants that a drop may have revoked, and that are not yet written back. */
+    private Grants grants = Grants.getDefaultInstance();
 
     RestoreProcedure(RestoreLog log, TargetCluster cluster) {
         this.log = log;
@@ -64,6 +69,9 @@ final class RestoreProcedure {
             if (log.getState().getPhase() == RestorePhase.PREPARING) {
                 enterPhase(prepareReplacement(), RestorePhase.CREATING_SCHEMA);
             }
+            if (log.getState().getPhase() == RestorePhase.CREATING_SCHEMA) {
+                grants = log.getState().decodeGrants();
+            }
             createSchema();
             enterPhase(getState(), RestorePhase.IMPORTING);
             data.awaitImported();
@@ -80,8 +88,10 @@ final class RestoreProcedure {
         return log.getState().withProgress(data.getProgress());
     }
 
-    void deleteStagedFiles() throws InterruptedException {
+    /** Runs after the restore has ended, however it did. Grants are kept even for a table that is now absent. */
+    void releaseResources() throws InterruptedException {
         data.endRestore();
+        reinstateGrants();
     }
 
     private void enterPhase(RestoreState state, RestorePhase phase) {
@@ -115,12 +125,46 @@ final class RestoreProcedure {
         schema.awaitAgreement();
         Epoch epoch = runStep(getPlannedKeyspaceNames(), plan.getKeyspacesList(), SchemaSteps::createKeyspace);
         releaseTables(filterByAction(plan, Action.MERGE), epoch);
-        ConcurrentTasks.runForEach(splitIntoBatches(userTables), CONCURRENT_BATCH_COUNT, this::createTables);
-        Grants grants = log.getState().decodeGrants();
-        if (grants.getGrantsCount() > 0) {
+        if (hasOtherTables()) {
+            createTablesInSharedCluster();
+        } else {
+            ConcurrentTasks.runForEach(splitIntoBatches(userTables), CONCURRENT_BATCH_COUNT, this::createTables);
+        }
+        reinstateGrants();
+    }
+
+    private void reinstateGrants() throws InterruptedException {
+        if (grants.getGrantsCount() == 0) {
+            return;
+        }
+        try {
             // Each node revokes a table's grants when it applies the drop.
             schema.awaitAgreement();
+        } finally {
             schema.writeGrants(grants);
+        }
+        grants = Grants.getDefaultInstance();
+    }
+
+    /** Returns whether the target has tables that this restore does not concern, and so may have other clients. */
+    private boolean hasOtherTables() throws InterruptedException {
+        SchemaDescription description = schema.describeSchema(getPlannedKeyspaceNames());
+        SchemaIndex current = new SchemaIndex(description.getSchema());
+        return description.getUserTableCount()
+                > userTables.stream()
+                        .filter(table -> current.findTable(TableName.of(table.getTarget()))
+                                .isPresent())
+                        .count();
+    }
+
+    /** Other clients' schema changes time out behind a large batch, or behind an unbroken series of batches. */
+    private void createTablesInSharedCluster() throws InterruptedException {
+        List<List<TablePlan>> batches = Lists.partition(userTables, SHARED_CLUSTER_BATCH_SIZE);
+        for (int index = 0; index < batches.size(); index++) {
+            if (index > 0) {
+                schema.awaitAgreement();
+            }
+            createTables(batches.get(index));
         }
     }
 

@@ -49,7 +49,7 @@ final class RestoreRun {
             recordFailure(e);
         } finally {
             if (!log.getEntry().isRunning()) {
-                deleteStagedFiles();
+                releaseResources();
             }
         }
     }
@@ -67,17 +67,18 @@ final class RestoreRun {
                         ? describeFailure(
                                 "backup_expired",
                                 "Backup " + log.getEntry().backupId()
-                                        + " expired during the read-only restore, which does not pin it",
+                                        + " expired during the read-only restore, which does not pin it: "
+                                        + failure.getMessage(),
                                 phase)
                         : describeFailure("restore_failed", String.valueOf(failure.getMessage()), phase));
     }
 
-    private void deleteStagedFiles() throws InterruptedException {
+    private void releaseResources() throws InterruptedException {
         try {
-            procedure.deleteStagedFiles();
+            procedure.releaseResources();
         } catch (InterruptedException e) {
             // The end of the restore releases its lease, which interrupts this thread once.
-            procedure.deleteStagedFiles();
+            procedure.releaseResources();
         }
     }
 }

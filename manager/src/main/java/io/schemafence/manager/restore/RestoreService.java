@@ -70,14 +70,9 @@ public final class RestoreService {
         runner.addResumer(this::prepareTakeover);
     }
 
-    /** Runs every check of {@link #start}, and changes nothing. */
-    public RestorePreview plan(RestoreRequest request) throws InterruptedException {
+    /** Runs every check of {@link #startRestore}, and changes nothing. */
+    public RestorePreview planRestore(RestoreRequest request) throws InterruptedException {
         return prepareRestore(RestoreId.generate(), request).preview();
-    }
-
-    /** Starts a restore under a new ID. */
-    public RestoreView start(RestoreRequest request, String actor) throws InterruptedException {
-        return start(RestoreId.generate(), request, actor);
     }
 
     /**
@@ -85,8 +80,9 @@ public final class RestoreService {
      *
      * @throws RestoreRefusedException if a check fails
      */
-    public RestoreView start(RestoreId id, RestoreRequest request, String actor) throws InterruptedException {
-        if (get(id).isPresent()) {
+    public synchronized RestoreView startRestore(RestoreId id, RestoreRequest request, String actor)
+            throws InterruptedException {
+        if (findRestore(id).isPresent()) {
             return getExisting(id);
         }
         PreparedRestore prepared = prepareRestore(id, request);
@@ -106,7 +102,7 @@ public final class RestoreService {
         return getExisting(id);
     }
 
-    public Optional<RestoreView> get(RestoreId id) {
+    public Optional<RestoreView> findRestore(RestoreId id) {
         ReadOnlyRestore readOnly = readOnlyRestores.get(id);
         return (readOnly == null
                         ? catalog.read().findRestore(id)
@@ -115,7 +111,7 @@ public final class RestoreService {
     }
 
     /** Returns the recent restores, oldest first. */
-    public List<RestoreView> list() {
+    public List<RestoreView> listRestores() {
         return Stream.concat(
                         catalog.read().restores().values().stream(),
                         readOnlyRestores.values().stream()
@@ -126,7 +122,7 @@ public final class RestoreService {
     }
 
     /** Returns the restore once it has ended, or after {@code timeout}. */
-    public RestoreView await(RestoreId id, Duration timeout) throws InterruptedException {
+    public RestoreView awaitRestore(RestoreId id, Duration timeout) throws InterruptedException {
         ReadOnlyRestore readOnly = readOnlyRestores.get(id);
         if (readOnly == null) {
             runner.awaitEnd(id, timeout);
@@ -137,7 +133,7 @@ public final class RestoreService {
     }
 
     /** Stops a running restore. What it has created stays, marked as incomplete. */
-    public RestoreView cancel(RestoreId id, String actor) {
+    public RestoreView cancelRestore(RestoreId id, String actor) {
         ReadOnlyRestore readOnly = readOnlyRestores.get(id);
         if (readOnly == null) {
             catalog.append(actor, current -> {
@@ -184,7 +180,7 @@ public final class RestoreService {
     }
 
     private Set<String> getRunningIds() {
-        return list().stream()
+        return listRestores().stream()
                 .filter(view -> view.finishedAt() == null)
                 .map(view -> view.id().value())
                 .collect(toSet());
@@ -210,6 +206,15 @@ public final class RestoreService {
                         runRestore(log);
                     } catch (InterruptedException | RuntimeException e) {
                         LOGGER.info("Stopped running {}: {}", entry.id(), e.toString());
+                    } finally {
+                        if (log.isOwned()) {
+                            log.endRestore(
+                                    log.getState(),
+                                    RestoreRun.describeFailure(
+                                            "restore_failed",
+                                            "The manager could not continue; see its log",
+                                            log.getState().getPhase()));
+                        }
                     }
                 },
                 entry.id().value());
@@ -246,7 +251,7 @@ public final class RestoreService {
     }
 
     private RestoreView getExisting(RestoreId id) {
-        return get(id).orElseThrow(() -> createNotFound(id));
+        return findRestore(id).orElseThrow(() -> createNotFound(id));
     }
 
     private static Reason describeCancellation(RestoreState state, String actor) {

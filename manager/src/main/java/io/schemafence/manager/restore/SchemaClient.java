@@ -36,6 +36,11 @@ final class SchemaClient {
     private static final Logger LOGGER = LoggerFactory.getLogger(SchemaClient.class);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration APPLY_TIMEOUT = Duration.ofMinutes(10);
+    private static final Set<Status.Code> PERMANENT_FAILURES = Set.of(
+            Status.Code.INVALID_ARGUMENT,
+            Status.Code.FAILED_PRECONDITION,
+            Status.Code.UNIMPLEMENTED,
+            Status.Code.RESOURCE_EXHAUSTED);
     private static final long RETRY_DELAY_MILLIS = 500;
     private static final int MAX_CONCURRENT_CALLS = 32;
     private static final int MAX_ROUNDS_WITHOUT_PROGRESS = 10;
@@ -222,7 +227,7 @@ final class SchemaClient {
             try {
                 return call.get();
             } catch (StatusRuntimeException e) {
-                if (System.nanoTime() - deadlineNanos >= 0) {
+                if (PERMANENT_FAILURES.contains(e.getStatus().getCode()) || System.nanoTime() - deadlineNanos >= 0) {
                     throw e;
                 }
                 LOGGER.debug("Retrying a schema call", e);

@@ -55,7 +55,7 @@ final class TargetCluster {
     }
 
     Members discoverMembers() throws InterruptedException {
-        ClusterView view = cluster.discover();
+        ClusterView view = cluster.discoverNodes();
         List<String> endpoints = new ArrayList<>();
         List<String> problems = new ArrayList<>();
         Set<String> versions = new HashSet<>();
@@ -115,10 +115,10 @@ final class TargetCluster {
                 .distinct()
                 .toList();
         BackupRequest request = new BackupRequest(requester.value(), new TableSelection(globs, List.of()));
-        BackupId id = backups.start(request);
+        BackupId id = backups.startBackup(request);
         BackupView backup;
         do {
-            backup = backups.await(id, BACKUP_POLL_TIMEOUT);
+            backup = backups.awaitBackup(id, BACKUP_POLL_TIMEOUT);
         } while (backup.status() == BackupStatus.RUNNING);
         if (backup.status() != BackupStatus.RESTORABLE) {
             throw new IllegalStateException("The backup " + backup.id() + " of the tables to replace is "

@@ -35,12 +35,13 @@ final class ChangeRules {
 
     /** Parses and validates {@code cql}, which must be DDL on the change's keyspace, and that no system keyspace. */
     static AlterSchemaStatement prepareStatement(SchemaChange change, String cql) {
+        if (SchemaConstants.isSystemKeyspace(change.getKeyspace())) {
+            throw new InvalidRequestException("it is a system keyspace");
+        }
         ClientState client = ClientState.forInternalCalls();
         if (!(QueryProcessor.getStatement(cql, client) instanceof AlterSchemaStatement statement)
-                || !statement.keyspace().equals(change.getKeyspace())
-                || SchemaConstants.isSystemKeyspace(change.getKeyspace())) {
-            throw new InvalidRequestException(
-                    "Not a schema change of the user keyspace " + change.getKeyspace() + ": " + cql);
+                || !statement.keyspace().equals(change.getKeyspace())) {
+            throw new InvalidRequestException("Not a schema change of keyspace " + change.getKeyspace() + ": " + cql);
         }
         statement.validate(client);
         return statement;

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.apache.cassandra.metrics.TCMMetrics;
 import org.apache.cassandra.schema.KeyspaceMetadata;
+import org.apache.cassandra.schema.SchemaConstants;
 import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.tcm.ClusterMetadataService;
 import org.apache.cassandra.tcm.Retry;
@@ -54,6 +55,10 @@ public final class SchemaHandlers {
                                 null, Retry.untilElapsed(CATCH_UP_TIMEOUT_NANOS, TCMMetrics.instance.fetchLogRetries));
         SchemaDescription.Builder description = describeFillMarks(metadata)
                 .setCmsMember(true)
+                .setUserTableCount(metadata.schema.getKeyspaces().stream()
+                        .filter(keyspace -> !SchemaConstants.isSystemKeyspace(keyspace.name))
+                        .mapToInt(keyspace -> keyspace.tables.size())
+                        .sum())
                 .setRangesMoving(!metadata.lockedRanges.locked.isEmpty())
                 .setSchema(converter.convertSchema(metadata, Set.copyOf(request.getKeyspacesList())::contains));
         ClusterMembers.listMembersWithTokens(metadata).stream()

@@ -43,8 +43,8 @@ final class ReplicationMapping {
                 nodes.stream().map(RingNode::getDatacenter).distinct().sorted().toList();
         keyspace.getReplicationMap().keySet().stream()
                 .filter(key -> !key.equals(CLASS) && !datacenters.contains(key))
-                .forEach(datacenter -> findings.addProblem(
-                        "The backup replicates to datacenter " + datacenter + ", but the target has only " + datacenters
-                                + "; pass --datacenter " + datacenter + "=NAME or --replication NAME=FACTOR"));
+                .forEach(datacenter -> findings.addProblem("Keyspaces would be replicated to datacenter " + datacenter
+                        + ", but the target has only " + datacenters + "; pass --datacenter " + datacenter
+                        + "=NAME or --replication NAME=FACTOR"));
     }
 }

@@ -2,6 +2,7 @@ package io.schemafence.manager.restore.plan;
 
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.backup.BackupViews;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,7 +27,7 @@ public record RestoreRequest(
         Map<String, Integer> replication,
         @Nullable String schemaFrom,
         Set<RestoreOption> options) {
-    public static final String LATEST_BACKUP = "latest";
+
     public static final String NEWEST_SCHEMA = "newest";
     public static final String TARGET_SCHEMA = "target";
 
@@ -35,7 +36,7 @@ public record RestoreRequest(
     private static final Pattern RENAME = Pattern.compile("\\w+=\\w+|\\w+\\.\\w+=\\w+\\.\\w+");
 
     public RestoreRequest {
-        if (!backup.equals(LATEST_BACKUP)) {
+        if (!backup.equals(BackupViews.LATEST)) {
             backup = BackupId.parse(backup).value();
         }
         TableSelection selection = new TableSelection(includes, excludes);
