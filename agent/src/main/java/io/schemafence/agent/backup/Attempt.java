@@ -3,6 +3,7 @@ package io.schemafence.agent.backup;
 import com.google.common.base.Stopwatch;
 import io.grpc.Status;
 import io.schemafence.agent.rate.RequiredRate;
+import io.schemafence.agent.rate.Throttle;
 import io.schemafence.agent.reuse.ReuseIndex;
 import io.schemafence.agent.reuse.ReuseScope;
 import io.schemafence.agent.upload.UploadCounters;
@@ -162,20 +163,25 @@ final class Attempt {
             long pinnedMillis = age.elapsed().toMillis();
             ReuseIndex loadedIndex = reuseIndex.get();
             long listedMillis = age.elapsed().toMillis();
+            Throttle throttle = context.governor().getThrottle();
+            Duration initialWaitTime = throttle.getWaitTime();
             UploadResult result = uploadSnapshot(snapshot.pinned(), loadedIndex);
             if (request.getIncludesCount() + request.getExcludesCount() == 0) {
                 context.previousSnapshotAge().set(age);
             }
             uploaded.complete(result);
             LOG.info(
-                    "Backup {}: pinned {} entries after {} ms, listed the repository after {} ms, uploaded {} and repacked {} bytes after {} ms",
+                    "Backup {}: pinned {} entries after {} ms, listed the repository after {} ms, uploaded {} and repacked {} bytes after {} ms"
+                            + " (workers waited {} ms for the rate limit, the slowest pack took {} ms)",
                     scope.backupId(),
                     snapshot.pinned().getHandlesCount(),
                     pinnedMillis,
                     listedMillis,
                     counters.uploadedBytes(),
                     counters.repackedBytes(),
-                    age.elapsed().toMillis());
+                    age.elapsed().toMillis(),
+                    throttle.getWaitTime().minus(initialWaitTime).toMillis(),
+                    counters.slowestPutMillis());
         } catch (Throwable e) {
             end(e);
         }

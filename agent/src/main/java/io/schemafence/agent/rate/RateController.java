@@ -5,7 +5,7 @@ package io.schemafence.agent.rate;
  * Rates are in bytes per second. It has no clock and does no I/O. Not thread-safe. See journal/rate-control.md.
  */
 final class RateController {
-    static final double MIN_RATE = 4 << 20;
+    static final double MIN_RATE = 8 << 20;
     static final double INITIAL_RATE = 24 << 20;
 
     private static final double INCREASE_FACTOR = 1.12;

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
@@ -23,6 +24,7 @@ public final class Throttle {
     private final TokenBucket reads = new TokenBucket();
     private final TokenBucket sends = new TokenBucket();
     private final LongAdder readBytes = new LongAdder();
+    private final LongAdder waitNanos = new LongAdder();
 
     /** Sets the limit, also for the callers that are waiting. Infinity means none. */
     public void setRate(double bytesPerSecond) {
@@ -44,9 +46,16 @@ public final class Throttle {
         return readBytes.sum();
     }
 
+    /** Returns how long reads have waited since the agent started, summed over the workers. */
+    public Duration getWaitTime() {
+        return Duration.ofNanos(waitNanos.sum());
+    }
+
     /** Waits until {@code byteCount} bytes may be read. */
     public void acquireRead(int byteCount) throws InterruptedException {
+        long startNanos = System.nanoTime();
         reads.acquireBytes(byteCount);
+        waitNanos.add(System.nanoTime() - startNanos);
         readBytes.add(byteCount);
     }
 

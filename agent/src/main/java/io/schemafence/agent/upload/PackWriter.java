@@ -1,5 +1,6 @@
 package io.schemafence.agent.upload;
 
+import com.google.common.base.Stopwatch;
 import io.schemafence.agent.rate.Throttle;
 import io.schemafence.protocol.format.Extent;
 import io.schemafence.repository.pack.Blobs;
@@ -73,7 +74,7 @@ final class PackWriter {
         throttle.acquireRead(range.length());
         String key = keys.createKey();
         try (StreamedPack pack = new StreamedPack(range, encoder.getReader())) {
-            resources.store().put(key, pack);
+            putPack(key, pack);
             resources
                     .reuseIndexLoader()
                     .cachePackIndex(key, Blobs.compress(range.serializeIndexEntry(pack.getExtent())));
@@ -140,12 +141,18 @@ final class PackWriter {
         byte[] indexFrame = pack.encodeIndex();
         ObjectContent content = pack.createContent(indexFrame);
         resources.reuseIndexLoader().cachePackIndex(pack.getKey(), indexFrame);
-        resources.store().put(pack.getKey(), throttle.paceContent(content));
+        putPack(pack.getKey(), throttle.paceContent(content));
         pack.releasePages();
         long repackedBytes = Math.round(pack.getRepackedFraction() * (double) content.getLength());
         counters.repackedBytes().addAndGet(repackedBytes);
         counters.uploadedBytes().addAndGet(content.getLength() - repackedBytes);
         storedListener.accept(pack.getPins());
+    }
+
+    private void putPack(String key, ObjectContent content) {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        resources.store().put(key, content);
+        counters.slowestPutMillis().accumulateAndGet(stopwatch.elapsed().toMillis(), Math::max);
     }
 
     private record FullPack(PackBuffer pack, PagePool.Reservation reservation) {}
