@@ -18,31 +18,36 @@ uploaded a second time.
 
 ## The comparison
 
-One real node with 4 JVM processors, so one capture thread. It had 1,000 MiB of memtable space, fsync on, and rows of
-1,000 random bytes. The three variants ran at the same time on a shared 32-core machine with a load average of 20 to 50,
-so only large ratios mean anything. Each round wrote new rows and took one snapshot, with an `ALTER TABLE` starting 20 ms
-into it. Cells are the range over the rounds after the first. CPU is the whole node's, with compilation, garbage
-collection, compaction and the `ALTER`. `CaptureBenchmark` and the flush variants are in commit `b085d96`.
+One real node with 4 JVM processors, so one capture thread, on an otherwise idle 8-core machine. It had 1,000 MiB of
+memtable space, fsync on, and rows of 1,000 random bytes. The variants ran one after another. Each round wrote new rows
+and took one snapshot, with an `ALTER TABLE` starting 20 ms into it. Cells are the range over the rounds after the first.
+CPU is the whole node's, with compilation, garbage collection, compaction and the `ALTER`. `CaptureBenchmark` and the flush
+variants are in commit `b085d96`.
 
 1,000 changed tables, 10 MB in each round, 3 rounds:
 
-| Variant | Snapshot | Node CPU | New bytes |
-| --- | --- | --- | --- |
-| Flush, 1 at a time | 31.5 to 35.0 s | 25 to 60 s | 15.7 MB |
-| Flush, 4 at a time | 9.4 to 10.7 s | 22 to 36 s | 15.7 MB |
-| In place | 0.19 to 0.26 s | 0.7 to 1.1 s | 10.6 MB |
+| Variant | Snapshot | Node CPU | New bytes | `ALTER` during the snapshot | `ALTER` before it |
+| --- | --- | --- | --- | --- | --- |
+| Flush, 1 at a time | 10.9 to 12.7 s | 10 to 26 s | 15.7 MB | 82 to 177 ms | 53 to 87 ms |
+| Flush, 4 at a time | 3.0 to 5.5 s | 7 to 19 s | 15.7 MB | 206 to 329 ms | 55 to 74 ms |
+| In place | 0.13 to 0.15 s | 0.5 to 0.6 s | 10.6 MB | 120 to 171 ms | 83 to 122 ms |
 
 4 changed tables, 100 MB in each round, 4 rounds:
 
 | Variant | Snapshot | Node CPU | `ALTER` during the snapshot | `ALTER` before it |
 | --- | --- | --- | --- | --- |
-| Flush, 1 at a time | 0.80 to 1.20 s | 1.0 to 2.8 s | 785 to 1,040 ms | 139 to 289 ms |
-| Flush, 4 at a time | 0.34 to 0.53 s | 1.5 to 2.4 s | 383 to 1,319 ms | 138 to 578 ms |
-| In place | 0.72 to 1.23 s | 1.2 to 1.7 s | 99 to 140 ms | 94 to 181 ms |
+| Flush, 1 at a time | 0.91 to 1.29 s | 1.3 to 4.0 s | 902 to 1,271 ms | 67 to 151 ms |
+| Flush, 4 at a time | 0.34 to 0.70 s | 1.2 to 2.8 s | 357 to 819 ms | 99 to 424 ms |
+| In place | 0.93 to 1.38 s | 1.5 to 1.6 s | 66 to 86 ms | 60 to 124 ms |
 
 Parallel flushing is about twice as fast on a few large memtables, because it uses four threads where we allow one. It
 also makes the schema change wait for the whole snapshot. Over all 5 rounds of 100 MB, compaction raised the bytes to
-upload to 941 MB for both flush variants, against 518 MB in place.
+upload to 941 MB for both flush variants, against 518 MB in place. On a machine whose disk and cores were shared with
+other work, the 1,000 tables took 32 to 35 s, 9 to 11 s and 0.19 to 0.26 s.
+
+At 9,000 tables on that shared machine, a snapshot in place took 0.25 to 0.47 s with 5,500 changed memtables, and 0.08 to
+0.17 s with none. Looking a table's store up through its keyspace instead of by ID alone was expected to halve the latter.
+It gained nothing measurable: the profile is spread evenly over map lookups and reference counts.
 
 ## How it works, and why
 
@@ -71,13 +76,33 @@ images reach twice its size. Range tombstones, and possibly rows over 128 KiB, a
 
 ## Roofline and what is left
 
-With 1,000-byte rows one thread scanned 500 MB in 1.2 s. With 100-byte rows it took about 2 microseconds a row. SHA-256
+With 1,000-byte rows one thread scanned 500 MB in 1.4 s. With 100-byte rows it took about 2 microseconds a row. SHA-256
 alone would allow 1,470 MB/s. The profile of the small rows is flat: of 162 samples, 31 were in walking the skip list, 25
 in SHA-256, 24 in Cassandra's row serializer, 22 in creating partition iterators and 11 in the row hash.
 
 A changed memtable is still scanned whole, so CPU time follows its size and not the change. Skipping unchanged partitions
 needs either heap for each partition or identity hash codes, whose 31 bits would lose a row too often. Memtables are
 bounded by the node's memory, so this was left.
+
+## Effect on client latency
+
+One node pinned to 4 cores with an 8 GiB heap and 300 tables, and the client on the 4 other cores. The load was 10,000
+writes of 200 bytes and 2,000 reads a second, with a schema change every 3 s. Windows of 9 s with and without one snapshot
+alternated, and their histograms were pooled. Nothing was uploaded. A snapshot took 1.7 to 4.8 s.
+
+| Collector | Window pairs | Write p99, control and snapshot | Read p99 | Schema change median |
+| --- | --- | --- | --- | --- |
+| G1 | 14 | 99 and 103 ms (+4%) | 103 and 116 ms (+12%) | 189 and 208 ms |
+| Shenandoah | 12 | 12.0 and 21.7 ms (+81%) | 12.6 and 22.6 ms (+79%) | 195 and 232 ms |
+
+**The goal of 10% is missed within those 9 s.** G1's pauses hide most of the effect, and its figures are within the
+variation between windows. With Shenandoah the snapshot's window was worse in 9 of 12 pairs. The schema changes were too
+few for a p99. The cause was not profiled. The candidates are the one core of four that the scan occupies, and the
+iterators that Cassandra allocates for every partition. The scan yields the processor every 256 rows, whose own gain was
+not measured. The next experiment is to pause it in proportion to the node's client latency, which lengthens the backup.
+
+A first attempt compared the p99 of single windows under G1. It showed nothing: at 5,000 writes a second the control
+windows alone ranged from 1 to 36 ms.
 
 ## Heap
 
