@@ -129,24 +129,28 @@ final class TableChecker {
             addViolation(Violation.Kind.UNWRITTEN_VALUE, key + " has " + column + " = " + value);
             return;
         }
-        Predicate<Operation> isNewer =
-                operation -> operation.startMicros() > source.get().startMicros();
+        // A replica can apply an older write after a truncation has removed the operation that superseded it.
+        Predicate<Operation> supersedesValue =
+                operation -> operation.startMicros() > source.get().startMicros() && !mayBeTruncated(operation);
         requiredWrite
-                .filter(isNewer)
+                .filter(supersedesValue)
                 .ifPresent(write ->
                         addViolation(Violation.Kind.STALE_VALUE, column + " = " + value + " precedes " + write));
         findNewestRequired(deletes)
-                .filter(isNewer)
+                .filter(supersedesValue)
                 .ifPresent(delete ->
                         addViolation(Violation.Kind.DELETED_VALUE, column + " = " + value + " precedes " + delete));
     }
 
-    /** A truncation removes what a replica holds when it arrives, which is unbounded if it was not acknowledged. */
     private boolean mayBeRemoved(Operation write, List<Operation> deletes) {
-        return deletes.stream().anyMatch(delete -> delete.startMicros() > write.startMicros())
-                || getOperations(Kind.TRUNCATE).stream()
-                        .anyMatch(truncation -> truncation.outcome() == Operation.Outcome.UNKNOWN
-                                || truncation.endMicros() > write.startMicros());
+        return deletes.stream().anyMatch(delete -> delete.startMicros() > write.startMicros()) || mayBeTruncated(write);
+    }
+
+    /** A truncation removes what a replica holds when it arrives, which is unbounded if it was not acknowledged. */
+    private boolean mayBeTruncated(Operation mutation) {
+        return getOperations(Kind.TRUNCATE).stream()
+                .anyMatch(truncation -> truncation.outcome() == Operation.Outcome.UNKNOWN
+                        || truncation.endMicros() > mutation.startMicros());
     }
 
     private static Optional<Operation> findSource(List<Operation> writes, @Nullable Object value) {

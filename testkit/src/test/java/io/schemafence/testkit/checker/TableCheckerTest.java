@@ -45,6 +45,16 @@ class TableCheckerTest {
     }
 
     @Test
+    void acceptsOlderValueOnlyIfTheNewerWriteMayHaveBeenTruncated() {
+        assertThat(findViolations(
+                        createContent(OLD_INSERT), OLD_INSERT, NEW_INSERT, createOperation(Kind.TRUNCATE, 30)))
+                .isEmpty();
+        assertThat(findViolations(
+                        createContent(OLD_INSERT), OLD_INSERT, createOperation(Kind.TRUNCATE, 15), NEW_INSERT))
+                .containsExactly(Violation.Kind.STALE_VALUE);
+    }
+
+    @Test
     void reportsDeletedValue() {
         assertThat(findViolations(createContent(OLD_INSERT), OLD_INSERT, createOperation(Kind.DELETE_PARTITION, 20)))
                 .containsExactly(Violation.Kind.DELETED_VALUE);
