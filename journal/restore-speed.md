@@ -55,6 +55,10 @@ One core merges three replicas into 39 MB/s of output, with partitions of one 23
 rows 18%, and writing 33%; reading and decompressing the inputs is within the first figure. Up to 8 merges run at once,
 and a large table is divided into token slices for that.
 
+On three real nodes of the busy machine, with cold JVMs, each node reconciled 1.39 GB of replicas in six tables in 14 to
+15 s, and downloaded no more than the backup held. The agent that we sampled peaked at 309 MiB resident. With 500 tables,
+627 MB took 8.5 to 9.7 s, beside 17 s of schema creation.
+
 Comparing the replicas' bytes would avoid decoding equal partitions. But timestamps are stored as differences from each
 file's minimum, so equal rows rarely have equal bytes. It was not built.
 
