@@ -11,7 +11,7 @@ Java 17 has no virtual threads. A blocking thread per node would read most simpl
 in real time, and the rules that span nodes (when to run the barrier, when to stop waiting) would need locks. That option
 was not built. Each node is instead a small state machine (`NodeDriver`) on one thread, and the procedure stays sequential
 by running the loop until a condition holds. Time and blocking go through `TaskQueue`, so the simulation runs the same
-classes: the 16 scenarios of `FaultCostTest`, two of which pass a 30-minute deadline, take 5 s.
+classes: the scenarios of `FaultCostTest`, two of which pass a 30-minute deadline, take 2 to 5 s in all.
 
 The loop's clock advances by at most 1 s per iteration. Otherwise a manager that wakes from a pause would find every
 timeout expired and commit a backup without its healthy nodes.
@@ -42,6 +42,10 @@ The first version took any answer from an agent as one. Reading it against the p
 agent of a paused node keeps answering `UPLOADING`, so the wait was bounded only by the agent's own timeouts and the
 deadline. Now only progress, or an answer from the plugin, counts. Long calls get no short timeout, since a snapshot's
 duration grows with the memtables; the node is probed beside them once a second.
+
+A fault campaign then showed a backup that waited for the whole 29 s during which one agent was cut off from the store: its
+node answered, so nothing bounded the wait but the agent's retries. Uploads are now given up after 20 s in which no node
+made progress, if coverage holds without them. A timeout per node would drop healthy nodes after a store outage.
 
 ## What faults cost
 

@@ -117,26 +117,6 @@ public final class BackupService {
                 BackupViews.toCoverage(CoverageCheck.getLowestLevel(coverage)));
     }
 
-    public BackupId start(BackupRequest request) throws InterruptedException {
-        return startBackup(request);
-    }
-
-    public BackupView await(BackupId id, Duration timeout) throws InterruptedException {
-        return awaitBackup(id, timeout);
-    }
-
-    public List<BackupView> list() {
-        return listBackups();
-    }
-
-    public BackupView cancel(BackupId id, String actor) throws InterruptedException {
-        return cancelBackup(id, actor);
-    }
-
-    public BackupPlan plan(TableSelection selection) throws InterruptedException {
-        return planBackup(selection);
-    }
-
     private CapturedMetadata captureMetadata(ClusterView view) throws InterruptedException {
         EventLoop loop = new EventLoop(dependencies.taskQueues().get());
         List<String> endpoints = view.nodes().stream()

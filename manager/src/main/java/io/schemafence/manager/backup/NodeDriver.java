@@ -57,7 +57,7 @@ final class NodeDriver {
     private AttemptId attemptId = AttemptId.generate();
 
     private int failedAttemptCount;
-    private UploadProgress progress = UploadProgress.getDefaultInstance();
+
     private Optional<NodeState> firstState = Optional.empty();
     private Optional<NodeSnapshot> snapshot = Optional.empty();
     private Optional<NodeState> stateAfter = Optional.empty();
@@ -90,7 +90,7 @@ final class NodeDriver {
     }
 
     UploadProgress getProgress() {
-        return progress;
+        return liveness.getProgress();
     }
 
     Optional<NodeSnapshot> getSnapshot() {
@@ -171,6 +171,7 @@ final class NodeDriver {
                             firstState.orElseThrow(),
                             stateBefore));
                     phase = Phase.UPLOADING;
+                    liveness.expectProgress();
                     probeDuringPhase(Phase.UPLOADING);
                     pollProgress();
                 },
@@ -185,7 +186,6 @@ final class NodeDriver {
                 .setMaxBytesPerSecond(context.getRateLimit())
                 .build();
         callAgent(() -> agents.awaitProgress(getEndpoint(), request), answer -> {
-            progress = answer;
             switch (answer.getState()) {
                 case UPLOADING -> pollProgress();
                 case UPLOADED -> {
@@ -231,8 +231,9 @@ final class NodeDriver {
         loop.onCompletion(
                 call,
                 answer -> runForAttempt(caller, () -> {
-                    // An agent whose node is paused still answers, but with the same progress.
-                    if (!(answer instanceof UploadProgress current && isStalled(current))) {
+                    if (answer instanceof UploadProgress current) {
+                        liveness.recordProgress(current);
+                    } else {
                         liveness.recordAnswer();
                     }
                     onAnswer.accept(answer);
@@ -247,11 +248,6 @@ final class NodeDriver {
                         handleFailure(kind, message);
                     }
                 }));
-    }
-
-    private boolean isStalled(UploadProgress current) {
-        return current.getState() == UploadProgress.State.UPLOADING
-                && current.getPendingBytes() == progress.getPendingBytes();
     }
 
     private void handleFailure(AgentException.Kind kind, String message) {

@@ -142,7 +142,10 @@ final class NodeGroup {
                         driver.getLiveness()
                                 .getFailure()
                                 .orElseGet(() -> driver.getLiveness().isAwaited()
-                                        ? "the node was still " + describePhase(driver) + " at the backup's deadline"
+                                        ? "the node was still " + describePhase(driver)
+                                                + (context.isPastDeadline()
+                                                        ? " at the backup's deadline"
+                                                        : ", without progress")
                                         : "the node does not answer"));
             }
         });
@@ -180,11 +183,18 @@ final class NodeGroup {
     /** A step waits for the nodes that answer until the deadline, and in any case for its first node. */
     private boolean hasSettled(Phase phase) {
         return drivers.values().stream().anyMatch(driver -> hasReached(driver, phase))
-                ? context.isPastDeadline() || !isAnyPending(phase, NodeDriver::isLikelyToFinish)
+                ? context.isPastDeadline() || areUploadsStalled() || !isAnyPending(phase, NodeDriver::isLikelyToFinish)
                 : !isAnyPending(
                         phase,
                         driver -> driver.getLiveness().isAwaited()
                                 || driver.getLiveness().isAwaitedIfRequired());
+    }
+
+    /** Every node's progress restarts this wait, so a slow or recovering store drops no node. */
+    private boolean areUploadsStalled() {
+        return drivers.values().stream()
+                        .noneMatch(driver -> driver.getLiveness().hasRecentProgress())
+                && !isAnyPending(Phase.UPLOADING, NodeDriver::isLikelyToFinish);
     }
 
     private boolean isAnyPending(Phase phase, Predicate<NodeDriver> isAwaited) {

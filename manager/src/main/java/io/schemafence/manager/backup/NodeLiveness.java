@@ -1,6 +1,7 @@
 package io.schemafence.manager.backup;
 
 import io.schemafence.manager.eventloop.EventLoop;
+import io.schemafence.protocol.agent.UploadProgress;
 import java.time.Duration;
 import java.util.Optional;
 
@@ -10,10 +11,15 @@ final class NodeLiveness {
     private static final Duration MARKED_DOWN_TIMEOUT = Duration.ofSeconds(1);
 
     private static final int REQUIRED_NODE_TIMEOUT_FACTOR = 3;
+    private static final int STALL_TIMEOUT_FACTOR = 2;
+    /** Under a lower rate limit, one pack can take longer than the stall timeout. */
+    private static final long LOW_RATE_BYTES_PER_SECOND = 4 << 20;
 
     private final EventLoop loop;
     private final Duration timeout;
     private Duration lastAnswerTime;
+    private Duration lastProgressTime = Duration.ZERO;
+    private UploadProgress lastProgress = UploadProgress.getDefaultInstance();
     private boolean markedDown;
     private boolean previouslyMissing;
     private boolean knownDown;
@@ -39,6 +45,34 @@ final class NodeLiveness {
         previouslyMissing = false;
         knownDown = false;
         failure = Optional.empty();
+    }
+
+    /** An agent whose node is paused, or that cannot reach the store, still answers, but with the same progress. */
+    void recordProgress(UploadProgress progress) {
+        boolean advanced = progress.getState() != lastProgress.getState()
+                || progress.getPendingBytes() != lastProgress.getPendingBytes()
+                || progress.getUploadedBytes() != lastProgress.getUploadedBytes();
+        lastProgress = progress;
+        if (advanced || progress.getState() != UploadProgress.State.UPLOADING) {
+            recordAnswer();
+        }
+        if (advanced
+                || (progress.getBytesPerSecond() > 0 && progress.getBytesPerSecond() < LOW_RATE_BYTES_PER_SECOND)) {
+            expectProgress();
+        }
+    }
+
+    UploadProgress getProgress() {
+        return lastProgress;
+    }
+
+    /** Restarts the stall timeout. */
+    void expectProgress() {
+        lastProgressTime = loop.getTime();
+    }
+
+    boolean hasRecentProgress() {
+        return !loop.hasElapsed(timeout.multipliedBy(STALL_TIMEOUT_FACTOR), lastProgressTime);
     }
 
     /** Restarts the timeout of a node that was silent only because it was not being asked. */

@@ -73,10 +73,6 @@ public final class Cluster {
         return readStates(contact, contact.getMembersList(), timeout);
     }
 
-    public ClusterView discover() throws InterruptedException {
-        return discoverNodes();
-    }
-
     private ClusterView readStates(NodeState contact, List<ClusterMember> members, Duration timeout)
             throws InterruptedException {
         EventLoop loop = new EventLoop(taskQueues.get());

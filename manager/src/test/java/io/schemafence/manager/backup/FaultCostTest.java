@@ -95,6 +95,14 @@ class FaultCostTest {
     }
 
     @Test
+    void stalledUploadStaysWithinTheBudget() throws InterruptedException {
+        nodes.get(0).uploadStalled = true;
+        nodes.get(0).packUploadMillis = 2 * DEADLINE_MILLIS;
+        assertRestorableWithout(runBackup(), nodes.get(0));
+        assertThat(getElapsedMillis()).isLessThan(FAULT_BUDGET_MILLIS);
+    }
+
+    @Test
     void slowNodeIsLeftAtTheDeadline() throws InterruptedException {
         nodes.get(0).packUploadMillis = 2 * DEADLINE_MILLIS;
         assertRestorableWithout(runBackup(), nodes.get(0));

@@ -54,6 +54,7 @@ public final class SimulatedAgent {
                 request.getMaxWaitMillis(),
                 () -> progress.complete(UploadProgress.newBuilder()
                         .setState(UploadProgress.State.UPLOADING)
+                        .setUploadedBytes(node.uploadStalled ? 0 : environment.scheduler.getTimeMillis())
                         .build()));
         return progress;
     }

@@ -26,6 +26,9 @@ public final class SimulatedNode {
     /** If false, calls to the agent time out. */
     public boolean reachable = true;
 
+    /** If true, a running upload reports no progress. */
+    public boolean uploadStalled;
+
     public long snapshotMillis = 50;
     public long packUploadMillis = 100;
 
