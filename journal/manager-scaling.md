@@ -39,7 +39,7 @@ The first two overlap with the uploads, so we stopped here.
 
 ## Warm-up
 
-A backup runs once an hour, so its code is rarely warm. The first backup after a start took seven times as long as the
+A backup runs once an hour, so its code is rarely warm. The first backup after a start took about six times as long as the
 second. The largest part was the barrier step, where the plugin converts the whole schema for the first time.
 
 The manager now runs the procedure at its start, against a repository in memory, with real barrier and capture calls and
