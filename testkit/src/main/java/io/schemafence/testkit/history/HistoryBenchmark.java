@@ -2,6 +2,8 @@ package io.schemafence.testkit.history;
 
 import com.google.protobuf.ByteString;
 import io.schemafence.repository.backup.RootManifests;
+import io.schemafence.repository.catalog.BackupEntry;
+import io.schemafence.repository.catalog.BackupResult;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.manifest.DataEntries;
@@ -109,6 +111,18 @@ public final class HistoryBenchmark {
         double storedBytes =
                 store.list("").mapToDouble(object -> (double) object.size()).sum();
         report.addSample("stored MB", storedBytes / 1e6);
+        List<BackupResult> results =
+                state.listBackups().stream().map(BackupEntry::requireResult).toList();
+        report.addSample(
+                "MB uploaded by the retained backups",
+                results.stream()
+                        .mapToDouble(result -> result.uploadedBytes() / 1e6)
+                        .sum());
+        report.addSample(
+                "MB repacked by the retained backups",
+                results.stream()
+                        .mapToDouble(result -> result.repackedBytes() / 1e6)
+                        .sum());
         for (String kind : List.of("pack", "segment", "manifest")) {
             report.addSample(
                     "stored " + kind + " MB",
