@@ -34,4 +34,4 @@ Seeds 1 to 300 ran in twelve backups of 25. In 296 everything matched. In seeds 
 matched and the restored view lacked one or two of the source's rows. Our first guess was a race in the source's view
 build, but the same number of rows differed in each seed on another machine. None of the six has a base row in the
 source itself; in seed 48, two of them have the same base key. We did not trace how Cassandra leaves them. The comparison
-now accepts a missing view row only if the source's own base table lacks it, and those four seeds pass.
+now accepts a missing view row only if the source's own base table has no row with those cells, and those four seeds pass.

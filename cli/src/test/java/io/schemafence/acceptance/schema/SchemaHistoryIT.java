@@ -74,6 +74,14 @@ class SchemaHistoryIT {
     @Test
     void randomHistoriesRestoreAsAtTheBarrierAlsoAfterRestartAndCompaction() {
         assertThat(RECORDS.values()).anyMatch(record -> !record.rows().isEmpty());
+        List<Boolean> orphanFlags = RECORDS.values().stream()
+                .flatMap(record -> record.rows().stream()
+                        .filter(row -> row.startsWith("by_value"))
+                        .map(row -> isOrphanedViewRow(row, record)))
+                .toList();
+        assertThat(orphanFlags.isEmpty() || orphanFlags.contains(false))
+                .as("Some view row has a base row")
+                .isTrue();
         assertHistoriesMatchRecords();
 
         target.getNode(1).kill();

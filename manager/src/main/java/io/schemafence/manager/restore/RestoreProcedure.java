@@ -22,7 +22,6 @@ import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.schema.Grants;
 import io.schemafence.protocol.schema.SchemaChange;
 import io.schemafence.protocol.schema.SchemaDescription;
-import io.schemafence.repository.cql.TableStatements;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -125,10 +124,13 @@ final class RestoreProcedure {
         schema.awaitAgreement();
         Epoch epoch = runStep(getPlannedKeyspaceNames(), plan.getKeyspacesList(), SchemaSteps::createKeyspace);
         releaseTables(filterByAction(plan, Action.MERGE), epoch);
-        if (hasOtherTables()) {
-            createTablesInSharedCluster();
-        } else {
-            ConcurrentTasks.runForEach(splitIntoBatches(userTables), CONCURRENT_BATCH_COUNT, this::createTables);
+        boolean isClusterShared = hasOtherTables();
+        for (List<TablePlan> tables : TablePlans.splitByBulkEligibility(userTables)) {
+            if (isClusterShared) {
+                createTablesInSharedCluster(tables);
+            } else {
+                ConcurrentTasks.runForEach(splitIntoBatches(tables), CONCURRENT_BATCH_COUNT, this::createTables);
+            }
         }
         reinstateGrants();
     }
@@ -158,8 +160,8 @@ final class RestoreProcedure {
     }
 
     /** Other clients' schema changes time out behind a large batch, or behind an unbroken series of batches. */
-    private void createTablesInSharedCluster() throws InterruptedException {
-        List<List<TablePlan>> batches = Lists.partition(userTables, SHARED_CLUSTER_BATCH_SIZE);
+    private void createTablesInSharedCluster(List<TablePlan> tables) throws InterruptedException {
+        List<List<TablePlan>> batches = Lists.partition(tables, SHARED_CLUSTER_BATCH_SIZE);
         for (int index = 0; index < batches.size(); index++) {
             if (index > 0) {
                 schema.awaitAgreement();
@@ -172,14 +174,6 @@ final class RestoreProcedure {
         if (batch.stream().anyMatch(table -> table.getAction() == Action.REPLACE)) {
             runStep(getKeyspaceNames(batch), batch, SchemaSteps::dropReplacedTable);
         }
-        // A table that is created together with a view takes one log entry per statement, so it goes last.
-        runStep(
-                getKeyspaceNames(batch),
-                batch.stream()
-                        .filter(table -> TableStatements.selectEarlyViews(table.getTarget(), table.getViewsList())
-                                .isEmpty())
-                        .toList(),
-                SchemaSteps::createTable);
         releaseTables(batch, runStep(getKeyspaceNames(batch), batch, SchemaSteps::createTable));
     }
 

@@ -4,9 +4,12 @@ import com.google.common.collect.Lists;
 import io.schemafence.protocol.format.RestorePlan;
 import io.schemafence.protocol.format.TablePlan;
 import io.schemafence.protocol.id.TableId;
+import io.schemafence.repository.cql.TableStatements;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Selects and groups the tables of a restore plan. */
 public final class TablePlans {
@@ -30,6 +33,23 @@ public final class TablePlans {
      */
     public static List<List<TablePlan>> splitIntoBatches(List<TablePlan> tables) {
         return splitAtKeyspaces(tables, Math.max(MIN_BATCH_SIZE, tables.size() / PREFERRED_BATCH_COUNT));
+    }
+
+    /**
+     * Returns the tables that bulk log entries can create, then those that take one entry per statement. Once a mask or
+     * a constraint exists, it can rule out bulk entries for every later table too.
+     */
+    public static List<List<TablePlan>> splitByBulkEligibility(List<TablePlan> tables) {
+        Map<Boolean, List<TablePlan>> groups =
+                tables.stream().collect(Collectors.partitioningBy(TablePlans::isBulkEligible));
+        return List.of(groups.getOrDefault(true, List.of()), groups.getOrDefault(false, List.of()));
+    }
+
+    private static boolean isBulkEligible(TablePlan table) {
+        return TableStatements.selectEarlyViews(table.getTarget(), table.getViewsList())
+                        .isEmpty()
+                && table.getTarget().getColumnsList().stream()
+                        .noneMatch(column -> column.hasMask() || column.getConstraintsCount() > 0);
     }
 
     /** Returns few batches, for changes that are short and cheap to apply. */
