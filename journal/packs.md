@@ -67,3 +67,20 @@ agent process, so there is none.
 
 The first three packs of an upload are 3 MiB, so that a small increment uses several connections. The same experiment
 could not show their gain, because flushes and compactions made the increments differ in size. It is unproven.
+
+## When to repack
+
+Repacking stores a second copy while older backups retain the first, so too much of it also breaks the limit of 1.3 times
+the retained bytes. `bench history --backups 54 --retained 10
+--megabytes 10` on a real node, one run each; compaction timing differs between runs, and a similar one gave 1.42 for the
+last row:
+
+| Repack a pack that is under | Stored per distinct retained byte |
+| --- | --- |
+| Never | 2.42 |
+| 50% live | 1.06 |
+| 80% live | 1.20 |
+
+With 50% alone, half-dead packs of long-lived SSTables could hold the ratio at 2 for good. The rule is therefore 50% during
+a pack's first day, and 80% afterwards. The agent does not know the retention policy, so with long retention it still
+repacks earlier than it needs to.

@@ -45,13 +45,15 @@ final class ChangeDetector {
         this.knownHandles = knownHandles;
     }
 
-    ChangeSet detectChanges() throws IOException {
+    /** A pack is recent if its key sorts after {@code recentPrefix}. */
+    ChangeSet detectChanges(String recentPrefix) throws IOException {
         for (List<Long> batch : Lists.partition(matchKnownHandles(), DESCRIBE_BATCH_SIZE)) {
             snapshot.describeEntries(batch).forEach(this::matchEntry);
         }
         long newBytes = changedBytes;
         markChanged(reuseIndex.getVanishedPacks());
-        Set<NumberedKey> sparsePacks = RepackPolicy.selectPacks(measurePacks());
+        Set<NumberedKey> sparsePacks =
+                RepackPolicy.selectPacks(measurePacks(), pack -> pack.prefix().compareTo(recentPrefix) >= 0);
         markChanged(sparsePacks);
 
         snapshot.releaseEntries(List.copyOf(storedEntries.keySet()));

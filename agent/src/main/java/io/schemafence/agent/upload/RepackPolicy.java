@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Decides which sparse packs and segments a backup stops referencing, so that cleanup can delete them later. */
 final class RepackPolicy {
@@ -17,6 +18,10 @@ final class RepackPolicy {
     static final long MIN_WASTE_BYTES = 256 << 10;
 
     private static final double MAX_LIVE_FRACTION = 0.8;
+
+    /** The rest of a recent pack is often compacted away soon, and retained backups keep the whole pack anyway. */
+    private static final double MAX_RECENT_LIVE_FRACTION = 0.5;
+
     private static final long MIN_PACK_BUDGET_BYTES = 64 << 20;
     private static final double PACK_BUDGET_RATIO = 0.003;
     private static final long SEGMENT_BUDGET_BYTES = 16 << 20;
@@ -31,7 +36,7 @@ final class RepackPolicy {
     }
 
     /** Selects the sparsest packs. One backup repacks at most 0.3% of the node's bytes, or 64 MiB if that is more. */
-    static <T> Set<T> selectPacks(List<Occupancy<T>> packs) {
+    static <T> Set<T> selectPacks(List<Occupancy<T>> packs, Predicate<T> isRecent) {
         long liveBytes = packs.stream().mapToLong(Occupancy::liveBytes).sum();
         long wasteBytes = packs.stream().mapToLong(Occupancy::size).sum() - liveBytes;
         long budgetBytes = Math.max(MIN_PACK_BUDGET_BYTES, (long) (PACK_BUDGET_RATIO * (double) liveBytes));
@@ -40,6 +45,9 @@ final class RepackPolicy {
         for (Occupancy<T> pack : sortSparsest(packs, MAX_LIVE_FRACTION)) {
             if (wasteBytes <= maxWasteBytes || pack.liveBytes() > budgetBytes) {
                 break;
+            }
+            if (pack.getLiveFraction() >= MAX_RECENT_LIVE_FRACTION && isRecent.test(pack.object())) {
+                continue;
             }
             selected.add(pack.object());
             wasteBytes -= pack.size() - pack.liveBytes();

@@ -1,0 +1,30 @@
+package io.schemafence.agent.upload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemafence.agent.upload.RepackPolicy.Occupancy;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RepackPolicyTest {
+    private static final long MIB = 1 << 20;
+
+    @Test
+    void repacksAMostlyLivePackOnlyOnceItIsOld() {
+        List<Occupancy<String>> packs = List.of(
+                new Occupancy<>("sparse", 16 * MIB, 2 * MIB), new Occupancy<>("mostly live", 16 * MIB, 10 * MIB));
+
+        assertThat(RepackPolicy.selectPacks(packs, pack -> true)).containsOnly("sparse");
+        assertThat(RepackPolicy.selectPacks(packs, pack -> false)).containsOnly("sparse", "mostly live");
+    }
+
+    @Test
+    void staysWithinTheBudgetOfOneBackup() {
+        List<Occupancy<Integer>> packs = IntStream.range(0, 100)
+                .mapToObj(number -> new Occupancy<>(number, 16 * MIB, 4 * MIB))
+                .toList();
+
+        assertThat(RepackPolicy.selectPacks(packs, pack -> false)).hasSize(16);
+    }
+}
