@@ -55,6 +55,8 @@ In schemafence:
 - The first restores of a table with a dropped column failed in the plugin. It had been fixed minutes earlier.
 - A pinned restore that failed while its backup was being expired reported the expiry as the cause, hiding the real one.
 - `expire` reported `not_found` for a backup that the same command had just expired, when a fault delayed it.
+- A `TRUNCATE` that failed during a partition held the next backup's check for 23 s. The backup waits up to 60 s for the
+  other nodes to apply such a statement, which is more than the 30 s that a fault should cost. Left as it is.
 
 In Cassandra 6.0-alpha2:
 
@@ -72,3 +74,8 @@ In the checker:
   trusted the product's own output and could not fail on a first backup. The harness now supplies the join times.
 - Requiring that coverage `quorum` names a missing node was wrong too. During a decommission every node was saved, but
   ranges moved during the snapshots.
+- Two long runs reported a stale or deleted value in a restorable backup. Both used trie memtables, which looked like the
+  cause and was not. In each, a `TRUNCATE` had run shortly before the request while a replica was paused or partitioned.
+  It removed the newer write or tombstone from the other replicas, and that replica kept, or applied late, the older
+  write. The nodes' logs show this order; the source's rows could no longer be read, so that they matched the restore is
+  inferred. The model had allowed a truncation to remove a row, but not to remove what superseded an older value.
