@@ -41,8 +41,10 @@ public final class DataLoader {
                 .setRootManifest(rootManifest)
                 .addAllKeyspaces(groupTables(tables))
                 .build();
-        this.nodes =
-                targetNodes.stream().map(node -> new NodeLoader(node, plan)).toList();
+        RequestBudget budget = new RequestBudget();
+        this.nodes = targetNodes.stream()
+                .map(node -> new NodeLoader(node, plan, budget))
+                .toList();
     }
 
     /** Returns each node's expected bytes and free space. Changes nothing, and fails at once if a node is down. */

@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
 /** Calls one agent, and repeats the earlier calls when that agent or its node has restarted. */
 final class NodeLoader {
     private static final Logger LOG = LoggerFactory.getLogger(NodeLoader.class);
+    private static final String PLAN_COMPRESSION = "gzip";
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration END_TIMEOUT = Duration.ofSeconds(30);
@@ -48,6 +49,7 @@ final class NodeLoader {
 
     private final TargetNode node;
     private final StagingPlan plan;
+    private final RequestBudget budget;
     private final List<ImportTablesRequest> releases = new ArrayList<>();
     private final AtomicBoolean refreshing = new AtomicBoolean();
     private Instant outageStart = Instant.EPOCH;
@@ -56,7 +58,8 @@ final class NodeLoader {
     private int sentReleaseCount;
     private volatile NodeRestoreProgress progress = NodeRestoreProgress.getDefaultInstance();
 
-    NodeLoader(TargetNode node, StagingPlan clusterPlan) {
+    NodeLoader(TargetNode node, StagingPlan clusterPlan, RequestBudget budget) {
+        this.budget = budget;
         this.node = node;
         this.plan = node.onlySource()
                 .map(source -> clusterPlan.toBuilder()
@@ -96,9 +99,11 @@ final class NodeLoader {
         return report;
     }
 
-    RestoreEstimate estimateSize() {
+    RestoreEstimate estimateSize() throws InterruptedException {
         try {
-            return createStub().estimateRestore(plan);
+            return budget.sendRequest(
+                    plan,
+                    request -> createStub().withCompression(PLAN_COMPRESSION).estimateRestore(request));
         } catch (StatusRuntimeException e) {
             throw new DataLoadException(node, String.valueOf(e.getMessage()));
         }
@@ -212,13 +217,16 @@ final class NodeLoader {
         return Duration.between(outageStart, now);
     }
 
-    private void sendPendingRequests() {
+    private void sendPendingRequests() throws InterruptedException {
         if (!planSent) {
-            createStub().stageTables(plan);
+            budget.sendRequest(
+                    plan,
+                    request -> createStub().withCompression(PLAN_COMPRESSION).stageTables(request));
             planSent = true;
         }
         for (; sentReleaseCount < releases.size(); sentReleaseCount++) {
-            createStub().importTables(releases.get(sentReleaseCount));
+            budget.sendRequest(
+                    releases.get(sentReleaseCount), request -> createStub().importTables(request));
         }
     }
 
