@@ -29,3 +29,7 @@ retained backups still hold the first copy, so repacking adds bytes until they e
 
 A backup repacks at most 0.3% of a node or 64 MiB, whichever is more. At the customer's 3% of new bytes per backup, that
 bounds the duplicates at a tenth of the uploads. This is calculated, not measured.
+
+A run of 60 backups confirmed the cause: 50.9 MB uploaded and 32.0 MB repacked. Commit 1f3c0c9 then made the agent repack
+a pack in its first day only when less than half of it is live. With 54 backups and 10 retained, that lowered the ratio
+from 1.20 to 1.06; without any repacking it is 2.42. The two runs of 720 backups were not repeated.
