@@ -49,6 +49,15 @@ last of four rounds of 300 tables; other warm rounds differed by up to 55%.
 - A smaller tombstone histogram spool gained nothing measurable (5.3 and 4.5 ms against 7.4 and 4.5 ms), because the
   default one is still allocated. It was not kept.
 
+## What one machine did not show
+
+The first restore of 120 nodes with 9,000 tables found two faults.
+
+- The manager sent the plan to all nodes at once, and gRPC's copies exhausted its 256 MiB of direct memory. Plans are
+  now compressed, and at most 64 MiB of them are in flight.
+- Requests averaged 20 KB, and the store served 2,000 a second. We had assumed that packs hold files in the order of
+  table IDs, as manifests do, but they followed the schema's order. Backups now sort by table ID.
+
 ## Merging
 
 One core merges three replicas into 39 MB/s of output, with partitions of one 230-byte row. Decoding takes 30%, merging
