@@ -83,4 +83,4 @@ last row:
 
 With 50% alone, half-dead packs of long-lived SSTables could hold the ratio at 2 for good. The rule is therefore 50% during
 a pack's first day, and 80% afterwards. The agent does not know the retention policy, so with long retention it still
-repacks earlier than it needs to.
+repacks earlier than it needs to. With the 50% rule, 120 backups keeping 24 gave 1.23; 720 backups were not run again.
