@@ -19,6 +19,9 @@ The wrong guess was that different coordinators would pick different members. He
 surviving node. Hedging above Cassandra's replica selection cannot fix that. It stays, for a coordinator that is itself
 paused or lagging. The `SERIAL` read needed no change.
 
+At first the pending tries were bounded only by their timeouts. On a 1,000-node ring whose only CMS member was busy with
+garbage collection, they added to its load, so at most four are now pending. That ring was not run again with the cap.
+
 ## Departure from the design
 
 The first read is no longer a CQL `QUORUM` read, so Cassandra no longer checks that the coordinator's replica set is

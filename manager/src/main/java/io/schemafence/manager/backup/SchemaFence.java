@@ -11,12 +11,14 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Runs the barrier and then captures the schema, for snapshots that have ended. Tries start through one node after
- * another at growing intervals, whether or not the earlier ones have returned, since their coordinator may be
+ * another at growing intervals, without waiting for the previous one, since their coordinator may be
  * paused or cut off. Runs on the event loop.
  */
 final class SchemaFence {
     private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(250);
     private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
+    /** Bounds the load on a CMS that is slow rather than down. */
+    private static final int MAX_PENDING_READ_COUNT = 4;
 
     private final BackupContext context;
     /** Newest epoch first, since such a node need not catch up. */
@@ -24,6 +26,7 @@ final class SchemaFence {
 
     private Optional<ProvenSchema> provenSchema = Optional.empty();
     private Optional<String> lastFailure = Optional.empty();
+    private int pendingReadCount;
     private boolean capturing;
     private boolean stopped;
 
@@ -64,12 +67,19 @@ final class SchemaFence {
         context.loop.schedule(
                 retryDelay,
                 () -> tryBarrier(tryIndex + 1, Collections.min(List.of(retryDelay.multipliedBy(2), MAX_RETRY_DELAY))));
-        if (!capturing) {
+        if (!capturing && pendingReadCount < MAX_PENDING_READ_COUNT) {
+            pendingReadCount++;
             NodeSnapshot coordinator = snapshots.get(tryIndex % snapshots.size());
             context.loop.onCompletion(
                     context.dependencies.agents().readBarrier(coordinator.endpoint()),
-                    result -> captureAfterBarrier(coordinator, new Epoch(result.getEpoch())),
-                    this::recordFailure);
+                    result -> {
+                        pendingReadCount--;
+                        captureAfterBarrier(coordinator, new Epoch(result.getEpoch()));
+                    },
+                    failure -> {
+                        pendingReadCount--;
+                        recordFailure(failure);
+                    });
         }
     }
 
