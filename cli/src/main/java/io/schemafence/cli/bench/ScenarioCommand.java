@@ -130,7 +130,7 @@ abstract class ScenarioCommand extends Subcommand {
                 writeRate,
                 Duration.ofSeconds(windowSeconds),
                 config);
-        getOutput().stderr().println(settings);
+        getOutput().printMessage("Setting up " + scenario + " with --seed " + seed);
         Report report = new Report(getOutput().stderr());
         try (BenchmarkEnvironment environment = new BenchmarkEnvironment(settings, report)) {
             Runtime.getRuntime().addShutdownHook(new Thread(environment::close));

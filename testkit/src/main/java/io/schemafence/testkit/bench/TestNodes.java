@@ -11,7 +11,7 @@ import java.util.List;
 /** Configures benchmark nodes with the shortcuts of the {@code testnode} jar, and calls them. */
 public final class TestNodes {
     /** Leaves room for one flush of 3,000 tables below a limit of 20,000 descriptors. */
-    private static final int MAX_SSTABLE_COUNT = 4700;
+    private static final int MAX_SSTABLE_COUNT = 4200;
 
     private static final String INSTALLER = "io.schemafence:type=ClusterInstaller";
 

@@ -14,8 +14,8 @@ import java.util.stream.IntStream;
  * @param seed determines the table, key and payload of every row
  */
 public record Dataset(int tableCount, long seed) {
-    /** Further tables stay empty: Cassandra holds two descriptors per SSTable, and a common limit is 20,000. */
-    public static final int MAX_POPULATED_TABLE_COUNT = 4500;
+    /** Further tables stay empty: Cassandra holds up to three descriptors per SSTable, and a common limit is 20,000. */
+    public static final int MAX_POPULATED_TABLE_COUNT = 4000;
 
     private static final int TABLES_PER_KEYSPACE = 30;
 

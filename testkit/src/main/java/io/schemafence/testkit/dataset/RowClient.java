@@ -9,6 +9,7 @@ import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.cql.Statement;
+import com.google.common.collect.Streams;
 import dev.failsafe.Failsafe;
 import dev.failsafe.FailsafeExecutor;
 import dev.failsafe.RetryPolicy;
@@ -113,9 +114,11 @@ public final class RowClient implements AutoCloseable {
         return executeWithRetries(SimpleStatement.newInstance(statement));
     }
 
-    /** Reports whether all live nodes show one schema version at this moment. */
+    /** Reports whether the peers of one node, dead ones included, show one schema version at this moment. */
     public boolean hasSchemaAgreement() {
-        return session.execute("SELECT schema_version FROM system.peers_v2").all().stream()
+        AsyncResultSet peers =
+                executeStatement("SELECT schema_version FROM system.peers_v2").join();
+        return Streams.stream(peers.currentPage())
                         .map(row -> row.getUuid(0))
                         .distinct()
                         .count()

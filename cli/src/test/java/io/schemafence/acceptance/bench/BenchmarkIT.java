@@ -1,0 +1,31 @@
+package io.schemafence.acceptance.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemafence.testkit.process.CommandResult;
+import io.schemafence.testkit.process.Installation;
+import io.schemafence.testkit.process.Polling;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BenchmarkIT {
+    @Test
+    void checksEachBackupAndPrintsTheMainFigureLast(@TempDir Path directory) {
+        List<String> arguments = new ArrayList<>(List.of(
+                "bench small --tables 20 --megabytes 2 --changed-tables 5 --changed-megabytes 1 --runs 1 --seed 1 --heap 512m --directory"
+                        .split(" ")));
+        arguments.add(directory.toString());
+
+        CommandResult result = CommandResult.runCommand(
+                        Installation.getCurrent().buildCliCommand(List.of(), arguments), Map.of(), Polling.TIMEOUT)
+                .requireSuccess();
+
+        assertThat(result.stdout()).contains("checked rows: median 2500.000 (2000.000 to 3000.000, n=2)");
+        assertThat(result.stdout().lines()).last().asString().startsWith("incremental backup s: median");
+        assertThat(directory).isEmptyDirectory();
+    }
+}
