@@ -10,6 +10,7 @@ import io.schemafence.agent.restore.plan.TokenSets;
 import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.SavedNode;
+import io.schemafence.protocol.format.StandaloneTable;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.selection.TableSelection;
@@ -72,10 +73,12 @@ public final class BackupDownloader {
         nodes.forEach(node -> schemas.apply(node)
                 .getTablesList()
                 .forEach(table -> tableNames.add(table.getKeyspace() + "." + table.getName())));
+        List<String> droppedTables = listDroppedTables(root, request.selection());
         List<String> unmatched = request.selection().findUnmatchedIncludes(tableNames);
         if (!unmatched.isEmpty()) {
             throw new IllegalArgumentException(
-                    "No table of backup " + backup.id() + " matches " + String.join(", ", unmatched));
+                    "No table of backup " + backup.id() + " matches " + String.join(", ", unmatched)
+                            + (droppedTables.isEmpty() ? "" : ". " + describeDroppedTables(droppedTables)));
         }
 
         Path output = createEmptyDirectory(request.outputDirectory());
@@ -96,7 +99,24 @@ public final class BackupDownloader {
                 tableNames.size(),
                 directories.stream().mapToLong(NodeDirectory::getSstableCount).sum(),
                 directories.stream().mapToLong(NodeDirectory::getTotalBytes).sum(),
+                droppedTables,
                 listWarnings(backup, root, request.selection()));
+    }
+
+    /** Returns the message for {@link DownloadResult#droppedTables()}, which must not be empty. */
+    public static String describeDroppedTables(List<String> droppedTables) {
+        return "Tables dropped during the backup are not downloaded, and restore --dropped restores them: "
+                + String.join(", ", droppedTables);
+    }
+
+    static List<String> listDroppedTables(RootManifest root, TableSelection selection) {
+        return root.getDroppedTablesList().stream()
+                .map(StandaloneTable::getTable)
+                .filter(table -> !table.hasView() && selection.matches(table.getKeyspace(), table.getName()))
+                .map(table -> table.getKeyspace() + "." + table.getName())
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     private NodeDirectory downloadNode(

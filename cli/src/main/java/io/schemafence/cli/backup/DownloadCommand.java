@@ -3,6 +3,7 @@ package io.schemafence.cli.backup;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.agent.download.BackupDownloader;
 import io.schemafence.agent.download.DownloadRequest;
+import io.schemafence.agent.download.DownloadResult;
 import io.schemafence.cli.command.ExitCode;
 import io.schemafence.cli.command.SelectionOptions;
 import io.schemafence.cli.command.Subcommand;
@@ -47,10 +48,11 @@ final class DownloadCommand extends Subcommand {
                     .id();
             BackupDownloader downloader =
                     new BackupDownloader(repository, Path.of(System.getProperty("schemafence.home")));
-            getOutput()
-                    .printResult(
-                            downloader.downloadBackup(new DownloadRequest(id, outputDirectory, tables, node)),
-                            DownloadCommand::renderResult);
+            DownloadResult result = downloader.downloadBackup(new DownloadRequest(id, outputDirectory, tables, node));
+            getOutput().printResult(result, DownloadCommand::renderResult);
+            if (!result.droppedTables().isEmpty()) {
+                getOutput().printMessage("warning: " + BackupDownloader.describeDroppedTables(result.droppedTables()));
+            }
         }
         return ExitCode.SUCCESS;
     }
@@ -63,6 +65,7 @@ final class DownloadCommand extends Subcommand {
                         .addRow("Tables", result.path("table_count"))
                         .addRow("SSTables", result.path("sstable_count"))
                         .addRow("Size", Formats.formatBytes(result.path("total_bytes")))
+                + Formats.formatLines("Omitted dropped table: ", result.path("dropped_tables"))
                 + Formats.formatLines("Warning: ", result.path("warnings"));
     }
 }

@@ -44,9 +44,7 @@ final class SstableImport {
                     staged,
                     table.newSSTableDescriptor(findDirectory(staged), SstableName.parseVersion(staged.getName()))));
         }
-        // At startup Cassandra deletes components without a Data.db, but rejects a Data.db without the others.
-        moveComponents(moves, component -> !component.equals(Components.DATA));
-        moveComponents(moves, Components.DATA::equals);
+        moveSstables(moves);
 
         List<SSTableReader> readers = new ArrayList<>();
         try {
@@ -58,7 +56,7 @@ final class SstableImport {
             }
         } catch (RuntimeException e) {
             readers.forEach(reader -> reader.selfRef().release());
-            moves.forEach(move -> move.target().getFormat().delete(move.target()));
+            moves.forEach(Move::deleteTarget);
             throw e;
         }
         addReaders(readers);
@@ -92,6 +90,21 @@ final class SstableImport {
         throw new IOException(staged.getDirectory() + " is not within a data directory");
     }
 
+    /**
+     * Moves all SSTables, or leaves none in the table's directory. Cassandra would load a remaining one at its next
+     * start, when the tombstones that have deleted its rows may already be purged.
+     */
+    static void moveSstables(List<Move> moves) throws IOException {
+        try {
+            // At startup Cassandra deletes components without a Data.db, but rejects a Data.db without the others.
+            moveComponents(moves, component -> !component.equals(Components.DATA));
+            moveComponents(moves, Components.DATA::equals);
+        } catch (IOException | RuntimeException e) {
+            moves.forEach(Move::deleteTarget);
+            throw e;
+        }
+    }
+
     private static void moveComponents(List<Move> moves, Predicate<Component> selection) throws IOException {
         for (Move move : moves) {
             for (Component component : move.getComponents()) {
@@ -103,7 +116,11 @@ final class SstableImport {
         moves.stream().map(move -> move.target().directory).distinct().forEach(SyncUtil::trySyncDir);
     }
 
-    private record Move(StagedSstable staged, Descriptor target) {
+    record Move(StagedSstable staged, Descriptor target) {
+        void deleteTarget() {
+            target.getFormat().delete(target);
+        }
+
         Set<Component> getComponents() {
             return staged.getComponentSizesMap().keySet().stream()
                     .map(name -> Component.parse(name, target.getFormat()))

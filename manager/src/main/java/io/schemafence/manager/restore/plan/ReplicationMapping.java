@@ -4,6 +4,7 @@ import io.schemafence.protocol.format.KeyspaceDefinition;
 import io.schemafence.protocol.format.RingNode;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** Derives the replication of a keyspace that a restore creates. */
@@ -33,6 +34,23 @@ final class ReplicationMapping {
             }
         });
         return replication;
+    }
+
+    /** Refuses a rename onto a datacenter that keeps its name, because one of the two factors would be discarded. */
+    static void checkRenamesAreDistinct(KeyspaceDefinition source, RestoreRequest request, Findings findings) {
+        if (!request.replication().isEmpty()) {
+            return;
+        }
+        Map<String, String> factors = renameDatacenters(source, Map.of());
+        request.datacenters().forEach((from, to) -> {
+            if (factors.containsKey(from)
+                    && factors.containsKey(to)
+                    && !request.datacenters().containsKey(to)
+                    && !Objects.equals(factors.get(from), factors.get(to))) {
+                findings.addProblem("--datacenter " + from + "=" + to + " gives keyspace " + source.getName()
+                        + " two replication factors in " + to + "; pass --replication " + to + "=FACTOR");
+            }
+        });
     }
 
     static void checkDatacenters(KeyspaceDefinition keyspace, List<RingNode> nodes, Findings findings) {

@@ -67,6 +67,7 @@ public final class RestorePlanner {
                 .build();
         Optional<KeyspaceDefinition> existing = targetSchema.findKeyspace(saved.getName());
         if (existing.isEmpty()) {
+            ReplicationMapping.checkRenamesAreDistinct(saved, request, findings);
             ReplicationMapping.checkDatacenters(planned, target.nodes(), findings);
             return planned;
         }
