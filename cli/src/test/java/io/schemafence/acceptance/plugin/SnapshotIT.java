@@ -123,6 +123,17 @@ class SnapshotIT {
     }
 
     @Test
+    void listsEntriesInOrderOfTableIds() {
+        List.of("sorted_c", "sorted_a", "sorted_d", "sorted_b").forEach(name -> createTable(name, 1));
+        try (OpenSnapshot snapshot = plugin.openSnapshot("shop.sorted_*")) {
+            assertThat(snapshot.describeEntries())
+                    .extracting(entry -> TableId.fromBytes(entry.getTableId()))
+                    .hasSizeGreaterThanOrEqualTo(4)
+                    .isSorted();
+        }
+    }
+
+    @Test
     void refusesSnapshotBelowMinimumFreeSpace() {
         assertThatThrownBy(() -> plugin.openSnapshot(PluginProbe.describeSnapshot("shop.*")
                         .setMinimumFreeBytes(Long.MAX_VALUE)

@@ -1,12 +1,14 @@
 package io.schemafence.plugin.snapshot;
 
 import io.schemafence.plugin.node.PluginThreads;
+import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.CreateSnapshotRequest;
 import io.schemafence.protocol.plugin.PinnedEntry;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
 import io.schemafence.protocol.plugin.PluginException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -81,9 +83,13 @@ final class Snapshot {
         }
     }
 
+    /** Returns the handles in the order of their table IDs. */
     synchronized List<Long> getHandles() {
         checkActive();
-        return List.copyOf(pins.keySet());
+        return pins.values().stream()
+                .sorted(Comparator.comparing(pin -> new TableId(pin.tableId().asUUID())))
+                .map(Pin::handle)
+                .toList();
     }
 
     synchronized List<PinnedDefinition> getDefinitions() {
