@@ -95,14 +95,33 @@ alternated, and their histograms were pooled. Nothing was uploaded. A snapshot t
 | G1 | 14 | 99 and 103 ms (+4%) | 103 and 116 ms (+12%) | 189 and 208 ms |
 | Shenandoah | 12 | 12.0 and 21.7 ms (+81%) | 12.6 and 22.6 ms (+79%) | 195 and 232 ms |
 
-**The goal of 10% is missed within those 9 s.** G1's pauses hide most of the effect, and its figures are within the
+**Without pacing, the goal of 10% is missed within those 9 s.** G1's pauses hide most of the effect, and its figures are within the
 variation between windows. With Shenandoah the snapshot's window was worse in 9 of 12 pairs. The schema changes were too
 few for a p99. The cause was not profiled. The candidates are the one core of four that the scan occupies, and the
 iterators that Cassandra allocates for every partition. The scan yields the processor every 256 rows, whose own gain was
-not measured. The next experiment is to pause it in proportion to the node's client latency, which lengthens the backup.
+not measured.
 
 A first attempt compared the p99 of single windows under G1. It showed nothing: at 5,000 writes a second the control
 windows alone ranged from 1 to 36 ms.
+
+### Pacing
+
+`CapturePacer` parks a capturing thread while the node coordinates at least 200 requests a second. The first 100 ms are
+not paced, so small captures keep their speed, and nothing is paced after 60 s. Four variants ran with the Shenandoah
+setup above, each on its own machine. These are the pairs that had finished after about 7 minutes, without the first. The
+figures are medians of each window's write p99.
+
+| Work and pause | Window pairs | Snapshot | Control | Snapshot window |
+| --- | --- | --- | --- | --- |
+| Not paced | 11 | 1.5 to 4.9 s | 11.5 ms | 23.9 ms |
+| **1 ms and 3 ms** | 6 | 18 to 34 s | 6.1 ms | 6.4 ms |
+| 0.2 ms and 0.6 ms | 3 | 32 to 60 s | 3.1 ms | 5.8 ms |
+| 0.2 ms and 1.6 ms | 2 | 62 to 64 s | 4.8 ms | 6.2 ms |
+
+The second was chosen. The evidence is weak: the pairs are few, its control windows ranged from 2.5 to 25 ms, and a paced
+snapshot's window is as long as the snapshot. The cost is clear. The capture took about 7 times as long, where the duty
+cycle predicts 4; the difference was not analyzed. That is acceptable against a goal of 30 minutes for a real node's
+backup, in which the latency limit is the constraint.
 
 ## Heap
 

@@ -39,10 +39,10 @@ public final class MemtableCapture {
      * Passes retained images to {@code consumer}. Afterwards each write applied before the call is in one of them or in
      * an SSTable, whether or not its memtable was already being flushed.
      *
-     * @param cancellationCheck called often; it stops the capture by throwing
+     * @param yieldPoint called often while nothing waits for the capture; it may block, or throw to stop it
      */
     public void captureTable(
-            ColumnFamilyStore store, CaptureOutput output, Runnable cancellationCheck, Consumer<MemtableImage> consumer)
+            ColumnFamilyStore store, CaptureOutput output, Runnable yieldPoint, Consumer<MemtableImage> consumer)
             throws IOException {
         for (Memtable memtable : store.getTracker().getView().getAllMemtables()) {
             long operationCount = memtable.operationCount();
@@ -50,8 +50,7 @@ public final class MemtableCapture {
             if (previous != null && previous.operationCount() == operationCount) {
                 previous.retainImages().forEach(consumer);
             } else if (operationCount > 0) {
-                scanMemtable(store, memtable, previous, output, cancellationCheck)
-                        .forEach(consumer);
+                scanMemtable(store, memtable, previous, output, yieldPoint).forEach(consumer);
             }
         }
     }
@@ -61,11 +60,11 @@ public final class MemtableCapture {
             Memtable memtable,
             @Nullable CapturedMemtable previous,
             CaptureOutput output,
-            Runnable cancellationCheck)
+            Runnable yieldPoint)
             throws IOException {
         boolean extend = previous != null && previous.isWorthExtending() && imageCount.get() < MAX_IMAGE_COUNT;
         CapturedMemtable capture;
-        try (MemtableGuard guard = new MemtableGuard(store, memtable, cancellationCheck)) {
+        try (MemtableGuard guard = new MemtableGuard(store, memtable, yieldPoint)) {
             guard.acquire();
             capture = new MemtableScan(store, memtable, guard, output, handles).captureRows(extend ? previous : null);
         } catch (MemtableGuard.MemtableRemovedException e) {

@@ -16,16 +16,16 @@ import org.jspecify.annotations.Nullable;
 final class MemtableGuard implements DiskAccess, AutoCloseable {
     private final ColumnFamilyStore store;
     private final long memtableId;
-    private final Runnable cancellationCheck;
+    private final Runnable yieldPoint;
     private OpOrder.@Nullable Group readGroup;
 
     /** The memtable was flushed or discarded, and none of its objects may be read any more. */
     static final class MemtableRemovedException extends RuntimeException {}
 
-    MemtableGuard(ColumnFamilyStore store, Memtable memtable, Runnable cancellationCheck) {
+    MemtableGuard(ColumnFamilyStore store, Memtable memtable, Runnable yieldPoint) {
         this.store = store;
         this.memtableId = memtable.getMemtableId();
-        this.cancellationCheck = cancellationCheck;
+        this.yieldPoint = yieldPoint;
     }
 
     static boolean containsMemtable(View view, long memtableId) {
@@ -34,7 +34,7 @@ final class MemtableGuard implements DiskAccess, AutoCloseable {
 
     /** A memtable is freed only after it has left the view and all read groups started before that have closed. */
     void acquire() {
-        cancellationCheck.run();
+        yieldPoint.run();
         readGroup = store.readOrdering.start();
         if (!containsMemtable(store.getTracker().getView(), memtableId)) {
             throw new MemtableRemovedException();

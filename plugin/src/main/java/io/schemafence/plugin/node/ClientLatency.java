@@ -9,6 +9,11 @@ import org.apache.cassandra.utils.EstimatedHistogram;
 public final class ClientLatency {
     private ClientLatency() {}
 
+    public static long countRequests() {
+        return ClientRequestsMetricsHolder.readMetrics.latency.getCount()
+                + ClientRequestsMetricsHolder.writeMetrics.latency.getCount();
+    }
+
     public static ClientLatencySample readSample() {
         long[] readCounts =
                 ClientRequestsMetricsHolder.readMetrics.latency.getSnapshot().getValues();

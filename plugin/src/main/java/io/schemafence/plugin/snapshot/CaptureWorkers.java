@@ -3,6 +3,7 @@ package io.schemafence.plugin.snapshot;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.schemafence.plugin.memtable.CaptureOutput;
 import io.schemafence.plugin.memtable.MemtableCapture;
+import io.schemafence.plugin.node.ClientLatency;
 import io.schemafence.plugin.node.PluginThreads;
 import java.io.IOException;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.apache.cassandra.schema.TableId;
 import org.apache.cassandra.schema.TableMetadata;
@@ -59,9 +61,14 @@ final class CaptureWorkers implements AutoCloseable {
     }
 
     private void runWorker(Snapshot snapshot, Queue<TableMetadata> pendingTables, Queue<TableId> droppedTables) {
+        CapturePacer pacer = new CapturePacer(ClientLatency::countRequests, System.nanoTime());
+        Runnable yieldPoint = () -> {
+            LockSupport.parkNanos(pacer.reservePauseNanos(System.nanoTime()));
+            snapshot.checkActive();
+        };
         try (CaptureOutput output = memtables.openOutput()) {
             for (TableMetadata table = pendingTables.poll(); table != null; table = pendingTables.poll()) {
-                if (!pinner.pinTable(snapshot, table, output)) {
+                if (!pinner.pinTable(snapshot, table, output, yieldPoint)) {
                     droppedTables.add(table.id);
                 }
             }

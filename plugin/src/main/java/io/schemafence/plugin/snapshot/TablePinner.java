@@ -30,14 +30,14 @@ final class TablePinner {
     }
 
     /** Returns false if the table is being dropped, in which case a part of its data may already be gone. */
-    boolean pinTable(Snapshot snapshot, TableMetadata table, CaptureOutput output) {
+    boolean pinTable(Snapshot snapshot, TableMetadata table, CaptureOutput output, Runnable yieldPoint) {
         List<Pin> pins = new ArrayList<>();
         try {
             ColumnFamilyStore store = findStore(table.keyspace, table.id);
             if (store == null) {
                 return false;
             }
-            pinData(snapshot, store, output, pins);
+            pinData(store, output, yieldPoint, pins);
             // Read after the pins, the definition describes every column that they hold.
             DistributedSchema schema = ClusterMetadata.current().schema;
             TableMetadata definition = schema.getTableMetadata(table.id);
@@ -78,10 +78,9 @@ final class TablePinner {
     }
 
     /** Memtables come first, because rows move from them to SSTables and never back. */
-    private void pinData(Snapshot snapshot, ColumnFamilyStore store, CaptureOutput output, List<Pin> pins)
+    private void pinData(ColumnFamilyStore store, CaptureOutput output, Runnable yieldPoint, List<Pin> pins)
             throws IOException, TimeoutException {
-        memtables.captureTable(
-                store, output, snapshot::checkActive, image -> pins.add(new ImagePin(store.metadata.id, image)));
+        memtables.captureTable(store, output, yieldPoint, image -> pins.add(new ImagePin(store.metadata.id, image)));
         View view = sstables.pinTable(store, pins);
         // After a flush, a compaction can purge a tombstone that shadows rows of the image.
         for (Iterator<Pin> iterator = pins.iterator(); iterator.hasNext(); ) {
