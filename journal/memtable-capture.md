@@ -108,15 +108,15 @@ windows alone ranged from 1 to 36 ms.
 
 `CapturePacer` parks a capturing thread while the node coordinates at least 200 requests a second. The first 100 ms are
 not paced, so small captures keep their speed, and nothing is paced after 60 s. Four variants ran with the Shenandoah
-setup above, each on its own machine. These are the pairs that had finished after about 7 minutes, without the first. The
+setup above, each on its own machine. The paced runs were not complete. The first pair of each run is left out. The
 figures are medians of each window's write p99.
 
 | Work and pause | Window pairs | Snapshot | Control | Snapshot window |
 | --- | --- | --- | --- | --- |
-| Not paced | 11 | 1.5 to 4.9 s | 11.5 ms | 23.9 ms |
-| **1 ms and 3 ms** | 6 | 18 to 34 s | 6.1 ms | 6.4 ms |
-| 0.2 ms and 0.6 ms | 3 | 32 to 60 s | 3.1 ms | 5.8 ms |
-| 0.2 ms and 1.6 ms | 2 | 62 to 64 s | 4.8 ms | 6.2 ms |
+| Not paced | 13 | 1.5 to 4.9 s | 8.0 ms | 19.4 ms |
+| **1 ms and 3 ms** | 8 | 18 to 34 s | 6.1 ms | 6.3 ms |
+| 0.2 ms and 0.6 ms | 5 | 32 to 60 s | 3.8 ms | 5.8 ms |
+| 0.2 ms and 1.6 ms | 3 | 62 to 64 s | 3.7 ms | 6.0 ms |
 
 The second was chosen. The evidence is weak: the pairs are few, its control windows ranged from 2.5 to 25 ms, and a paced
 snapshot's window is as long as the snapshot. The cost is clear. The capture took about 7 times as long, where the duty
