@@ -79,3 +79,6 @@ In the checker:
   It removed the newer write or tombstone from the other replicas, and that replica kept, or applied late, the older
   write. The nodes' logs show this order; the source's rows could no longer be read, so that they matched the restore is
   inferred. The model had allowed a truncation to remove a row, but not to remove what superseded an older value.
+  The first correction excused every value that any truncation might have exposed. Reviews rejected it, because it also
+  accepted the mix of replicas that step 6 of a backup exists to prevent. An acknowledged truncation during a backup now
+  excuses only a write that overlaps it, and a failed one excuses nothing that was superseded more than 60 s after it.

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class TableChecker {
     private static final String VERSION_COLUMN = "version";
     private static final String PAYLOAD_COLUMN = "payload";
+    /** The default {@code truncate_request_timeout} of Cassandra. */
+    private static final long MAX_TRUNCATION_DELAY_MICROS = 60_000_000;
 
     private final String table;
     private final BackupWindow window;
@@ -129,9 +131,10 @@ final class TableChecker {
             addViolation(Violation.Kind.UNWRITTEN_VALUE, key + " has " + column + " = " + value);
             return;
         }
-        // A replica can apply an older write after a truncation has removed the operation that superseded it.
         Predicate<Operation> supersedesValue =
-                operation -> operation.startMicros() > source.get().startMicros() && !mayBeTruncated(operation);
+                operation -> operation.startMicros() > source.get().startMicros()
+                        && getOperations(Kind.TRUNCATE).stream()
+                                .noneMatch(truncation -> mayExposeWrite(truncation, source.get(), operation));
         requiredWrite
                 .filter(supersedesValue)
                 .ifPresent(write ->
@@ -151,6 +154,19 @@ final class TableChecker {
         return getOperations(Kind.TRUNCATE).stream()
                 .anyMatch(truncation -> truncation.outcome() == Operation.Outcome.UNKNOWN
                         || truncation.endMicros() > mutation.startMicros());
+    }
+
+    /**
+     * Returns whether, in the source cluster itself, {@code truncation} may have removed {@code newer} but not
+     * {@code older}. A failed truncation can miss a replica. An acknowledged one misses only a write that arrives late,
+     * and during a backup that write must overlap it: otherwise the backup has mixed replicas from before and after.
+     */
+    private boolean mayExposeWrite(Operation truncation, Operation older, Operation newer) {
+        if (truncation.outcome() == Operation.Outcome.UNKNOWN) {
+            return newer.startMicros() < truncation.startMicros() + MAX_TRUNCATION_DELAY_MICROS;
+        }
+        return newer.startMicros() < truncation.endMicros()
+                && (window.requires(truncation) || older.endMicros() > truncation.startMicros());
     }
 
     private static Optional<Operation> findSource(List<Operation> writes, @Nullable Object value) {

@@ -55,6 +55,26 @@ class TableCheckerTest {
     }
 
     @Test
+    void reportsMixOfReplicasFromBeforeAndAfterTruncation() {
+        Operation truncation = createOperation(Kind.TRUNCATE, 150);
+        assertThat(findViolations(
+                        createContent(OLD_INSERT), OLD_INSERT, createOperation(Kind.DELETE_ROW, 20), truncation))
+                .containsExactly(Violation.Kind.DELETED_VALUE);
+        assertThat(findViolations(createContent(OLD_INSERT), OLD_INSERT, NEW_INSERT, truncation))
+                .containsExactly(Violation.Kind.STALE_VALUE);
+    }
+
+    @Test
+    void failedTruncationExposesOlderValuesOnlyUntilItsTimeout() {
+        Operation recent = createOperation(Kind.TRUNCATE, 15).withOutcome(16, Outcome.UNKNOWN);
+        Operation expired = createOperation(Kind.TRUNCATE, -60_000_000).withOutcome(0, Outcome.UNKNOWN);
+        assertThat(findViolations(createContent(OLD_INSERT), OLD_INSERT, recent, NEW_INSERT))
+                .isEmpty();
+        assertThat(findViolations(createContent(OLD_INSERT), expired, OLD_INSERT, NEW_INSERT))
+                .containsExactly(Violation.Kind.STALE_VALUE);
+    }
+
+    @Test
     void reportsDeletedValue() {
         assertThat(findViolations(createContent(OLD_INSERT), OLD_INSERT, createOperation(Kind.DELETE_PARTITION, 20)))
                 .containsExactly(Violation.Kind.DELETED_VALUE);
