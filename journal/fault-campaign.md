@@ -82,3 +82,5 @@ In the checker:
   The first correction excused every value that any truncation might have exposed. Reviews rejected it, because it also
   accepted the mix of replicas that step 6 of a backup exists to prevent. An acknowledged truncation during a backup now
   excuses only a write that overlaps it, and a failed one excuses nothing that was superseded more than 60 s after it.
+  Two gaps remain. A row that survives a truncation acknowledged before the request is never reported. A failed
+  truncation excuses every superseding operation that began before that 60 s bound, all earlier ones included.
