@@ -65,4 +65,4 @@ Open, and not reproduced:
    factor before repair. Cassandra's own reads count it too.
 6. A target with `storage_compatibility_mode: CASSANDRA_4` writes version `nb`, whose statistics cap deletion times at
    January 2038. An SSTable whose rows all expire, some of them later, can then count as fully expired too early. The
-   restore does not refuse such a target.
+   merge now fails on such a value (`ExpirationCheck`, `CompatibilityModeIT`).

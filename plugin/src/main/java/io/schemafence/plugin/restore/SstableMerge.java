@@ -92,7 +92,10 @@ final class SstableMerge {
             partitions.add(cursor.readPartition());
         }
         try (UnfilteredRowIterator merged = UnfilteredRowIterators.merge(partitions)) {
-            writer.append(counterRenaming == null ? merged : Transformation.apply(merged, counterRenaming));
+            UnfilteredRowIterator checked = writer.descriptor.version.hasUIntDeletionTime()
+                    ? merged
+                    : Transformation.apply(merged, new ExpirationCheck());
+            writer.append(counterRenaming == null ? checked : Transformation.apply(checked, counterRenaming));
         }
     }
 
