@@ -164,12 +164,24 @@ class UploaderTest {
             assertThat(TableId.fromBytes(finding.getTableId())).isEqualTo(DirectoryNode.getTableId("corrupt"));
             assertThat(finding.getDetail()).contains("corrupt-Data.db");
         });
-        assertThat(fixture.backUp().manifest().getCorruptSstablesList()).hasSize(1);
-        Backup third = fixture.backUp();
-        assertThat(third.manifest().getCorruptSstablesList()).hasSize(1);
-        assertThat(third.readBytes()).isZero();
         node.removeSstable("corrupt");
         fixture.assertRestoresNode(backup);
+    }
+
+    /** The node has no other SSTable, because one that shares a pack with the rejected bytes may be read for repacking. */
+    @Test
+    void stopsReadingAnSstableThatFailedItsDigestTwice() throws Exception {
+        node.writeSstable("corrupt", 3 * MIB);
+        node.writeComponent("corrupt", "Data.db", new byte[3 * MIB]);
+        fixture.backUp();
+
+        Backup second = fixture.backUp();
+        Backup third = fixture.backUp();
+
+        assertThat(second.manifest().getCorruptSstablesList()).hasSize(1);
+        assertThat(second.readBytes()).isGreaterThan(3L * MIB);
+        assertThat(third.manifest().getCorruptSstablesList()).hasSize(1);
+        assertThat(third.readBytes()).isZero();
     }
 
     @Test
