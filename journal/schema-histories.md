@@ -35,3 +35,5 @@ matched and the restored view lacked one or two of the source's rows. Our first 
 build, but the same number of rows differed in each seed on another machine. None of the six has a base row in the
 source itself; in seed 48, two of them have the same base key. We did not trace how Cassandra leaves them. The comparison
 now accepts a missing view row only if the source's own base table has no row with those cells, and those four seeds pass.
+
+All 300 seeds were run again on commit c5dfe39, with the corrected comparison, and passed.

@@ -1,0 +1,71 @@
+# Large rings: how they are built, and what they found
+
+## The problem
+
+The claims are about 120 nodes with 9,000 tables, and 1,000 nodes. An earlier spike showed that ordinary set-up does not
+get there: 31 of 120 nodes had joined after 300 s, and 9,000 `CREATE TABLE` statements take over 30 minutes.
+
+## Set-up
+
+The seed commits the whole ring, then the whole schema, as one log entry each. The spike started the other nodes as
+replacements of their own addresses and repaired their host IDs afterwards. We did not want that, because our coverage
+rule rightly distrusts a replacement. Instead, the MBean wrapper that the nodes need anyway writes the installed host ID
+into `system.local` when `StorageService` registers. The node then believes that it is restarting. This worked at the
+first attempt.
+
+| Ring | Until every node served CQL |
+| --- | --- |
+| 40 nodes, 30 tables, one 8-core machine | 133 s |
+| 6 nodes, 9,000 tables, one 8-core machine | 183 s |
+| 120 nodes, 9,000 tables, 2 cores each | 109 s for the seed, then about 3 minutes |
+| 1,000 nodes, 30 tables, 8 to a 4-core machine | About 9 minutes |
+
+Rows are a function of a seed, a stream and a sequence number. A recorded history, as in the fault campaign, would have
+had to be shipped between machines; here any machine writes or checks any share from four numbers. The price is that
+rows are only inserted. Overwrites and deletes are checked by the campaigns, not at this size.
+
+## What only the large runs found
+
+The rehearsals on one machine (40 small nodes; 6 nodes with 9,000 tables) restored without an error. Each fault below
+needs many nodes and many tables together, or a store that is not on the same machine.
+
+1. **The restore plan did not fit.** 120 copies of a plan with 9,000 definitions exhausted the manager's direct memory.
+   We had held backups to "nodes plus tables" and never applied that to restores.
+2. **The restore was bound by requests.** It downloaded 7.9 GiB in 187 s, 20 KB at a time, because packs were in schema
+   order and restores read in table ID order. Sorting the snapshot, a one-line change, gave 20.3 GiB in the same time.
+   The second ring had rows twice as large and two fewer backups, so not all of that gain is the sort's.
+3. **It still is.** With sorted packs the store served about 1,600 requests a second at 75% of its CPU, and 39% of them
+   read manifest blocks. A batch of 8 MiB costs one request for each source node and each backup that wrote part of it,
+   and its manifest blocks are read again by the next batch. A block cache and larger batches are the next steps. Neither
+   is built.
+4. **Hedging had no bound.** With the only CMS member dying, the manager could start a barrier read on every node. At most
+   four are now pending.
+5. **One straggler set a backup's time.** One agent needed 14.9 s for 40 MB when all others needed under 9 s. The log
+   could not tell throttling from a slow request, and now can. The cause is unconfirmed.
+
+## Wrong guesses
+
+- We expected an increment of 1.2 GB to upload 1.2 GB. It uploaded 1.3 to 7.0 GB. An `ALTER TABLE` flushes its table, the
+  schema changes follow the same Zipf distribution as the rows, and so the largest tables were compacted on every node
+  about once a minute. The store's 600 MB/s then decides the time.
+- We planned for two descriptors per SSTable. A compacted one holds three, and nodes died at the limit of 20,000. We first
+  suspected our pins; a node without the plugin behaved the same.
+- The seed of the 1,000-node ring ran out of its 900 MB heap during the first backup, and we suspected the barrier. Its
+  log shows the heap full 12 s before the request, with thousands of gossip tasks pending. Two backups were correctly
+  `data_only`. With 3 GB it recovered.
+- To make stragglers, we capped one machine at 2 Mbit/s. Its eight nodes stopped answering, and as they hold adjacent
+  ranges, the backup was correctly `incomplete` after 42 s. A delay of 300 ms made the stragglers that we had meant.
+
+## The first 120-node run
+
+It used commit 4da6599, and its restore was abandoned because of fault 2, so its backups do not count. The peer, the
+slow disks, the killed manager and the lost quorum were timed only there. Fault-free increments took 12.1, 6.6, 8.8, 8.9
+and 15.9 s; a node killed while another began a major compaction, 16.5 s.
+
+## Measuring latency
+
+Three nodes, MinIO and the client on one 8-core machine measured only their own overload: the control window's p99 was
+18 to 29 s. Half of a peak that is probed for ten seconds is not sustainable once compaction starts, and the client did
+not prepare its statements. `bench ring latency` puts each on its own machine. Its first minutes are still dominated by
+compilation in the nodes, which favours the later window of each pair. With warm nodes and an unpaced capture (5102133),
+ten backups gave pooled p99 ratios of 0.98 for reads, 1.15 for writes and 2.4 for 84 schema changes.
