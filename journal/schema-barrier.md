@@ -35,3 +35,12 @@ its `SERIAL` read shows that a Paxos majority is alive.
 
 Waiting for the local node to reach the barrier's epoch polls every 2 ms, and asks a live CMS member for the log after
 50 ms and then each second. Cassandra's `awaitAtLeast` used 0.75 of a core in the spike, and has no overall timeout.
+
+## A decided entry that no reachable node has applied
+
+A fault campaign (seed 13, bf99217) ended one backup as `data_only` although only one of three CMS members was cut off.
+The barrier read epoch 435, and the other two nodes stayed at 434. We infer that the committer was cut off between its
+Paxos commit and the replication. We had assumed that some live member can always serve a decided entry, but a peer
+fetch reads local logs only. Cassandra's own `fetchLogFromCMS` reads the distributed log, but with a range read that can
+wait 10 s for the missing member. So after one second without progress, the barrier reads that one entry at `SERIAL`
+and appends it to the local log, as replication would have. `UnreplicatedEntryIT` builds the state directly.

@@ -96,9 +96,9 @@ class SchemaBarrierIT {
                 cluster.getNode(1).getAddress(),
                 EndBackupRequest.newBuilder().setBackupId(attempt.getBackupId()).build());
 
+        long laggingEpoch = cluster.getNode(LAGGING_NODE).getEpoch();
         JsonNode backup = cluster.runJson("backup");
-        assertThat(backup.path("schema_epoch").asLong())
-                .isGreaterThan(cluster.getNode(LAGGING_NODE).getEpoch());
+        assertThat(backup.path("schema_epoch").asLong()).isGreaterThan(laggingEpoch);
         endLag();
         String restoredTable = table.assertRestoresRows(cluster, backup, rowCount);
         assertThat(cluster.executeCql("SELECT note FROM " + restoredTable + " WHERE id = 1")
