@@ -69,3 +69,9 @@ Three nodes, MinIO and the client on one 8-core machine measured only their own 
 not prepare its statements. `bench ring latency` puts each on its own machine. Its first minutes are still dominated by
 compilation in the nodes, which favours the later window of each pair. With warm nodes and an unpaced capture (5102133),
 ten backups gave pooled p99 ratios of 0.98 for reads, 1.15 for writes and 2.4 for 84 schema changes.
+
+With the paced capture (c5dfe39) and a quieter control (40 to 97 ms), the ratios were 1.6 and 1.5. With the disk capped at
+100 MiB/s and the network at 500 Mbit/s they were 5.3 and 3.7. We guessed that packs left at line rate, but sends are
+paced already. The cause is not profiled. Untested suspects: the capture scans a changed memtable whole, for 13 to 20 s
+here; its spool writes are not limited by bytes and compete with the commit log; and backups 30 s apart make the floor of
+twice the rate of new bytes override the latency controller.

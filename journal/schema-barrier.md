@@ -43,4 +43,5 @@ The barrier read epoch 435, and the other two nodes stayed at 434. We infer that
 Paxos commit and the replication. We had assumed that some live member can always serve a decided entry, but a peer
 fetch reads local logs only. Cassandra's own `fetchLogFromCMS` reads the distributed log, but with a range read that can
 wait 10 s for the missing member. So after one second without progress, the barrier reads that one entry at `SERIAL`
-and appends it to the local log, as replication would have. `UnreplicatedEntryIT` builds the state directly.
+and appends it to the local log, as replication would have. `UnreplicatedEntryIT` builds the state directly:
+without the change it ends `data_only` with the same message.
