@@ -84,3 +84,17 @@ In the checker:
   excuses only a write that overlaps it, and a failed one excuses nothing that was superseded more than 60 s after it.
   Two gaps remain. A row that survives a truncation acknowledged before the request is never reported. A failed
   truncation excuses every superseding operation that began before that 60 s bound, all earlier ones included.
+
+## All long runs before the final ones
+
+| Commit | Seed | Variant | Faults | Backups: restorable, data-only, failed | Restores checked | Rows checked | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 5102133 | 13 | Directory | 78 | 32, 1, 2 | 43 | 605,310 | 0 |
+| f35bb9d | 5 | 300 writes/s | 54 | 25, 1, 1 | 34 | 715,392 | 0 |
+| 2c5e373 | 12 | Trie, 500 writes/s | 54 | 27, 0, 1 | 35 | 1,074,689 | 0 |
+| 2c5e373 | 14 | 5 nodes | 54 | 29, 2, 1 | 41 | 629,156 | 0 |
+
+Four more ended early because a killed Cassandra node did not restart, and in two an earlier checker rejected values
+after a failed `TRUNCATE`. On 9a479bd three runs passed, and one reached its time limit after 69 faults without a
+violation. On bf99217 three passed, and seed 13 found the [unreplicated entry](schema-barrier.md). The same four runs,
+unchanged, passed with its fix.
