@@ -41,6 +41,9 @@ class MainTest {
             restore latest --rename a=b --rename a=c | 2 | invalid_request       | names a twice
             verify latest --sample 200               | 2 | invalid_request       | 200
             list --table orders                      | 2 | invalid_request       | KEYSPACE.TABLE
+            bench small --set agent.rate=1           | 2 | invalid_request       | unknown key agent.rate
+            bench small --set retention.last=many    | 2 | invalid_request       | --set: retention.last
+            bench small --set port=1                 | 2 | invalid_request       | unknown key port
             expire                                   | 2 | confirmation_required | --yes
             restore latest --replace                 | 2 | confirmation_required | --yes
             show latest                              | 1 | not_found             | no restorable backup

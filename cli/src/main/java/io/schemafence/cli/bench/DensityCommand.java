@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -34,16 +35,14 @@ final class DensityCommand extends Subcommand {
     @Option(names = "--full-cleanup", description = "Also time a cleanup that examines every object.")
     boolean includeFullCleanup;
 
-    @Option(
-            names = "--directory",
-            paramLabel = "DIR",
-            description = "Parent of the temporary data (default: ${DEFAULT-VALUE}).")
-    Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+    @Mixin
+    DirectoryOption directoryOption = new DirectoryOption();
 
     @Override
     public Integer call() throws IOException {
         RepositoryShape shape = new RepositoryShape(nodeCount, backupCount, fileCount, packCount);
-        Path directory = Files.createTempDirectory(Files.createDirectories(parentDirectory), "bench");
+        Path directory =
+                Files.createTempDirectory(Files.createDirectories(directoryOption.getParentDirectory()), "bench");
         Runtime.getRuntime().addShutdownHook(new Thread(() -> Directories.deleteRecursively(directory)));
         Report report = new Report(getOutput().stderr());
         RepositoryBenchmark benchmark = new RepositoryBenchmark(directory, shape, report);

@@ -3,19 +3,17 @@ package io.schemafence.cli.bench;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.schemafence.cli.command.Subcommand;
-import io.schemafence.testkit.bench.BenchmarkEnvironment;
 import io.schemafence.testkit.bench.BenchmarkSettings;
-import io.schemafence.testkit.bench.Report;
 import io.schemafence.testkit.bench.Scenario;
 import io.schemafence.testkit.bench.Shape;
 import io.schemafence.testkit.history.HistoryBenchmark;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -43,11 +41,8 @@ final class HistoryCommand extends Subcommand {
             description = "Initial payload; each backup adds 0.2%% (default: ${DEFAULT-VALUE}).")
     long megabytes = 50;
 
-    @Option(
-            names = "--directory",
-            paramLabel = "DIR",
-            description = "Parent of the temporary data (default: ${DEFAULT-VALUE}).")
-    Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+    @Mixin
+    DirectoryOption directoryOption = new DirectoryOption();
 
     @Override
     public Integer call() throws IOException {
@@ -65,17 +60,14 @@ final class HistoryCommand extends Subcommand {
                 ThreadLocalRandom.current().nextLong(1_000_000_000),
                 BenchmarkSettings.Store.DIRECTORY,
                 List.of(),
-                parentDirectory.toAbsolutePath(),
+                directoryOption.getParentDirectory(),
                 0,
                 Duration.ZERO,
                 Map.of("retention.last", Integer.toString(retainedCount)));
-        Report report = new Report(getOutput().stderr());
-        try (BenchmarkEnvironment environment = new BenchmarkEnvironment(settings, report)) {
-            Runtime.getRuntime().addShutdownHook(new Thread(environment::close));
-
+        BenchmarkRunner.runBenchmark(getOutput(), settings, environment -> {
             new HistoryBenchmark(environment).runBenchmark(backupCount);
-        }
-        ReportOutput.printReport(getOutput(), report, HistoryBenchmark.MAIN_FIGURE);
+            return HistoryBenchmark.MAIN_FIGURE;
+        });
         return 0;
     }
 }

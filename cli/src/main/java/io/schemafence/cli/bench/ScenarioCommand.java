@@ -1,21 +1,18 @@
 package io.schemafence.cli.bench;
 
 import io.schemafence.cli.command.Subcommand;
-import io.schemafence.testkit.bench.BenchmarkEnvironment;
 import io.schemafence.testkit.bench.BenchmarkSettings;
 import io.schemafence.testkit.bench.Peer;
-import io.schemafence.testkit.bench.Report;
 import io.schemafence.testkit.bench.Scenario;
 import io.schemafence.testkit.bench.Shape;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Collectors;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options and the execution that all one-machine scenarios share. */
@@ -73,11 +70,8 @@ abstract class ScenarioCommand extends Subcommand {
             description = "Also time nodetool snapshot with these tools: ${COMPLETION-CANDIDATES}.")
     List<Peer.Tool> peers = new ArrayList<>();
 
-    @Option(
-            names = "--directory",
-            paramLabel = "DIR",
-            description = "Parent of the temporary data (default: ${DEFAULT-VALUE}).")
-    Path directory = Path.of(System.getProperty("java.io.tmpdir"));
+    @Mixin
+    DirectoryOption directoryOption = new DirectoryOption();
 
     @Option(
             names = "--write-rate",
@@ -126,21 +120,14 @@ abstract class ScenarioCommand extends Subcommand {
                 seed,
                 store,
                 peers,
-                directory.toAbsolutePath(),
+                directoryOption.getParentDirectory(),
                 writeRate,
                 Duration.ofSeconds(windowSeconds),
                 config);
-        getOutput().printMessage("Setting up " + scenario + " with --seed " + seed);
-        Report report = new Report(getOutput().stderr());
-        try (BenchmarkEnvironment environment = new BenchmarkEnvironment(settings, report)) {
-            Runtime.getRuntime().addShutdownHook(new Thread(environment::close));
+        BenchmarkRunner.runBenchmark(getOutput(), settings, environment -> {
             environment.start();
-            List<Report.Summary> summaries = report.summarizeFigures(scenario.runBenchmark(environment));
-            getOutput()
-                    .printResult(
-                            summaries,
-                            json -> summaries.stream().map(Object::toString).collect(Collectors.joining("\n")));
-        }
+            return scenario.runBenchmark(environment);
+        });
         return 0;
     }
 }
