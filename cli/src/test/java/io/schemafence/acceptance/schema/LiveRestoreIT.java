@@ -16,6 +16,7 @@ import io.schemafence.protocol.schema.SchemaChange;
 import io.schemafence.protocol.schema.SchemaMethods;
 import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.cluster.CqlSessions;
+import io.schemafence.testkit.cluster.NodeSettings;
 import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Polling;
 import java.util.ArrayList;
@@ -231,17 +232,9 @@ class LiveRestoreIT {
         String backupId = createAndBackUpKeyspace("granted");
         try (TestCluster secured = FIXTURE.startCluster(settings -> settings.nodeCount(1)
                         .repository(cluster.getRepositoryDirectory().toUri())
-                        .configureNodes(node -> node.putYaml("authenticator", "PasswordAuthenticator")
-                                .putYaml("authorizer", "CassandraAuthorizer")
-                                .putYaml("materialized_views_enabled", false)));
-                CqlSession session = Awaitility.await()
-                        .atMost(Polling.TIMEOUT)
-                        .ignoreExceptions()
-                        .until(
-                                () -> CqlSessions.createBuilder(secured.getRunningAddresses())
-                                        .withAuthCredentials("cassandra", "cassandra")
-                                        .build(),
-                                Objects::nonNull)) {
+                        .configureNodes(
+                                node -> enableAuthorization(node).putYaml("materialized_views_enabled", false)));
+                CqlSession session = openSuperuserSession(secured)) {
             assertRefused(secured.runCli("restore", backupId), "Materialized views are disabled");
             secured.runJson("restore", backupId, "--exclude", "granted.by_city");
             session.execute("CREATE ROLE analyst");
@@ -258,6 +251,67 @@ class LiveRestoreIT {
                             .all())
                     .containsExactly("SELECT <table granted.people>");
         }
+    }
+
+    @Test
+    void cancelledReplaceKeepsGrantsThatALaggingNodeRevokesLater() {
+        try (TestCluster secured = FIXTURE.startCluster(settings -> settings.nodeCount(2)
+                        .cmsCount(1)
+                        .configureNodes(node -> enableAuthorization(node).skipSchemaFlushes()));
+                CqlSession session = openSuperuserSession(secured)) {
+            // These are enough for bulk entries, so node 2 applies all drops and creations in one step.
+            List<String> tables = IntStream.range(0, 20)
+                    .mapToObj(index -> "granted.table_" + index)
+                    .toList();
+            session.execute("CREATE ROLE analyst");
+            session.execute(
+                    "CREATE KEYSPACE granted WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 2}");
+            secured.awaitSchemaAgreement();
+            tables.forEach(table -> session.execute("CREATE TABLE " + table + " (id int PRIMARY KEY)"));
+            secured.awaitSchemaAgreement();
+            tables.forEach(table -> session.execute("GRANT SELECT ON " + table + " TO analyst"));
+            secured.runJson("backup");
+            secured.getNode(2).blockLogReplication();
+            long epoch = secured.getNode(1).getEpoch();
+            String restoreId = secured.runJson(
+                            "restore", "latest", "--replace", "--skip-safety-backup", "--yes", "--detach")
+                    .get("id")
+                    .asText();
+            Polling.waitUntil(
+                    "the tables are dropped and created",
+                    () -> secured.getNode(1).getEpoch() >= epoch + 2);
+
+            secured.runJson("cancel", restoreId);
+            secured.clearMessageFilters();
+            Polling.waitUntil(
+                    "the grants are reinstated",
+                    () -> secured.getManager(1).readLog().contains(restoreId + " has reinstated"));
+            // A node applies this entry only after it has finished the revocations of the previous ones.
+            session.execute("CREATE TABLE granted.later (id int PRIMARY KEY)");
+            secured.awaitSchemaAgreement();
+
+            assertThat(session.execute("LIST SELECT PERMISSION OF analyst")
+                            .map(row -> row.getString("resource"))
+                            .all())
+                    .hasSameElementsAs(tables.stream()
+                            .map(table -> "<table " + table + ">")
+                            .toList());
+        }
+    }
+
+    private static NodeSettings.Builder enableAuthorization(NodeSettings.Builder node) {
+        return node.putYaml("authenticator", "PasswordAuthenticator").putYaml("authorizer", "CassandraAuthorizer");
+    }
+
+    private static CqlSession openSuperuserSession(TestCluster secured) {
+        return Awaitility.await()
+                .atMost(Polling.TIMEOUT)
+                .ignoreExceptions()
+                .until(
+                        () -> CqlSessions.createBuilder(secured.getRunningAddresses())
+                                .withAuthCredentials("cassandra", "cassandra")
+                                .build(),
+                        Objects::nonNull);
     }
 
     /** Returns a restore that has created its table and cannot finish, because node 2 does not learn of it. */

@@ -145,6 +145,7 @@ final class RestoreProcedure {
         } finally {
             schema.writeGrants(grants);
         }
+        LOGGER.info("{} has reinstated {} grants", id, grants.getGrantsCount());
         grants = Grants.getDefaultInstance();
     }
 

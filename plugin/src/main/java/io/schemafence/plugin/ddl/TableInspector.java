@@ -21,6 +21,7 @@ import org.apache.cassandra.index.Index;
 import org.apache.cassandra.index.IndexStatusManager;
 import org.apache.cassandra.schema.IndexMetadata;
 import org.apache.cassandra.tcm.ClusterMetadata;
+import org.apache.cassandra.tcm.ClusterMetadataService;
 import org.apache.cassandra.utils.FBUtilities;
 import org.apache.cassandra.utils.TimeUUID;
 
@@ -33,6 +34,8 @@ final class TableInspector {
 
     static TableInspection inspectTables(InspectTablesRequest request) throws InterruptedException {
         LogCatchUp.awaitEpoch(request.getMinimumEpoch(), WAIT_TIMEOUT);
+        // Cassandra publishes an epoch before it revokes the grants of dropped tables and adds the indexes of new ones.
+        ClusterMetadataService.instance().log().waitForHighestConsecutive();
         List<ColumnFamilyStore> stores = findStores(request.getTableIdsList());
         if (request.getAwaitBuilds()) {
             waitUntil(() -> inspectStores(stores).getPendingBuildsCount() == 0
