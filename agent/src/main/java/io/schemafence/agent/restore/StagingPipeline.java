@@ -3,6 +3,7 @@ package io.schemafence.agent.restore;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -22,10 +23,10 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.IdentityHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -41,8 +42,13 @@ public final class StagingPipeline implements Closeable {
     private static final int WORKER_COUNT = 8;
 
     private static final int DOWNLOAD_THREAD_COUNT = 16;
-    private static final int PREFETCH_MEMORY_BYTES = 16 << 20;
-    /** Divided among the pipelines that are running. */
+
+    /** A batch costs one request for each pack that holds some of its small files. See journal/restore-speed.md. */
+    private static final int MAX_BATCH_MEMORY_BYTES = 28 << 20;
+
+    /** Divided among the pipelines that are running, like {@link #EXTENT_MEMORY_BYTES}. */
+    private static final int PREFETCH_MEMORY_BYTES = 40 << 20;
+
     private static final int EXTENT_MEMORY_BYTES = 56 << 20;
 
     private final ExecutorService workers = createThreadPool("restore-build", WORKER_COUNT);
@@ -84,9 +90,20 @@ public final class StagingPipeline implements Closeable {
             throws InterruptedException {
         plugin.enterPipeline();
         try {
-            for (List<PlannedTable> batch : sources.groupIntoBatches(tables)) {
-                stageBatch(sources, batch, counterSalt, destination);
+            List<PendingTable> batch = new ArrayList<>();
+            int batchBytes = 0;
+            for (List<PlannedTable> group : sources.groupTables(tables)) {
+                for (PendingTable table : planTables(sources, group, counterSalt)) {
+                    if (batchBytes + table.memoryBytes() > MAX_BATCH_MEMORY_BYTES) {
+                        stageBatch(batch, destination);
+                        batch.clear();
+                        batchBytes = 0;
+                    }
+                    batch.add(table);
+                    batchBytes += table.memoryBytes();
+                }
             }
+            stageBatch(batch, destination);
             acquireMemory(PREFETCH_MEMORY_BYTES);
         } finally {
             plugin.exitPipeline();
@@ -107,43 +124,53 @@ public final class StagingPipeline implements Closeable {
                 && Uninterruptibles.awaitTerminationUninterruptibly(downloads, Duration.ofMinutes(1));
     }
 
-    private void stageBatch(
-            SourceNodes sources, List<PlannedTable> batch, String counterSalt, SstableDestination destination)
-            throws InterruptedException {
-        IdentityHashMap<TableWork, Set<Extent>> smallExtents = new IdentityHashMap<>();
-        Map<Extent, byte[]> contents;
+    private List<PendingTable> planTables(SourceNodes sources, List<PlannedTable> group, String counterSalt) {
         try {
-            ListMultimap<TableId, ReplicaEntry> entries = sources.readEntries(batch);
-            for (PlannedTable table : batch) {
-                TableWork work = TableWork.planTable(table, entries.get(table.id()), counterSalt);
-                smallExtents.put(work, work.selectSmallExtents());
-            }
-            contents = loader.readSmallExtents(
-                    smallExtents.values().stream().flatMap(Set::stream).toList());
+            ListMultimap<TableId, ReplicaEntry> entries = sources.readEntries(group);
+            return group.stream()
+                    .map(table -> TableWork.planTable(table, entries.get(table.id()), counterSalt))
+                    .map(work -> new PendingTable(work, (int)
+                            Math.min(PREFETCH_MEMORY_BYTES, work.estimateMemoryBytes() * plugin.countPipelines())))
+                    .toList();
         } catch (RuntimeException e) {
-            if (batch.size() == 1) {
-                throw new TableRestoreException(batch.get(0).getQualifiedName(), e);
+            if (group.size() == 1) {
+                throw new TableRestoreException(group.get(0).getQualifiedName(), e);
             }
             // One request serves many tables. Reading them one by one finds the table to name in the error.
-            for (PlannedTable table : batch) {
-                stageBatch(sources, List.of(table), counterSalt, destination);
-            }
-            return;
+            return group.stream()
+                    .flatMap(table -> planTables(sources, List.of(table), counterSalt).stream())
+                    .toList();
         }
-        for (Map.Entry<TableWork, Set<Extent>> work : smallExtents.entrySet()) {
+    }
+
+    private void stageBatch(List<PendingTable> batch, SstableDestination destination) throws InterruptedException {
+        acquireMemory(batch.stream().mapToInt(PendingTable::memoryBytes).sum());
+        Map<Extent, byte[]> contents = readSmallExtents(Lists.transform(batch, PendingTable::work));
+        for (PendingTable table : batch) {
             submitTable(
-                    work.getKey(),
-                    Maps.toMap(work.getValue(), extent -> requireNonNull(contents.get(extent))),
+                    table,
+                    Maps.toMap(table.work().smallExtents(), extent -> requireNonNull(contents.get(extent))),
                     destination);
         }
     }
 
-    private void submitTable(TableWork work, Map<Extent, byte[]> prefetched, SstableDestination destination)
-            throws InterruptedException {
-        long prefetchedBytes =
-                prefetched.values().stream().mapToLong(bytes -> bytes.length).sum();
-        int memoryBytes = (int) Math.min(PREFETCH_MEMORY_BYTES, work.estimateMemoryBytes() + prefetchedBytes);
-        acquireMemory(memoryBytes);
+    private Map<Extent, byte[]> readSmallExtents(List<TableWork> batch) {
+        try {
+            return loader.readSmallExtents(
+                    batch.stream().flatMap(work -> work.smallExtents().stream()).toList());
+        } catch (RuntimeException e) {
+            if (batch.size() == 1) {
+                throw new TableRestoreException(batch.get(0).table().getQualifiedName(), e);
+            }
+            // As in planTables, this finds the table to name in the error.
+            Map<Extent, byte[]> contents = new HashMap<>();
+            batch.forEach(work -> contents.putAll(readSmallExtents(List.of(work))));
+            return contents;
+        }
+    }
+
+    private void submitTable(PendingTable table, Map<Extent, byte[]> prefetched, SstableDestination destination) {
+        TableWork work = table.work();
         TableExtents extents = new TableExtents(loader, prefetched);
         List<CompletableFuture<StagedSstable>> results = work.tasks().stream()
                 .map(task -> CompletableFuture.supplyAsync(() -> runTask(work, task, extents, destination), workers))
@@ -157,7 +184,7 @@ public final class StagingPipeline implements Closeable {
                                     .map(CompletableFuture::join)
                                     .filter(sstable -> sstable.getComponentSizesCount() > 0)
                                     .toList());
-                    prefetchMemory.release(memoryBytes);
+                    prefetchMemory.release(table.memoryBytes());
                 })
                 .exceptionally(cause -> {
                     throw recordFailure(work, cause);
@@ -190,4 +217,7 @@ public final class StagingPipeline implements Closeable {
             throw exception;
         }
     }
+
+    /** A planned table, and its share of {@link #PREFETCH_MEMORY_BYTES}. */
+    private record PendingTable(TableWork work, int memoryBytes) {}
 }

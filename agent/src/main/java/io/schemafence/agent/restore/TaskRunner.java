@@ -2,6 +2,7 @@ package io.schemafence.agent.restore;
 
 import io.schemafence.agent.restore.plan.BuildTask;
 import io.schemafence.agent.restore.plan.TaskInput;
+import io.schemafence.agent.restore.stream.FileDownload;
 import io.schemafence.agent.restore.stream.FileStreamServer;
 import io.schemafence.agent.restore.stream.StreamedFile;
 import io.schemafence.agent.restore.stream.StreamedFile.Retention;
@@ -12,7 +13,6 @@ import io.schemafence.protocol.plugin.InputFile;
 import io.schemafence.protocol.plugin.PluginException;
 import io.schemafence.protocol.plugin.SstableComponents;
 import io.schemafence.protocol.plugin.StagedSstable;
-import io.schemafence.repository.pack.FileDownload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

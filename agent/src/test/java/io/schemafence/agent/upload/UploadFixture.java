@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -12,14 +13,16 @@ import io.schemafence.agent.rate.Throttle;
 import io.schemafence.agent.reuse.ReuseScope;
 import io.schemafence.agent.source.SnapshotSource;
 import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.DataEntry;
+import io.schemafence.protocol.format.Extent;
 import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.protocol.format.StoredFile;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.repository.manifest.NodeManifestReader;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.manifest.ReferencedObjects;
-import io.schemafence.repository.pack.FileDownload;
 import io.schemafence.repository.pack.PackReader;
 import io.schemafence.repository.store.ForwardingObjectStore;
 import io.schemafence.repository.store.MemoryObjectStore;
@@ -143,19 +146,17 @@ final class UploadFixture implements AutoCloseable {
 
     /** Downloads every file of {@code backup} and returns its SHA-256 by name. */
     Map<String, HashCode> restoreFiles(Backup backup) throws IOException {
-        Path target = Files.createDirectories(directory.resolve("restored"));
-        List<FileDownload> downloads = new NodeManifestReader(rawStore, backup.manifest())
-                .listEntries(tableId -> true).stream()
-                        .flatMap(entry -> entry.getFilesList().stream())
-                        .map(file -> new FileDownload(file, target.resolve(file.getName())))
-                        .toList();
-        new PackReader(rawStore).download(downloads);
+        Path extentFile = directory.resolve("restored-extent");
         Map<String, HashCode> hashes = new TreeMap<>();
-        for (FileDownload download : downloads) {
-            assertThat(hashes.put(
-                            download.file().getName(),
-                            MoreFiles.asByteSource(download.target()).hash(Hashing.sha256())))
-                    .isNull();
+        for (DataEntry entry : new NodeManifestReader(rawStore, backup.manifest()).listEntries(tableId -> true)) {
+            for (StoredFile file : entry.getFilesList()) {
+                Hasher hasher = Hashing.sha256().newHasher();
+                for (Extent extent : file.getExtentsList()) {
+                    new PackReader(rawStore).copyExtent(extent, MoreFiles.asByteSink(extentFile));
+                    hasher.putBytes(Files.readAllBytes(extentFile));
+                }
+                assertThat(hashes.put(file.getName(), hasher.hash())).isNull();
+            }
         }
         return hashes;
     }

@@ -5,6 +5,7 @@ import static io.schemafence.acceptance.restoredata.TableRows.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
@@ -17,11 +18,14 @@ import io.schemafence.protocol.id.TableId;
 import io.schemafence.testkit.cluster.ClusterSettings;
 import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Polling;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -154,23 +158,81 @@ class ImportIT {
         target.executeDdl("CREATE TABLE existing.outage" + BLOB_COLUMNS);
         RestoreId restoreId = RestoreId.generate();
         DataLoader loader = loads.createLoader(restoreId, "merged", "existing", "outage");
-        Path pack = findPack(readValuePrefix("merged", 2500));
-        byte[] content = Files.readAllBytes(pack);
-
-        Files.delete(pack);
-        Files.createDirectory(pack);
-        try {
+        try (Closeable outage = injectIoError(findPack(readValuePrefix("merged", 2500)))) {
             loader.startStaging();
-            Polling.waitUntil(
-                    "staging has failed", () -> target.getAgent(1).readLog().contains(restoreId + " has failed"));
-        } finally {
-            Files.delete(pack);
-            Files.write(pack, content);
+            awaitStagingFailure(target, restoreId.value());
         }
         loads.importTable(loader, "existing", "outage");
         loader.endRestore();
 
         assertThat(readRows(target, "SELECT * FROM existing.outage")).isEqualTo(readSourceRows("merged"));
+    }
+
+    @Test
+    void refusesABackupThatExceedsTheFreeDiskSpace() throws IOException {
+        // The five tables together are as large as the whole disk.
+        String oversizedId = OversizedBackups.commitCopy(
+                repository,
+                backupId,
+                Files.getFileStore(target.getNode(1).getDataDirectory()).getTotalSpace() / 5);
+        long epoch = target.getNode(1).getEpoch();
+
+        CommandResult result =
+                target.runCli("restore", oversizedId, "--include", "shop.*", "--rename", "shop=oversized");
+        source.runJson("expire", oversizedId, "--yes");
+
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.stderr()).containsPattern("needs up to \\d+ bytes of disk, but has \\d+ free");
+        assertThat(target.getNode(1).getEpoch()).isEqualTo(epoch);
+    }
+
+    @Test
+    void aReadOnlyRestoreReportsThatItsBackupHasExpired() throws IOException {
+        source.executeDdl("CREATE TABLE shop.expiring" + BLOB_COLUMNS + UNCOMPRESSED);
+        TableRows.insertBlobs(source, "shop.expiring", 5000, 10, 2000);
+        String expiringId =
+                source.runJson("backup", "--include", "shop.expiring").get("id").asText();
+        Path pack = findPack(readValuePrefix("expiring", 5005));
+        injectIoError(pack);
+        String restoreId = target.runJson("restore", expiringId, "--rename", "shop=expired", "--read-only", "--detach")
+                .get("id")
+                .asText();
+        awaitStagingFailure(target, restoreId);
+
+        source.runJson("expire", expiringId, "--yes");
+        // Cleanup would delete the pack, but not the link that has replaced it.
+        Files.delete(pack);
+
+        assertThat(awaitEnd(target, restoreId).get("reason_code").asText()).isEqualTo("backup_expired");
+        assertThat(target.runCli("status").stdout()).contains("expired.expiring");
+    }
+
+    @Test
+    void failsIfANodeJoinsDuringTheRestoreAndSucceedsWhenRepeated() throws IOException {
+        try (TestCluster growing = FIXTURE.startCluster(settings ->
+                settings.nodeCount(1).repository(repository.toUri()).configureNodes(TableRows::extendTimeouts))) {
+            String restoreId;
+            try (Closeable outage = injectIoError(findPack(readValuePrefix("merged", 2500)))) {
+                restoreId = growing.runJson("restore", backupId, "--include", "shop.merged", "--detach")
+                        .get("id")
+                        .asText();
+                awaitStagingFailure(growing, restoreId);
+                // An agent that retried during the join would refuse earlier, for another reason.
+                growing.getAgent(1).kill();
+                growing.addNode(growing.describeNode(2).build()).start();
+                growing.awaitSchemaAgreement();
+            }
+            growing.start();
+
+            JsonNode restore = awaitEnd(growing, restoreId);
+            assertThat(restore.get("status").asText()).isEqualTo("failed");
+            assertThat(restore.get("reason").asText()).contains("nodes or tokens changed during the restore");
+            assertThat(growing.runCli("status").stdout()).contains("shop.merged");
+
+            growing.runJson(
+                    "restore", backupId, "--include", "shop.merged", "--replace", "--skip-safety-backup", "--yes");
+            assertThat(readRows(growing, "SELECT * FROM shop.merged")).isEqualTo(readSourceRows("merged"));
+        }
     }
 
     @Test
@@ -287,6 +349,28 @@ class ImportIT {
         Polling.waitUntil(
                 "the staging directory is deleted",
                 () -> TableFiles.listStagedFiles(target.getNode(1)).isEmpty());
+    }
+
+    /** Until the result is closed, reads of {@code pack} fail with an error that a restore retries. */
+    private static Closeable injectIoError(Path pack) throws IOException {
+        Path copy = Files.copy(pack, FIXTURE.createDirectory().resolve("pack"));
+        Path link = Files.createSymbolicLink(copy.resolveSibling("link"), copy.getParent());
+        // Both renames are atomic, because a missing or short pack would fail the restore.
+        Files.move(link, pack, StandardCopyOption.ATOMIC_MOVE);
+        return () -> Files.move(copy, pack, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private static void awaitStagingFailure(TestCluster cluster, String restoreId) {
+        Polling.waitUntil(
+                "staging has failed", () -> cluster.getAgent(1).readLog().contains(restoreId + " has failed"));
+    }
+
+    private static JsonNode awaitEnd(TestCluster cluster, String restoreId) {
+        Supplier<JsonNode> restore =
+                () -> cluster.runCli("show", restoreId, "--json").parseJson();
+        Polling.waitUntil(
+                "the restore ends", () -> !restore.get().get("status").asText().equals("running"));
+        return restore.get();
     }
 
     private static byte[] readValuePrefix(String table, int key) {

@@ -1,6 +1,7 @@
 package io.schemafence.manager.backup;
 
 import io.schemafence.manager.backup.NodeDriver.Phase;
+import io.schemafence.manager.cluster.ClusterView;
 import io.schemafence.protocol.agent.FinishAttemptRequest;
 import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.HostId;
@@ -32,7 +33,7 @@ final class NodeGroup {
         Set<HostId> previouslyMissing = context.getPreviouslyMissingNodes();
         for (ClusterMember member : members) {
             HostId hostId = HostId.fromBytes(member.getHostId());
-            if (!member.getState().equals("REGISTERED") && !drivers.containsKey(hostId)) {
+            if (ClusterView.mayHoldData(member) && !drivers.containsKey(hostId)) {
                 NodeDriver driver = new NodeDriver(
                         context,
                         member,

@@ -25,6 +25,11 @@ public record ClusterView(String clusterName, String partitioner, List<Node> nod
         }
     }
 
+    /** Returns false for a member that has only registered, and so has never owned a token. */
+    public static boolean mayHoldData(ClusterMember member) {
+        return !member.getState().equals("REGISTERED");
+    }
+
     /** Returns the states of the reachable nodes. */
     public List<NodeState> getStates() {
         return nodes.stream().map(Node::state).filter(Objects::nonNull).toList();

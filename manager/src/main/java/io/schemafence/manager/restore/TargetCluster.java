@@ -64,7 +64,7 @@ final class TargetCluster {
             if (state != null && state.getReady()) {
                 endpoints.add(node.endpoint());
                 versions.add(state.getCassandraVersion());
-            } else if (!node.member().getState().equals("REGISTERED")) {
+            } else if (ClusterView.mayHoldData(node.member())) {
                 problems.add("A restore needs every node, but " + node.member().getAddress()
                         + (state == null ? " is unreachable: " + node.error() : " is still starting or streaming"));
             }

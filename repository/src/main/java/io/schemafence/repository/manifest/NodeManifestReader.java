@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -42,15 +43,20 @@ public final class NodeManifestReader {
 
     /** Returns the bytes of each table that has an entry, legacy indexes included. Reads only the segments' indexes. */
     public Map<TableId, Long> getTableSizes() {
-        Map<TableId, Long> sizes = new HashMap<>();
+        return sumByTable(LongUnaryOperator.identity());
+    }
+
+    /** Like {@link #getTableSizes}, but adds up what {@code weigher} returns for the size of each entry. */
+    public Map<TableId, Long> sumByTable(LongUnaryOperator weigher) {
+        Map<TableId, Long> sums = new HashMap<>();
         for (LiveSegment segment : segments.get()) {
             segment.reader().forEachTableId((tableId, entryIndex) -> {
                 if (segment.liveEntries().get(entryIndex)) {
-                    sizes.merge(tableId, segment.reader().getEntrySize(entryIndex), Long::sum);
+                    sums.merge(tableId, weigher.applyAsLong(segment.reader().getEntrySize(entryIndex)), Long::sum);
                 }
             });
         }
-        return sizes;
+        return sums;
     }
 
     /** Passes every entry of the selected tables to {@code consumer}. A table's entries need not be consecutive. */

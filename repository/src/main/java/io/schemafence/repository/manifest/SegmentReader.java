@@ -2,6 +2,7 @@ package io.schemafence.repository.manifest;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.cache.CacheBuilder;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.BlockReference;
 import io.schemafence.protocol.format.DataEntry;
@@ -27,8 +28,19 @@ public final class SegmentReader {
     /** Consecutive blocks share a request up to this size. */
     private static final int MAX_REQUEST_BYTES = 4 << 20;
 
+    /** Parallel uploads store entries only roughly in order, so neighboring tables span several blocks. */
+    private static final int RETAINED_FRAME_COUNT = 3;
+
     private final ObjectStore store;
     private final SegmentIndex index;
+
+    /** The verified frames that were used last. A caller that selects tables in order needs them in its next call. */
+    private final Map<BlobReference, byte[]> recentFrames = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumSize(RETAINED_FRAME_COUNT)
+            .softValues()
+            .<BlobReference, byte[]>build()
+            .asMap();
 
     private SegmentReader(ObjectStore store, SegmentIndex index) {
         this.store = store;
@@ -112,18 +124,21 @@ public final class SegmentReader {
         if (blocks.isEmpty()) {
             return;
         }
-        Map<BlobReference, byte[]> frames = new HashMap<>();
+        Map<BlobReference, byte[]> frames = new HashMap<>(recentFrames);
         new PackReader(store)
                 .readExtents(
                         blocks.stream()
+                                .filter(block -> !frames.containsKey(block.blob()))
                                 .map(block -> Extent.newBuilder()
                                         .setBlob(block.blob())
                                         .build())
                                 .toList(),
                         (extent, frame) -> frames.put(extent.getBlob(), frame));
         for (Block block : blocks) {
+            byte[] frame = requireNonNull(frames.get(block.blob()));
+            recentFrames.put(block.blob(), frame);
             String key = block.blob().getKey();
-            EntryBlock entries = Blobs.parseMessage(key, requireNonNull(frames.get(block.blob())), EntryBlock.parser());
+            EntryBlock entries = Blobs.parseMessage(key, frame, EntryBlock.parser());
             if (entries.getEntriesCount() != block.entryCount()) {
                 throw new CorruptObjectException(
                         key, "a block has " + entries.getEntriesCount() + " entries, expected " + block.entryCount());

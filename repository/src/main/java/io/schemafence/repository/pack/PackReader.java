@@ -20,11 +20,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -87,26 +82,6 @@ public final class PackReader {
                 .toByteArray();
     }
 
-    /**
-     * Writes files with constant memory, replacing existing ones. Their directories must exist. The files are verified
-     * only once this returns; after an exception the caller must discard all of them.
-     */
-    public void download(List<FileDownload> downloads) {
-        List<ExtentRead> reads = new ArrayList<>();
-        for (FileDownload download : downloads) {
-            checkSize(download.file());
-            createEmptyFile(download.target());
-            long nextOffset = 0;
-            for (Extent extent : download.file().getExtentsList()) {
-                long offset = nextOffset;
-                reads.add(new ExtentRead(
-                        extent.getBlob(), input -> writeExtent(extent, input, download.target(), offset)));
-                nextOffset += Extents.getContentLength(extent);
-            }
-        }
-        execute(reads);
-    }
-
     /** Writes the bytes of one extent, opening {@code sink} again for each retry. They are verified once this returns. */
     public void copyExtent(Extent extent, ByteSink sink) {
         execute(List.of(new ExtentRead(extent.getBlob(), input -> {
@@ -166,12 +141,6 @@ public final class PackReader {
         }
     }
 
-    private static void writeExtent(Extent extent, InputStream input, Path target, long offset) throws IOException {
-        try (FileChannel channel = FileChannel.open(target, StandardOpenOption.WRITE)) {
-            writeExtent(extent, input, Channels.newOutputStream(channel.position(offset)));
-        }
-    }
-
     private static void writeExtent(Extent extent, InputStream input, OutputStream output) throws IOException {
         if (extent.getUncompressedLength() == 0) {
             copyVerified(extent.getBlob(), input, output);
@@ -219,14 +188,6 @@ public final class PackReader {
         if (extentBytes != file.getSize()) {
             throw new StoreException("File " + file.getName() + " has size " + file.getSize()
                     + ", but its extents hold " + extentBytes + " bytes");
-        }
-    }
-
-    private static void createEmptyFile(Path target) {
-        try {
-            Files.newOutputStream(target).close();
-        } catch (IOException e) {
-            throw new StoreException("Cannot create " + target, e);
         }
     }
 

@@ -15,6 +15,7 @@ import io.schemafence.protocol.id.TableId;
 import io.schemafence.repository.pack.Blobs;
 import io.schemafence.repository.store.ForwardingObjectStore;
 import io.schemafence.repository.store.MemoryObjectStore;
+import io.schemafence.repository.store.MeteredObjectStore;
 import io.schemafence.repository.store.ObjectStore;
 import java.io.InputStream;
 import java.util.BitSet;
@@ -69,6 +70,25 @@ class NodeManifestTest {
 
         assertThat(reader.listEntries(createTableId(1500)::equals)).hasSize(1);
         assertThat(readBytes.get()).isLessThan(allBytes / 20);
+    }
+
+    @Test
+    void readsEachBlockOnceWhenTablesAreSelectedInOrder() {
+        MeteredObjectStore store = new MeteredObjectStore(new MemoryObjectStore());
+        // As after a parallel upload, an entry is up to one block away from its sorted position.
+        NodeManifestReader reader = writeManifest(
+                store,
+                IntStream.range(0, 512).mapToObj(i -> createEntry(i ^ 21, i)).toList(),
+                new byte[0]);
+        assertThat(reader.getTableSizes()).hasSize(512);
+        long startCount = store.getRequestCount();
+
+        for (int table = 0; table < 512; table++) {
+            assertThat(reader.listEntries(createTableId(table)::equals))
+                    .containsExactly(createEntry(table, table ^ 21));
+        }
+
+        assertThat(store.getRequestCount() - startCount).isEqualTo(10);
     }
 
     @Property(tries = 100, seed = "2")

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
+import com.google.common.io.MoreFiles;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.Extent;
 import io.schemafence.protocol.format.StoredFile;
@@ -17,7 +18,9 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -38,18 +41,19 @@ class PackReaderTest {
     }
 
     @Test
-    void readsNeighboringFilesWithOneRequest(@TempDir Path directory) {
+    void readsNeighboringExtentsWithOneRequest() {
         store.put(KEY, pack);
         MeteredObjectStore metered = new MeteredObjectStore(store);
-        List<FileDownload> downloads = IntStream.range(0, 100)
-                .mapToObj(i -> new FileDownload(describeFile(i * 5000, 3000), directory.resolve("f" + i)))
+        List<Extent> extents = IntStream.range(0, 100)
+                .mapToObj(i -> describeFile(i * 5000, 3000).getExtents(0))
                 .toList();
+        Map<Extent, byte[]> contents = new HashMap<>();
 
-        new PackReader(metered).download(Lists.reverse(downloads));
+        new PackReader(metered).readExtents(Lists.reverse(extents), contents::put);
 
         assertThat(metered.getRequestCount()).isEqualTo(1);
         for (int i = 0; i < 100; i++) {
-            assertThat(downloads.get(i).target()).hasBinaryContent(Arrays.copyOfRange(pack, i * 5000, i * 5000 + 3000));
+            assertThat(contents.get(extents.get(i))).isEqualTo(Arrays.copyOfRange(pack, i * 5000, i * 5000 + 3000));
         }
     }
 
@@ -64,7 +68,8 @@ class PackReaderTest {
             }
         };
 
-        new PackReader(faulty).download(List.of(new FileDownload(describeFile(0, 600_000), directory.resolve("file"))));
+        new PackReader(faulty)
+                .copyExtent(describeFile(0, 600_000).getExtents(0), MoreFiles.asByteSink(directory.resolve("file")));
 
         assertThat(directory.resolve("file")).hasBinaryContent(Arrays.copyOf(pack, 600_000));
     }

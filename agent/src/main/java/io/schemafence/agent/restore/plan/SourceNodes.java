@@ -29,6 +29,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
+import java.util.function.LongUnaryOperator;
 
 /** The saved nodes of a backup. Only the manifests of nodes that a table needs are read. Not thread-safe. */
 public final class SourceNodes {
@@ -38,8 +39,11 @@ public final class SourceNodes {
     /** Large tables have extents of 16 MiB, and smaller ones for tails and components. */
     private static final long AVERAGE_EXTENT_BYTES = 8L << 20;
 
-    private static final long MAX_BATCH_BYTES = 8L << 20;
-    private static final int MAX_BATCH_TABLE_COUNT = 128;
+    /** The heap that a parsed entry takes, with one extent for each of its components. */
+    private static final long ENTRY_MEMORY_BYTES = 4 << 10;
+
+    private static final long MAX_GROUP_MEMORY_BYTES = 4L << 20;
+    private static final int MAX_GROUP_TABLE_COUNT = 128;
 
     private final ObjectStore store;
     private final RootManifest root;
@@ -111,7 +115,7 @@ public final class SourceNodes {
      * @throws IllegalStateException with the heap size that would suffice
      */
     public void checkEntriesFitInHeap(List<PlannedTable> tables, long heapBytes) {
-        Map<TableId, Long> sizes = sumTableSizes(tables);
+        Map<TableId, Long> sizes = sumByTable(tables, LongUnaryOperator.identity());
         tables.stream()
                 .max(Comparator.comparing(table -> sizes.getOrDefault(table.id(), 0L)))
                 .ifPresent(table -> {
@@ -126,24 +130,27 @@ public final class SourceNodes {
                 });
     }
 
-    /** Groups the tables in the order of manifests and packs, so that a batch of small tables takes few requests. */
-    public List<List<PlannedTable>> groupIntoBatches(List<PlannedTable> tables) {
-        Map<TableId, Long> sizes = sumTableSizes(tables);
-        List<List<PlannedTable>> batches = new ArrayList<>();
-        List<PlannedTable> batch = null;
-        long batchBytes = 0;
+    /** Returns the tables in the order of manifests and packs, in groups whose entries take little memory. */
+    public List<List<PlannedTable>> groupTables(List<PlannedTable> tables) {
+        Map<TableId, Long> memoryBytes =
+                sumByTable(tables, size -> ENTRY_MEMORY_BYTES + EXTENT_MEMORY_BYTES * (size / AVERAGE_EXTENT_BYTES));
+        List<List<PlannedTable>> groups = new ArrayList<>();
+        List<PlannedTable> group = null;
+        long groupBytes = 0;
         for (PlannedTable table :
                 tables.stream().sorted(Comparator.comparing(PlannedTable::id)).toList()) {
-            long size = sizes.getOrDefault(table.id(), 0L);
-            if (batch == null || batch.size() == MAX_BATCH_TABLE_COUNT || batchBytes + size > MAX_BATCH_BYTES) {
-                batch = new ArrayList<>();
-                batches.add(batch);
-                batchBytes = 0;
+            long tableBytes = memoryBytes.getOrDefault(table.id(), 0L);
+            if (group == null
+                    || group.size() == MAX_GROUP_TABLE_COUNT
+                    || groupBytes + tableBytes > MAX_GROUP_MEMORY_BYTES) {
+                group = new ArrayList<>();
+                groups.add(group);
+                groupBytes = 0;
             }
-            batch.add(table);
-            batchBytes += size;
+            group.add(table);
+            groupBytes += tableBytes;
         }
-        return batches;
+        return groups;
     }
 
     /** Returns each table's entries, in an order that is the same on every call. */
@@ -166,11 +173,11 @@ public final class SourceNodes {
                 source -> TableId.fromBytes(source.entry().getTableId()));
     }
 
-    /** Returns the saved bytes of each table on the nodes from which it is read. */
-    private Map<TableId, Long> sumTableSizes(List<PlannedTable> tables) {
+    /** Adds up the weights of each table's entries on the nodes from which it is read. */
+    private Map<TableId, Long> sumByTable(List<PlannedTable> tables, LongUnaryOperator weigher) {
         Map<TableId, Long> totals = new ConcurrentHashMap<>();
         visitManifests(tables, (hostId, manifest) -> {
-            Map<TableId, Long> sizes = manifest.getTableSizes();
+            Map<TableId, Long> sizes = manifest.sumByTable(weigher);
             tables.stream()
                     .filter(table -> table.sourceRanges().containsKey(hostId))
                     .forEach(table -> totals.merge(table.id(), sizes.getOrDefault(table.id(), 0L), Long::sum));

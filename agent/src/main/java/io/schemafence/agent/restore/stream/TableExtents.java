@@ -7,7 +7,6 @@ import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Futures;
 import io.schemafence.protocol.format.Extent;
 import io.schemafence.repository.pack.Extents;
-import io.schemafence.repository.pack.FileDownload;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;

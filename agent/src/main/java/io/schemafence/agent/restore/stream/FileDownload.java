@@ -1,4 +1,4 @@
-package io.schemafence.repository.pack;
+package io.schemafence.agent.restore.stream;
 
 import io.schemafence.protocol.format.StoredFile;
 import java.nio.file.Path;
