@@ -11,6 +11,7 @@ import io.schemafence.agent.attach.PluginAttacher;
 import io.schemafence.agent.backup.NodeBackupService;
 import io.schemafence.agent.restore.NodeRestoreService;
 import io.schemafence.agent.schema.NodeSchemaService;
+import io.schemafence.agent.upload.DigestWarmUp;
 import io.schemafence.protocol.plugin.PluginClient;
 import io.schemafence.protocol.tls.MutualTls;
 import io.schemafence.repository.Repository;
@@ -74,6 +75,7 @@ public final class Agent implements AutoCloseable {
     }
 
     private void startServices(AgentSettings settings) {
+        DigestWarmUp.startInBackground();
         MutualTls tls = MutualTls.load(settings.tls());
         resources.register(tls::close);
         ObjectStore store = Repository.openStore(settings.repository());

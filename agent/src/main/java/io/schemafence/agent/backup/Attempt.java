@@ -38,6 +38,8 @@ final class Attempt {
     private final StartAttemptRequest request;
     private final AttemptId id;
     private final ReuseScope scope;
+    private final long initialReadBytes;
+    private final long initialRequestCount;
     private final Stopwatch age = Stopwatch.createStarted();
     private final UploadCounters counters = new UploadCounters();
     private final CompletableFuture<NodeSnapshot> pinned = new CompletableFuture<>();
@@ -48,6 +50,8 @@ final class Attempt {
 
         this.context = context;
         this.request = request;
+        this.initialReadBytes = context.governor().getThrottle().getReadBytes();
+        this.initialRequestCount = context.storeRequestCount().getAsLong();
         this.id = new AttemptId(request.getAttemptId());
         this.scope = new ReuseScope(
                 HostId.fromBytes(request.getHostId()),
@@ -111,6 +115,18 @@ final class Attempt {
                 .setPendingBytes(Math.max(0, counters.pendingBytes().get()))
                 .setBytesPerSecond(Double.isInfinite(rate) ? 0 : (long) rate)
                 .build();
+    }
+
+    /** The bytes read and the requests include those of any concurrent attempt. */
+    void logCost() {
+        LOG.info(
+                "Backup {}: found {} new bytes, read {}, uploaded {} and repacked {}, with {} store requests",
+                scope.backupId(),
+                counters.newBytes(),
+                context.governor().getThrottle().getReadBytes() - initialReadBytes,
+                counters.uploadedBytes(),
+                counters.repackedBytes(),
+                context.storeRequestCount().getAsLong() - initialRequestCount);
     }
 
     /** Renews the snapshot's lease. Fails a running upload whose snapshot has ended. */

@@ -20,6 +20,7 @@ import io.schemafence.protocol.agent.NodeBackupGrpc;
 import io.schemafence.protocol.agent.StartAttemptRequest;
 import io.schemafence.protocol.agent.StartAttemptResponse;
 import io.schemafence.protocol.agent.UploadProgress;
+import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.plugin.CaptureSchemaRequest;
@@ -33,6 +34,7 @@ import io.schemafence.protocol.plugin.PluginException;
 import io.schemafence.protocol.plugin.PluginMethod;
 import io.schemafence.protocol.plugin.PluginMethods;
 import io.schemafence.protocol.plugin.ReadBarrierResult;
+import io.schemafence.repository.store.MeteredObjectStore;
 import io.schemafence.repository.store.ObjectStore;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -80,11 +82,18 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
                         : ClientLatencySample::getDefaultInstance,
                 System::nanoTime);
         SnapshotClient snapshots = new SnapshotClient(plugin, minFreeBytes);
-        Uploader uploader = new Uploader(store, cacheDirectory, executor);
+        MeteredObjectStore meteredStore = new MeteredObjectStore(store);
+        Uploader uploader = new Uploader(meteredStore, cacheDirectory, executor);
         attempts = new AttemptRegistry(
-                new AttemptContext(snapshots, uploader, governor, executor, new AtomicReference<>()),
+                new AttemptContext(
+                        snapshots,
+                        uploader,
+                        governor,
+                        executor,
+                        new AtomicReference<>(),
+                        meteredStore::getRequestCount),
                 Ticker.systemTicker());
-        finisher = new AttemptFinisher(store, snapshots);
+        finisher = new AttemptFinisher(meteredStore, snapshots);
         scheduleTask(attempts::superviseAttempts, SUPERVISION_INTERVAL);
         scheduleTask(governor::sampleIfDue, RateGovernor.UPLOAD_SAMPLE_INTERVAL);
     }
@@ -132,9 +141,9 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
         CallErrors.answerCall(observer, () -> {
             Attempt attempt =
                     attempts.getAttempt(BackupId.parse(request.getBackupId()), new AttemptId(request.getAttemptId()));
-            return FinishAttemptResponse.newBuilder()
-                    .setManifest(finisher.finishAttempt(attempt, request))
-                    .build();
+            BlobReference manifest = finisher.finishAttempt(attempt, request);
+            attempt.logCost();
+            return FinishAttemptResponse.newBuilder().setManifest(manifest).build();
         });
     }
 

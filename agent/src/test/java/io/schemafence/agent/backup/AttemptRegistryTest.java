@@ -81,7 +81,8 @@ class AttemptRegistryTest {
                 new Uploader(store, directory, executor),
                 new RateGovernor(ClientLatencySample::getDefaultInstance, nanos::get),
                 executor,
-                new AtomicReference<>());
+                new AtomicReference<>(),
+                () -> 0);
         registry = new AttemptRegistry(context, new Ticker() {
             @Override
             public long read() {

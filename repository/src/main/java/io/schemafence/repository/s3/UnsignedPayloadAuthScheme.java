@@ -1,6 +1,8 @@
 package io.schemafence.repository.s3;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.auth.aws.scheme.AwsV4AuthScheme;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
@@ -41,10 +43,31 @@ final class UnsignedPayloadAuthScheme
 
     @Override
     public SignedRequest sign(SignRequest<? extends AwsCredentialsIdentity> request) {
+        long length = request.request()
+                .firstMatchingHeader("Content-Length")
+                .map(Long::parseLong)
+                .orElse(0L);
+        if (length < MIN_UNSIGNED_LENGTH) {
+            return delegate.sign(request);
+        }
+        SignedRequest signed = signHeaders(request);
+        if (!isChunkedWithCrc32c(signed.request())) {
+            return signed;
+        }
+        ContentStreamProvider payload = request.payload().orElseThrow();
+        return signed.toBuilder()
+                .payload(() -> new ChunkedPayloadStream(payload.newStream(), length))
+                .build();
+    }
+
+    private static boolean isChunkedWithCrc32c(SdkHttpRequest head) {
+        return head.matchingHeaders("x-amz-content-sha256").equals(List.of("STREAMING-UNSIGNED-PAYLOAD-TRAILER"))
+                && head.matchingHeaders("x-amz-trailer").equals(List.of(ChunkedPayloadStream.TRAILER_NAME));
+    }
+
+    private SignedRequest signHeaders(SignRequest<? extends AwsCredentialsIdentity> request) {
         SdkHttpRequest head = request.request();
-        long length =
-                head.firstMatchingHeader("Content-Length").map(Long::parseLong).orElse(0L);
-        if (length < MIN_UNSIGNED_LENGTH || head.protocol().equals("https")) {
+        if (head.protocol().equals("https")) {
             return delegate.sign(request);
         }
         // The signature covers the Host header, which omits a default port, but not the protocol.

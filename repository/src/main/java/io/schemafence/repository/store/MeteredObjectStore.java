@@ -48,6 +48,12 @@ public final class MeteredObjectStore extends ForwardingObjectStore {
     }
 
     @Override
+    public byte[] readRange(String key, long offset, int length) {
+        requestCount.increment();
+        return getDelegate().readRange(key, offset, length);
+    }
+
+    @Override
     public OptionalLong findSize(String key) {
         requestCount.increment();
         return super.findSize(key);

@@ -102,6 +102,13 @@ public final class ClusterInstaller implements ClusterInstallerMBean {
     }
 
     @Override
+    public void installSstable(String qualifiedName, int streamId, int payloadBytes, List<long[]> rows) {
+        String[] names = qualifiedName.split("\\.", 2);
+        SstableInstaller.installSstable(
+                ColumnFamilyStore.getIfExists(names[0], names[1]), streamId, payloadBytes, rows);
+    }
+
+    @Override
     public long getEpoch() {
         return ClusterMetadata.current().epoch.getEpoch();
     }

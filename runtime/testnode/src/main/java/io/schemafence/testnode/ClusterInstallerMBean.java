@@ -14,5 +14,8 @@ public interface ClusterInstallerMBean {
     /** Flushes all user tables, then compacts the smallest ones until the node has at most {@code maxSstableCount} SSTables. */
     void flushAndCompact(int maxSstableCount);
 
+    /** Adds one SSTable to a table of the benchmark's layout. Each row is its key, sequence number and payload seed. */
+    void installSstable(String qualifiedName, int streamId, int payloadBytes, List<long[]> rows);
+
     long getEpoch();
 }

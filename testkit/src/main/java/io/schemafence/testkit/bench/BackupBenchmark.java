@@ -1,6 +1,8 @@
 package io.schemafence.testkit.bench;
 
+import io.schemafence.testkit.cluster.ServiceProcess;
 import io.schemafence.testkit.dataset.StreamPrefix;
+import io.schemafence.testkit.process.Directories;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,10 +26,10 @@ final class BackupBenchmark {
         settings.peers().forEach(tool -> measurePeer(tool, "first backup"));
         for (int run = 0; run < settings.runCount(); run++) {
             writeIncrement();
-            uncheckedBackups.put(measureBackup("incremental backup"), environment.getWrittenRows());
-            measureBackup("unchanged backup");
+            uncheckedBackups.put(measureBackupWithCost("incremental backup"), environment.getWrittenRows());
+            measureBackupWithCost("unchanged backup");
             environment.flushTables();
-            measureBackup("backup after flush");
+            measureBackupWithCost("backup after flush");
             for (Peer.Tool tool : settings.peers()) {
                 measurePeer(tool, "backup after flush");
                 measurePeer(tool, "unchanged backup");
@@ -38,6 +40,7 @@ final class BackupBenchmark {
             }
         }
         recordPeakMemory();
+        measureBackupAfterRestart();
         environment.getSource().close();
         uncheckedBackups.forEach(environment::checkBackup);
         return "incremental backup s";
@@ -46,11 +49,19 @@ final class BackupBenchmark {
     /** Backs up and restores all data in each run. Only one repository holds data at a time, to bound the disk space. */
     String runFirstBackups() {
         for (int run = 0; run < settings.runCount(); run++) {
+            double diskRate =
+                    Roofline.measureDiskRead(environment.getSource().getNode(1).getDataDirectory());
+            report.addSample("disk read MB/s", diskRate);
+            double storeRate = environment.measureStoreWrite();
+            report.addSample("store write MB/s", storeRate);
             String backupId = measureBackup("first backup");
+            double rate = report.getLastSample("first backup uploaded MB") / report.getLastSample("first backup s");
+            report.addSample("first backup MB/s", rate);
+            report.addSample(
+                    "first backup % of the slower of disk and store", 100 * rate / Math.min(diskRate, storeRate));
             recordPeakMemory();
             environment.checkBackup(backupId, environment.getWrittenRows());
-            environment.getSource().getCli().runJson("expire", backupId, "--yes");
-            environment.getSource().getCli().runJson("cleanup");
+            environment.deleteBackup(backupId);
             for (Peer.Tool tool : settings.peers()) {
                 measurePeer(tool, "first backup");
                 new RestoreBenchmark(environment).measurePeerRestore(tool);
@@ -66,10 +77,32 @@ final class BackupBenchmark {
     }
 
     private String measureBackup(String name) {
+        ServiceProcess agent = environment.getSource().getAgent(1);
         double startCpuSeconds = getCpuSeconds();
+        double startAgentCpuSeconds = ProcessUsage.getCpuSeconds(agent);
+        long startReadBytes = ProcessUsage.getReadBytes(agent);
         String backupId = environment.measureBackup(name);
         report.addSample(name + " CPU s", getCpuSeconds() - startCpuSeconds);
+        report.addSample(name + " agent CPU s", ProcessUsage.getCpuSeconds(agent) - startAgentCpuSeconds);
+        report.addSample(
+                name + " agent file and socket reads MB", (ProcessUsage.getReadBytes(agent) - startReadBytes) / 1e6);
         return backupId;
+    }
+
+    private String measureBackupWithCost(String name) {
+        String backupId = measureBackup(name);
+        BackupCost.readFromLog(environment.getSource().getAgent(1), backupId).addSamples(report, name);
+        return backupId;
+    }
+
+    /** The agent also loses its state directory, which is the most expensive restart. */
+    private void measureBackupAfterRestart() {
+        ServiceProcess agent = environment.getSource().getAgent(1);
+        agent.stop();
+        Directories.deleteRecursively(agent.getStateDirectory());
+        agent.start();
+        writeIncrement();
+        uncheckedBackups.put(measureBackupWithCost("backup after agent restart"), environment.getWrittenRows());
     }
 
     private void measurePeer(Peer.Tool tool, String name) {

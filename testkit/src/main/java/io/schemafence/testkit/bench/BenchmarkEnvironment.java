@@ -4,6 +4,10 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.schemafence.repository.s3.S3ObjectStore;
+import io.schemafence.repository.store.FileObjectStore;
+import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.S3Settings;
 import io.schemafence.testkit.cluster.ClusterSettings;
 import io.schemafence.testkit.cluster.LocalCluster;
 import io.schemafence.testkit.cluster.SubnetReservation;
@@ -73,9 +77,21 @@ public final class BenchmarkEnvironment implements AutoCloseable {
             source.start();
             TestNodes.installSchema(source.getNode(1), dataset, settings.shape().nodeCount());
             source.awaitSchemaAgreement();
-            writeRows(dataset.tableCount(), settings.shape().totalBytes());
+            writeInitialRows();
             flushTables();
         });
+    }
+
+    private void writeInitialRows() {
+        Shape shape = settings.shape();
+        if (settings.scenario() == Scenario.LARGE_FILES && shape.nodeCount() == 1) {
+            StreamPrefix rows =
+                    new StreamPrefix(createStream(shape.tableCount()), shape.totalBytes() / shape.rowBytes());
+            TestNodes.installSstables(source.getNode(1), rows);
+            writtenRows.add(rows);
+        } else {
+            writeRows(shape.tableCount(), shape.totalBytes());
+        }
     }
 
     public BenchmarkSettings getSettings() {
@@ -128,8 +144,32 @@ public final class BenchmarkEnvironment implements AutoCloseable {
 
     /** Deletes what {@code tool} has stored and cached, so that its next backup is a first one. */
     void deletePeerRepository(Peer.Tool tool) {
-        Directories.deleteRecursively(directory.resolve(Path.of("store", "data", S3Server.BUCKET, tool.toString())));
+        Directories.deleteRecursively(
+                requireNonNull(server).getBucketDirectory().resolve(tool.toString()));
         Directories.deleteRecursively(source.getNode(1).getDirectory().resolve(tool.toString()));
+    }
+
+    /** Returns the rate at which the store accepts as many bytes as the tables hold, in megabytes per second. */
+    double measureStoreWrite() {
+        Path root = server == null ? directory : server.getBucketDirectory();
+        try (ObjectStore store = server == null
+                ? new FileObjectStore(root)
+                : new S3ObjectStore(
+                        server.getRepositoryUri(""),
+                        S3Settings.forEndpoint(server.getEndpoint(), S3Server.ACCESS_KEY, S3Server.SECRET_KEY))) {
+            return Roofline.measureStoreWrite(store, settings.shape().totalBytes());
+        } finally {
+            Directories.deleteRecursively(root.resolve(Roofline.KEY_PREFIX));
+        }
+    }
+
+    /** Deletes a backup, and frees its disk space at once. */
+    void deleteBackup(String backupId) {
+        source.getCli().runJson("expire", backupId, "--yes");
+        source.getCli().runJson("cleanup");
+        if (server instanceof MinioServer minio) {
+            minio.emptyTrash();
+        }
     }
 
     /** Times {@code schemafence backup}, which must end as restorable, and returns the backup's ID. */

@@ -23,12 +23,21 @@ public final class ProcessUsage {
     }
 
     public static double getPeakResidentMebibytes(ManagedProcess process) {
-        String line = readFile(process.findPid().orElseThrow(), "status")
+        return readCounter(process, "status", "VmHWM:") / 1024.0;
+    }
+
+    /** Returns the bytes that the process has read from files and sockets, also from the page cache. */
+    static long getReadBytes(ManagedProcess process) {
+        return readCounter(process, "io", "rchar:");
+    }
+
+    private static long readCounter(ManagedProcess process, String fileName, String label) {
+        String line = readFile(process.findPid().orElseThrow(), fileName)
                 .lines()
-                .filter(text -> text.startsWith("VmHWM:"))
+                .filter(text -> text.startsWith(label))
                 .findFirst()
                 .orElseThrow();
-        return Long.parseLong(line.replaceAll("[^0-9]", "")) / 1024.0;
+        return Long.parseLong(line.replaceAll("[^0-9]", ""));
     }
 
     private static double readCpuSeconds(long pid, int userTimeField) {

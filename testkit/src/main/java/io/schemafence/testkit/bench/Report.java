@@ -24,6 +24,11 @@ public final class Report {
         log.printf(Locale.ROOT, "%s: %.3f%n", figure, value).flush();
     }
 
+    double getLastSample(String figure) {
+        List<Double> samples = samplesByFigure.getOrDefault(figure, List.of());
+        return samples.get(samples.size() - 1);
+    }
+
     /** Runs {@code action} and records its wall time as the figure {@code name + " s"}. */
     public void measureSeconds(String name, Runnable action) {
         long startNanos = System.nanoTime();

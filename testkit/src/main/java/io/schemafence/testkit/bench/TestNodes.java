@@ -4,15 +4,20 @@ import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.cluster.NodeSettings;
 import io.schemafence.testkit.dataset.Dataset;
 import io.schemafence.testkit.dataset.RowClient;
+import io.schemafence.testkit.dataset.RowStream;
+import io.schemafence.testkit.dataset.StreamPrefix;
 import io.schemafence.testkit.process.Installation;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /** Configures benchmark nodes with the shortcuts of the {@code testnode} jar, and calls them. */
 public final class TestNodes {
     /** Leaves room for one flush of 3,000 tables below a limit of 20,000 descriptors. */
     private static final int MAX_SSTABLE_COUNT = 4200;
 
+    private static final int INSTALLED_SSTABLES_PER_TABLE = 3;
     private static final String INSTALLER = "io.schemafence:type=ClusterInstaller";
 
     private TestNodes() {}
@@ -47,6 +52,32 @@ public final class TestNodes {
         node.getJmx().invoke(INSTALLER, "installSchema", dataset.createStatementsByKeyspace(), Math.min(3, nodeCount));
     }
 
+    /** Adds {@code rows} to one node as overlapping SSTables, too few for each table to start a compaction. */
+    static void installSstables(CassandraNode node, StreamPrefix rows) {
+        RowStream stream = rows.stream();
+        LongStream.range(0, rows.rowCount())
+                .boxed()
+                .collect(Collectors.groupingBy(
+                        sequence ->
+                                new Sstable(stream.getTableIndex(sequence), sequence % INSTALLED_SSTABLES_PER_TABLE),
+                        Collectors.mapping(
+                                sequence ->
+                                        new long[] {stream.getKey(sequence), sequence, stream.getPayloadSeed(sequence)},
+                                Collectors.toList())))
+                .entrySet()
+                .stream()
+                .toList()
+                .parallelStream()
+                .forEach(sstable -> node.getJmx()
+                        .invoke(
+                                INSTALLER,
+                                "installSstable",
+                                Dataset.getQualifiedName(sstable.getKey().tableIndex()),
+                                stream.getId(),
+                                stream.getPayloadBytes(),
+                                sstable.getValue()));
+    }
+
     public static void flushAndCompact(CassandraNode node) {
         flushAndCompact(node, MAX_SSTABLE_COUNT);
     }
@@ -59,4 +90,6 @@ public final class TestNodes {
         return new RowClient(new InetSocketAddress(
                 node.getAddress(), node.getSettings().ports().cql()));
     }
+
+    private record Sstable(int tableIndex, long number) {}
 }

@@ -61,18 +61,31 @@ public final class RowStream {
     /** Returns incompressible bytes. */
     public ByteBuffer getPayload(long sequence) {
         byte[] payload = new byte[payloadBytes];
-        createRandom(sequence, 2).nextBytes(payload);
+        new SplittableRandom(getPayloadSeed(sequence)).nextBytes(payload);
         return ByteBuffer.wrap(payload);
     }
 
+    /** Returns the seed of the {@link SplittableRandom} whose first bytes are the payload. */
+    public long getPayloadSeed(long sequence) {
+        return computeSeed(sequence, 2);
+    }
+
+    public int getPayloadBytes() {
+        return payloadBytes;
+    }
+
     private SplittableRandom createRandom(long sequence, int field) {
-        return new SplittableRandom(Hashing.murmur3_128()
+        return new SplittableRandom(computeSeed(sequence, field));
+    }
+
+    private long computeSeed(long sequence, int field) {
+        return Hashing.murmur3_128()
                 .newHasher()
                 .putLong(dataset.seed())
                 .putInt(id)
                 .putLong(sequence)
                 .putInt(field)
                 .hash()
-                .asLong());
+                .asLong();
     }
 }

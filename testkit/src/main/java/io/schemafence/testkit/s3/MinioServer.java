@@ -1,5 +1,7 @@
 package io.schemafence.testkit.s3;
 
+import io.schemafence.testkit.process.CommandResult;
+import io.schemafence.testkit.process.Polling;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -9,6 +11,14 @@ import java.util.Map;
 public final class MinioServer extends S3Server {
     public MinioServer(Path directory, String address) {
         super("MinIO", directory, address);
+    }
+
+    /** Frees the disk space of deleted objects, which MinIO would keep for minutes. */
+    public void emptyTrash() {
+        Path trash = getBucketDirectory().resolveSibling(".minio.sys/tmp/.trash");
+        // MinIO may delete the same files concurrently, which rm tolerates.
+        CommandResult.runCommand(List.of("sh", "-c", "rm -rf \"$0\"/*", trash.toString()), Map.of(), Polling.TIMEOUT)
+                .requireSuccess();
     }
 
     @Override

@@ -21,6 +21,8 @@ public abstract class S3Server extends ManagedProcess implements AutoCloseable {
     public static final String ACCESS_KEY = "test-access-key";
     public static final String SECRET_KEY = "test-secret-key";
 
+    private static final String DATA_DIRECTORY = "data";
+
     private final URI endpoint;
 
     S3Server(String name, Path directory, String address) {
@@ -71,9 +73,13 @@ public abstract class S3Server extends ManagedProcess implements AutoCloseable {
         return cluster.repository(getRepositoryUri(prefix)).s3Endpoint(endpoint).putEnvironment(getClientEnvironment());
     }
 
+    public final Path getBucketDirectory() {
+        return getDirectory().resolve(DATA_DIRECTORY).resolve(BUCKET);
+    }
+
     /** Both servers take each subdirectory of the returned directory as a bucket. */
     final Path createDataDirectory() throws IOException {
-        Path dataDirectory = getDirectory().resolve("data");
+        Path dataDirectory = getDirectory().resolve(DATA_DIRECTORY);
         // S3Proxy serves a world-readable directory to anonymous clients.
         Files.createDirectories(
                 dataDirectory.resolve(BUCKET),
