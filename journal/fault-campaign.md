@@ -21,8 +21,19 @@ a missing row, a stale value and a missing column.
 A schema change that timed out can still take effect much later. Retrying it would make the history ambiguous, so the
 workload never uses a name twice and abandons such an object.
 
-The model is lenient in one place: a `TRUNCATE` permits rows to be absent but never requires it, because Cassandra itself
-can apply a delayed write after the truncation. `SchemaBarrierIT` covers the mix of truncated and untruncated replicas.
+A `TRUNCATE` does not remove every earlier write: the replica that a `QUORUM` write did not wait for can apply it after
+the truncation.
+
+| When is a surviving row a violation? | Verdict |
+| --- | --- |
+| Never | The first checker. It could not see the last planted bug below |
+| If it was written long enough before the truncation | Not built: a paused node's delay has no bound |
+| If every replica had acknowledged it before the truncation began | Used, for truncations acknowledged before the request |
+
+The random workload has no write at `ALL`, so the fault campaign gained one table, and no random draw changed. It gets
+four rows at `ALL` before each backup, and is truncated before every second one. The rows that must be absent are thus in
+the previous backup, where a wrong reuse would find them. The topology campaign has no such table, because a stream can
+deliver rows after a truncation. `SchemaBarrierIT` covers the mix of truncated and untruncated replicas.
 
 ## Aiming the faults
 
@@ -33,7 +44,7 @@ range ends there. Kinds are drawn without replacement, so 18 faults include ever
 
 ## Planted bugs
 
-A campaign that passes at once proves little. Four bugs were planted in a scratch copy of the product, one at a time.
+A campaign that passes at once proves little. Five bugs were planted in a scratch copy of the product, one at a time.
 
 | Planted bug | Faults | Result |
 | --- | --- | --- |
@@ -42,6 +53,7 @@ A campaign that passes at once proves little. Four bugs were planted in a scratc
 | The barrier returns the local epoch | 8 | Caught once: a schema was claimed while all nodes were partitioned. All 12 restores were right, so only the quorum check sees it |
 | A changed memtable reuses its old image | 4 | **Missed** |
 | The same, after the change below | 4 | Caught: 5 of 7 restores |
+| Images of a flushed or truncated memtable stay in later snapshots | 8 | Caught: 10 of 11 restores, all by the truncation rule and none by another |
 
 The miss came from a wrong guess, that tables which nobody flushes stay in memory. The node's log showed 52 flushes of
 three such tables in under two minutes. Cassandra flushes a table on `ALTER`, and **every** dirty table on each
@@ -82,8 +94,31 @@ In the checker:
   The first correction excused every value that any truncation might have exposed. Reviews rejected it, because it also
   accepted the mix of replicas that step 6 of a backup exists to prevent. An acknowledged truncation during a backup now
   excuses only a write that overlaps it, and a failed one excuses nothing that was superseded more than 60 s after it.
-  Two gaps remain. A row that survives a truncation acknowledged before the request is never reported. A failed
-  truncation excuses every superseding operation that began before that 60 s bound, all earlier ones included.
+  One gap remains. A failed truncation excuses every superseding operation that began before that 60 s bound, all
+  earlier ones included.
+
+## A killed cleanup and a full node disk
+
+The campaign's cleanups are too short for a random fault to hit, and it fills only the disks of agents and the store.
+`ManagerFailoverIT` aims at both cases, without root access or a hook in the product. They found no defect.
+
+| Fault | Method | Result |
+| --- | --- | --- |
+| The manager is killed between a cleanup's deletions | One node manifest of the expired backup is a named pipe, so the cleanup blocks after the other node's deletions | A waiting `cleanup` command finishes on the other manager. So does an automatic cleanup. The retained backup verifies and restores |
+| A node cannot write its images, or only its row hashes | Its next spool files are links to `/dev/full` | The backup has coverage `quorum` and names the file. The next backup, from that node alone, has every row |
+
+A link cannot fail halfway through a file, so we also mounted a 400 MiB tmpfs as the data directory of each of three
+nodes, once, and filled it until 600 KiB were left for 1.9 MiB of new rows. With defaults, `agent.min_free_space` refused
+the snapshot. With a minimum of 1 KiB, the capture got `ENOSPC`. The results were the same:
+
+| Full nodes | Status | Time |
+| --- | --- | --- |
+| 1 | `restorable`, `quorum`; every row restored | 1.7 and 2.0 s |
+| 2 | `incomplete`, `insufficient_coverage` | 8.7 and 9.0 s |
+| 3 | `failed`, `no_node_saved` | 8.6 and 9.1 s |
+
+Every node stayed up, and each backup after the space was freed had coverage `all` and restored every row. The commit logs
+were on another disk, and no client wrote while the disks were full.
 
 ## All long runs before the final ones
 

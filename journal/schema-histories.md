@@ -26,14 +26,35 @@ mvn verify -Dtest=NONE -Dit.test=SchemaHistoryIT -Dschemafence.history.count=25 
 | One `TRUNCATE` made every node take a new snapshot after all changes, so the first runs tested no change between snapshots | The test's | Truncation during a backup has its own backup and test |
 | A flush fails when compression is turned on for a table with unflushed rows | Cassandra's | The generator flushes first |
 | A flush fails for a table with SAI after a user type in its key gains a field | Cassandra's | The generator uses a legacy index there |
-| The source's view holds rows that its base table does not | Cassandra's | See below |
+| The source's view seemed to hold rows that its base table did not | The test's | See below |
 
 ## The run of 300
 
 Seeds 1 to 300 ran in twelve backups of 25. In 296 everything matched. In seeds 11, 48, 58 and 70, every base table
-matched and the restored view lacked one or two of the source's rows. Our first guess was a race in the source's view
-build, but the same number of rows differed in each seed on another machine. None of the six has a base row in the
-source itself; in seed 48, two of them have the same base key. We did not trace how Cassandra leaves them. The comparison
-now accepts a missing view row only if the source's own base table has no row with those cells, and those four seeds pass.
+matched and the restored view lacked one or two of the source's rows. None of the six had a base row in the source. We
+guessed a race in the source's view build, and then some other defect of Cassandra, and made the comparison accept such
+rows. All 300 passed that way on c5dfe39. Both guesses were wrong.
 
-All 300 seeds were run again on commit c5dfe39, with the corrected comparison, and passed.
+## The view rows came from the test's read time
+
+The statements of the four seeds gave the same six rows on two nodes with no plugin, agent or backup. Each was the old
+view entry of a base row whose view key had been updated. Two statements reproduce it on one node, with a view whose key
+is `(b, p)`:
+
+```sql
+INSERT INTO t (p, b) VALUES (1, 1);
+INSERT INTO t (p, b) VALUES (1, 2);
+```
+
+| `now_in_seconds` of the read | Values of `b` in the view, before and after a flush |
+| --- | --- |
+| Not set | 2 |
+| One minute ago | 1 and 2 |
+
+The test sent one fixed `now_in_seconds` with every read, so that TTLs were comparable, and took it when its class was
+loaded, before the writes. Cassandra removes an old view entry with a liveness marker that expires at the time of the
+update, and `BTreeRow.purge` skips a row that has no deletion at the read's time. So an ordinary client never saw those
+rows, and the restored view was right.
+
+The read time is now 12 hours ahead, which is after every write and before the 24-hour TTL. The comparison again accepts
+no missing view row. Seeds 1 to 75, which include all four, pass.

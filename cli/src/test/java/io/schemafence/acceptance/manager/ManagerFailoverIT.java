@@ -12,9 +12,11 @@ import io.schemafence.repository.RepositorySettings;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.cluster.ServiceProcess;
 import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Polling;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -28,8 +30,10 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Two managers that share one repository: takeover, cancellation, schedules and retention. */
+/** Two managers that share one repository: takeover, cancellation, full disks, schedules and retention. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ManagerFailoverIT {
     @RegisterExtension
@@ -125,7 +129,37 @@ class ManagerFailoverIT {
     }
 
     @Test
-    @Order(Integer.MAX_VALUE)
+    void waitingCommandFollowsItsCleanupToTheOtherManager() throws IOException {
+        InterruptedCleanup cleanup = new InterruptedCleanup(cluster, catalog, table);
+        CompletableFuture<CommandResult> command = cluster.getCli().runAsync("cleanup", "--json");
+
+        cleanup.killManager();
+
+        command.join().requireSuccess();
+        assertThat(cleanup.isFinished()).isTrue();
+        cleanup.assertOnlyGarbageWasDeleted();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"images", "hashes"})
+    void nodeWithFullSpoolIsLeftOutAndItsNextCaptureIsComplete(String extension) throws IOException {
+        table.appendRows(10, 1024);
+        cluster.runJson("backup");
+
+        // The second backup holds only node 1, whose previous capture failed.
+        for (CassandraNode node : cluster.getNodes()) {
+            int rowCount = table.appendRows(10, 1024);
+            JsonNode backup = FullSpool.callWhileFull(node, extension, () -> cluster.runJson("backup"));
+
+            assertThat(backup.path("coverage").asText()).isEqualTo("quorum");
+            assertThat(Backups.getMissingAddresses(backup)).containsExactly(node.getAddress());
+            assertThat(backup.path("missing_nodes").toString()).contains("Cannot write", "." + extension);
+            table.assertRestoresRows(cluster, backup, rowCount);
+        }
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE - 1)
     void eachSlotGetsOneBackupAndRetentionKeepsTheNewest() {
         int rowCount = table.appendRows(10, 8);
         long firstPosition = catalog.read().position() + 1;
@@ -153,6 +187,22 @@ class ManagerFailoverIT {
         assertStatus(latest, "restorable");
         assertThat(latest.path("schedule").asText()).isEqualTo("frequent");
         table.assertRestoresRows(cluster, latest, rowCount);
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void otherManagerFinishesAnAutomaticCleanup() throws IOException {
+        cluster.runJson("schedule", "pause");
+        Backups.restartManagers(
+                cluster,
+                Map.of("schedules", List.of(Map.of("name", "yearly", "cron", "0 0 1 1 *")), "retention.last", 100));
+        InterruptedCleanup cleanup = new InterruptedCleanup(cluster, catalog, table);
+        cluster.runJson("schedule", "resume");
+
+        cleanup.killManager();
+
+        Polling.waitUntil("manager 2 has finished the cleanup", cleanup::isFinished);
+        cleanup.assertOnlyGarbageWasDeleted();
     }
 
     private static List<Instant> listStartedSlots(long firstPosition) {

@@ -58,6 +58,10 @@ final class SequenceTable {
         return rowCount;
     }
 
+    void flushMemtables() {
+        cluster.getRunningNodes().forEach(node -> node.flushTables(keyspace));
+    }
+
     /** Restores the table into a new keyspace of {@code target}, checks its rows, and returns its qualified name. */
     String assertRestoresRows(TestCluster target, JsonNode backup, int expectedRowCount) {
         String restoredKeyspace = "restored" + RESTORE_COUNT.incrementAndGet();

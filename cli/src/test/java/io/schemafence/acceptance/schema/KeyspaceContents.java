@@ -38,9 +38,13 @@ record KeyspaceContents(SortedSet<String> schema, SortedSet<String> rows) {
             "aggregates");
     /** Table IDs, and an option that system_schema shows only if Accord is enabled but DESCRIBE always does. */
     private static final Pattern CLUSTER_SPECIFIC_FIELD = Pattern.compile("\"(base_table_id|id|fast_path)\": [^,]+");
-    /** Every read uses this time, so that remaining TTLs are comparable. */
+    /**
+     * Every read uses this time, so that remaining TTLs are comparable. It follows every write and precedes every
+     * expiry: a read at an earlier time returns the view rows that later updates removed.
+     */
     @SuppressWarnings("TimeInStaticInitializer")
-    private static final int READ_TIME_SECONDS = (int) Instant.now().getEpochSecond();
+    private static final int READ_TIME_SECONDS =
+            (int) Instant.now().plus(Duration.ofHours(12)).getEpochSecond();
 
     static KeyspaceContents readContents(TestCluster cluster, String keyspace) {
         SortedSet<String> rows = new TreeSet<>();

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.base.Splitter;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import io.schemafence.acceptance.AcceptanceFixture;
@@ -74,14 +73,6 @@ class SchemaHistoryIT {
     @Test
     void randomHistoriesRestoreAsAtTheBarrierAlsoAfterRestartAndCompaction() {
         assertThat(RECORDS.values()).anyMatch(record -> !record.rows().isEmpty());
-        List<Boolean> orphanFlags = RECORDS.values().stream()
-                .flatMap(record -> record.rows().stream()
-                        .filter(row -> row.startsWith("by_value"))
-                        .map(row -> isOrphanedViewRow(row, record)))
-                .toList();
-        assertThat(orphanFlags.isEmpty() || orphanFlags.contains(false))
-                .as("Some view row has a base row")
-                .isTrue();
         assertHistoriesMatchRecords();
 
         target.getNode(1).kill();
@@ -250,18 +241,6 @@ class SchemaHistoryIT {
         return source.runCli("show", backupId, "--json").parseJson();
     }
 
-    /** Cassandra can leave a row in the source's view that its base table no longer has, as with seed 11. */
-    private static boolean isOrphanedViewRow(String row, KeyspaceContents record) {
-        String prefix = "by_value [";
-        if (!row.startsWith(prefix)) {
-            return false;
-        }
-        List<String> cells = Splitter.on(", ").splitToList(row.substring(prefix.length(), row.length() - 1));
-        return record.rows().stream()
-                .filter(candidate -> !candidate.startsWith(prefix))
-                .noneMatch(baseRow -> cells.stream().allMatch(baseRow::contains));
-    }
-
     private static void assertHistoriesMatchRecords() {
         SoftAssertions.assertSoftly(softly -> RECORDS.forEach((history, record) -> {
             KeyspaceContents restored = readContents(target, history.getKeyspace());
@@ -273,8 +252,7 @@ class SchemaHistoryIT {
                     .as("Unexpected rows of %s", description)
                     .isEmpty();
             softly.assertThat(Sets.difference(record.rows(), restored.rows()).stream()
-                            .filter(not(SchemaHistory::isConcurrentRow))
-                            .filter(row -> !isOrphanedViewRow(row, record)))
+                            .filter(not(SchemaHistory::isConcurrentRow)))
                     .as("Missing rows of %s", description)
                     .isEmpty();
         }));

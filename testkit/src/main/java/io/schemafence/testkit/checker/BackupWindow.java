@@ -25,7 +25,7 @@ public record BackupWindow(long requestMicros, long endMicros, boolean allReplic
     boolean requires(Operation operation) {
         return operation.endMicros() < requestMicros
                 && switch (operation.outcome()) {
-                    case ACKNOWLEDGED -> true;
+                    case ACKNOWLEDGED_BY_ALL, ACKNOWLEDGED -> true;
                     case ACKNOWLEDGED_BY_ONE -> allReplicas;
                     case UNKNOWN -> false;
                 };

@@ -131,6 +131,10 @@ final class TableChecker {
             addViolation(Violation.Kind.UNWRITTEN_VALUE, key + " has " + column + " = " + value);
             return;
         }
+        findNewestRequired(getOperations(Kind.TRUNCATE))
+                .filter(truncation -> mustRemoveWrite(truncation, source.get()))
+                .ifPresent(truncation -> addViolation(
+                        Violation.Kind.TRUNCATED_VALUE, column + " = " + value + " precedes " + truncation));
         Predicate<Operation> supersedesValue =
                 operation -> operation.startMicros() > source.get().startMicros()
                         && getOperations(Kind.TRUNCATE).stream()
@@ -147,6 +151,11 @@ final class TableChecker {
 
     private boolean mayBeRemoved(Operation write, List<Operation> deletes) {
         return deletes.stream().anyMatch(delete -> delete.startMicros() > write.startMicros()) || mayBeTruncated(write);
+    }
+
+    /** A replica that had not acknowledged {@code write} can apply it after {@code truncation}, with unbounded delay. */
+    private static boolean mustRemoveWrite(Operation truncation, Operation write) {
+        return write.outcome() == Operation.Outcome.ACKNOWLEDGED_BY_ALL && write.endMicros() < truncation.startMicros();
     }
 
     /** A truncation removes what a replica holds when it arrives, which is unbounded if it was not acknowledged. */

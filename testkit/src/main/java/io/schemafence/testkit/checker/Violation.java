@@ -14,6 +14,8 @@ public record Violation(Kind kind, String detail) {
         STALE_VALUE,
         /** A value whose deletion the backup must hold. */
         DELETED_VALUE,
+        /** A value that every replica held before a truncation that the backup must hold. */
+        TRUNCATED_VALUE,
         /** A value that no client had sent when the backup ended. */
         UNWRITTEN_VALUE,
         /** A backup listed as restorable did not restore, or a committed one did not verify. */

@@ -8,6 +8,7 @@ import io.schemafence.testkit.fault.BackupAuditor.Backup;
 import io.schemafence.testkit.process.ManagedProcess;
 import io.schemafence.testkit.process.Polling;
 import io.schemafence.testkit.process.Unchecked;
+import io.schemafence.testkit.workload.TruncatedTable;
 import io.schemafence.testkit.workload.Workload;
 import io.schemafence.testkit.workload.WorkloadSettings;
 import java.io.IOException;
@@ -34,6 +35,7 @@ public final class FaultCampaign {
     private final CqlSession session;
     private final FaultInjector injector;
     private final Workload workload;
+    private final TruncatedTable truncatedTable;
     private final CampaignLog log;
     private final BackupAuditor auditor;
     private final Random random;
@@ -54,6 +56,7 @@ public final class FaultCampaign {
         this.injector = injector;
         this.workload = new Workload(
                 session, WorkloadSettings.createLight(settings.seed()).withWriteRate(settings.writesPerSecond()));
+        this.truncatedTable = new TruncatedTable(session, workload.getHistory(), KEYSPACE);
         this.log = new CampaignLog(source.getDirectory().resolve("campaign.jsonl"));
         this.auditor = new BackupAuditor(target, targetSession, workload.getHistory(), log);
         this.random = new Random(settings.seed());
@@ -84,6 +87,7 @@ public final class FaultCampaign {
     private void runRounds(List<Round> rounds) throws IOException {
         try (workload) {
             workload.createSchema(3);
+            truncatedTable.createTable();
             source.awaitSchemaAgreement();
             // Tables 0 and 1 are flushed between rounds, table 2 during snapshots too, and the others stay in memory.
             BackupAuditor.executeWithRetries(
@@ -115,6 +119,7 @@ public final class FaultCampaign {
     }
 
     private void runFaultFreeBackup() {
+        truncatedTable.runStep();
         long epoch = source.getNode(1).getEpoch();
         long initialMessageCount = injector.getMessageCount();
         CommandRecord backup = operator.runCommand("backup");
@@ -126,6 +131,7 @@ public final class FaultCampaign {
     }
 
     private void runBackupRound(Round round) {
+        truncatedTable.runStep();
         long epoch = source.getNode(1).getEpoch();
         long triggerCount = injector.getMessageCount() + (long) Math.ceil(round.progress() * messagesPerBackup);
         CompletableFuture<?> cleanup = CompletableFuture.runAsync(operator::expireAndCleanUp, clientExecutor);

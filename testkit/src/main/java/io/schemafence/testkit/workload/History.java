@@ -1,5 +1,7 @@
 package io.schemafence.testkit.workload;
 
+import static java.util.Objects.requireNonNull;
+
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
@@ -19,6 +21,11 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Every operation of a workload. An operation is recorded before it is sent, so a reader never misses an effect. */
 public final class History {
+    private static final Map<ConsistencyLevel, Operation.Outcome> SUCCESS_OUTCOMES = Map.of(
+            ConsistencyLevel.ALL, Operation.Outcome.ACKNOWLEDGED_BY_ALL,
+            ConsistencyLevel.QUORUM, Operation.Outcome.ACKNOWLEDGED,
+            ConsistencyLevel.ONE, Operation.Outcome.ACKNOWLEDGED_BY_ONE);
+
     private final Map<Long, Operation> operationsByStart = new ConcurrentSkipListMap<>();
     private final AtomicLong lastTimestamp = new AtomicLong();
 
@@ -53,13 +60,13 @@ public final class History {
     }
 
     /** Records and sends {@code operation}. The result is whether it was acknowledged, and is never a failure. */
-    CompletableFuture<Boolean> sendOperation(CqlSession session, Operation operation, boolean quorum) {
+    CompletableFuture<Boolean> sendOperation(CqlSession session, Operation operation, ConsistencyLevel consistency) {
         operationsByStart.put(operation.startMicros(), operation);
         SimpleStatement statement = operation
                 .toStatement()
-                .setConsistencyLevel(quorum ? ConsistencyLevel.QUORUM : ConsistencyLevel.ONE)
+                .setConsistencyLevel(consistency)
                 .setTimeout(Duration.ofSeconds(operation.kind().isSchemaChange() ? 30 : 5));
-        Operation.Outcome success = quorum ? Operation.Outcome.ACKNOWLEDGED : Operation.Outcome.ACKNOWLEDGED_BY_ONE;
+        Operation.Outcome success = requireNonNull(SUCCESS_OUTCOMES.get(consistency));
         return session.executeAsync(statement)
                 .handle((result, failure) -> {
                     operationsByStart.put(

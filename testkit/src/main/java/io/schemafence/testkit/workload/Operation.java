@@ -43,6 +43,8 @@ public record Operation(
 
     /** What the client knows of the statement's effect. */
     public enum Outcome {
+        /** Acknowledged by every replica, so none can apply it later. */
+        ACKNOWLEDGED_BY_ALL,
         /** Acknowledged by a quorum. */
         ACKNOWLEDGED,
         /** Acknowledged at consistency ONE. */

@@ -1,5 +1,6 @@
 package io.schemafence.testkit.workload;
 
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.CqlSession;
 import io.schemafence.testkit.workload.Operation.Kind;
 import java.util.List;
@@ -92,7 +93,8 @@ final class SchemaChanger {
                 history.nextTimestamp(),
                 Long.MAX_VALUE,
                 Operation.Outcome.UNKNOWN);
-        return history.sendOperation(session, operation, true).join();
+        return history.sendOperation(session, operation, ConsistencyLevel.QUORUM)
+                .join();
     }
 
     private <T> T selectElement(List<T> elements) {

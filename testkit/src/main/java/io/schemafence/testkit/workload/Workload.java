@@ -1,5 +1,6 @@
 package io.schemafence.testkit.workload;
 
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.CqlSession;
 import io.schemafence.testkit.process.Polling;
 import io.schemafence.testkit.process.Unchecked;
@@ -114,7 +115,11 @@ public final class Workload implements AutoCloseable {
     private void sendWrite(Semaphore permits) {
         permits.acquireUninterruptibly();
         CompletableFuture<Void> unused = history.sendOperation(
-                        session, generateWrite(), random.nextDouble() >= settings.consistencyOneFraction())
+                        session,
+                        generateWrite(),
+                        random.nextDouble() >= settings.consistencyOneFraction()
+                                ? ConsistencyLevel.QUORUM
+                                : ConsistencyLevel.ONE)
                 .thenAccept(acknowledged -> {
                     acknowledgedWriteCount.addAndGet(acknowledged ? 1 : 0);
                     permits.release();

@@ -75,6 +75,36 @@ class TableCheckerTest {
     }
 
     @Test
+    void reportsRowThatSurvivesTruncationAcknowledgedBeforeTheRequest() {
+        Operation insert = OLD_INSERT.withOutcome(11, Outcome.ACKNOWLEDGED_BY_ALL);
+        Operation truncation = createOperation(Kind.TRUNCATE, 30);
+        assertThat(findViolations(createContent(insert), insert, truncation))
+                .containsExactly(Violation.Kind.TRUNCATED_VALUE);
+        assertThat(findViolations(
+                        createContent(insert),
+                        insert,
+                        truncation,
+                        createOperation(Kind.TRUNCATE, 40).withOutcome(41, Outcome.UNKNOWN)))
+                .containsExactly(Violation.Kind.TRUNCATED_VALUE);
+        assertThat(findViolations(EMPTY, insert, truncation)).isEmpty();
+        assertThat(findViolations(EMPTY, insert)).containsExactly(Violation.Kind.MISSING_ROW);
+    }
+
+    @Test
+    void acceptsRowThatTruncationMayHaveMissed() {
+        Operation insert = OLD_INSERT.withOutcome(11, Outcome.ACKNOWLEDGED_BY_ALL);
+        Operation truncation = createOperation(Kind.TRUNCATE, 30);
+        TableContent content = createContent(insert);
+        assertThat(findViolations(content, OLD_INSERT, truncation)).isEmpty();
+        assertThat(findViolations(content, insert.withOutcome(31, Outcome.ACKNOWLEDGED_BY_ALL), truncation))
+                .isEmpty();
+        assertThat(findViolations(content, insert, truncation.withOutcome(31, Outcome.UNKNOWN)))
+                .isEmpty();
+        assertThat(findViolations(content, insert, truncation.withOutcome(101, Outcome.ACKNOWLEDGED)))
+                .isEmpty();
+    }
+
+    @Test
     void reportsDeletedValue() {
         assertThat(findViolations(createContent(OLD_INSERT), OLD_INSERT, createOperation(Kind.DELETE_PARTITION, 20)))
                 .containsExactly(Violation.Kind.DELETED_VALUE);
