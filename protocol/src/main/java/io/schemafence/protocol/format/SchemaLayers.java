@@ -54,6 +54,27 @@ public final class SchemaLayers {
                 .build();
     }
 
+    /**
+     * Returns a layer equal to {@code layer} that holds the instances of {@code source} for the tables that are equal in
+     * both, so that later comparisons are by identity.
+     */
+    @SuppressWarnings("ReferenceEquality")
+    public static SchemaLayer shareTables(SchemaLayer layer, ClusterSchema source) {
+        ClusterSchema.Builder shared = layer.getSchema().toBuilder().clearTables();
+        int index = 0;
+        for (TableDefinition table : layer.getSchema().getTablesList()) {
+            while (index < source.getTablesCount()
+                    && source.getTables(index) != table
+                    && TABLE_ORDER.compare(source.getTables(index), table) < 0) {
+                index++;
+            }
+            boolean isEqual =
+                    index < source.getTablesCount() && source.getTables(index).equals(table);
+            shared.addTables(isEqual ? source.getTables(index++) : table);
+        }
+        return layer.toBuilder().setSchema(shared).build();
+    }
+
     private static <K, V> Map<K, V> indexBy(List<V> values, Function<V, K> getKey) {
         Map<K, V> index = new LinkedHashMap<>(values.size() * 2);
         values.forEach(value -> index.put(getKey.apply(value), value));

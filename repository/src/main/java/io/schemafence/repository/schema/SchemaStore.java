@@ -72,6 +72,10 @@ public final class SchemaStore {
         // Layers carry no epoch, so that a log entry that changes no definition needs no new layer.
         ClusterSchema definitions = schema.toBuilder().clearEpoch().build();
         if (previous != null) {
+            // After a restart, or a capture on another node, every later write would otherwise compare all columns.
+            previous.getLayersList()
+                    .forEach(layer -> layers.put(
+                            layer.getDefinitions(), SchemaLayers.shareTables(readLayer(layer), definitions)));
             SchemaLayerReference base = previous.getLayers(0);
             if (read(previous).toBuilder().clearEpoch().build().equals(definitions)) {
                 return reference.addAllLayers(previous.getLayersList()).build();
