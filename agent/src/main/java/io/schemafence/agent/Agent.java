@@ -116,5 +116,6 @@ public final class Agent implements AutoCloseable {
                     e);
         }
         LOG.info("Agent listening on {}", address);
+        backupService.startWarmUp(store, settings.stateDirectory().resolve("warm-up"));
     }
 }

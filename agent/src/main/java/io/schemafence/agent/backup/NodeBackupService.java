@@ -10,6 +10,7 @@ import io.grpc.Deadline;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.schemafence.agent.rate.RateGovernor;
+import io.schemafence.agent.upload.UploadWarmUp;
 import io.schemafence.agent.upload.Uploader;
 import io.schemafence.protocol.agent.AwaitProgressRequest;
 import io.schemafence.protocol.agent.EndBackupRequest;
@@ -35,11 +36,14 @@ import io.schemafence.protocol.plugin.PluginMethod;
 import io.schemafence.protocol.plugin.PluginMethods;
 import io.schemafence.protocol.plugin.ReadBarrierResult;
 import io.schemafence.repository.store.MeteredObjectStore;
+import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -56,6 +60,7 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
     private static final Duration SUPERVISION_INTERVAL = Duration.ofSeconds(1);
     private static final Duration DEFAULT_CALL_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
+    private static final String UNUSED_PREFIX = ObjectKeys.NODES_PREFIX + "warm-up/";
 
     private final PluginClient plugin;
     private final Supplier<Optional<String>> attachProblem;
@@ -63,6 +68,7 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
     private final ExecutorService executor = Executors.newCachedThreadPool(createThreadFactory("backup-%d"));
     private final ScheduledExecutorService timer =
             Executors.newScheduledThreadPool(2, createThreadFactory("backup-timer-%d"));
+    private final Uploader uploader;
     private final AttemptRegistry attempts;
     private final AttemptFinisher finisher;
 
@@ -83,7 +89,7 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
                 System::nanoTime);
         SnapshotClient snapshots = new SnapshotClient(plugin, minFreeBytes);
         MeteredObjectStore meteredStore = new MeteredObjectStore(store);
-        Uploader uploader = new Uploader(meteredStore, cacheDirectory, executor);
+        uploader = new Uploader(meteredStore, cacheDirectory, executor);
         attempts = new AttemptRegistry(
                 new AttemptContext(
                         snapshots,
@@ -96,6 +102,26 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
         finisher = new AttemptFinisher(meteredStore, snapshots);
         scheduleTask(attempts::superviseAttempts, SUPERVISION_INTERVAL);
         scheduleTask(governor::sampleIfDue, RateGovernor.UPLOAD_SAMPLE_INTERVAL);
+    }
+
+    /** Runs the upload's code in the background. It only reads from {@code store}, and deletes {@code directory}. */
+    public void startWarmUp(ObjectStore store, Path directory) {
+        startWarmUpTask(() -> {
+            UploadWarmUp.runWarmUp(uploader, directory, executor);
+            return true;
+        });
+        startWarmUpTask(() -> List.of(
+                store.find(UNUSED_PREFIX + "object"), store.list(UNUSED_PREFIX).count()));
+    }
+
+    private void startWarmUpTask(Callable<Object> task) {
+        executor.execute(() -> {
+            try {
+                task.call();
+            } catch (Exception e) {
+                LOG.warn("The warm-up failed: {}", e.toString());
+            }
+        });
     }
 
     @Override

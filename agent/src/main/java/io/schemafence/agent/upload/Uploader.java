@@ -16,8 +16,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingDeque;
@@ -37,18 +37,25 @@ public final class Uploader {
 
     /** {@code cacheDirectory} may be old or empty. {@code executor} must not bound its threads. */
     public Uploader(ObjectStore store, Path cacheDirectory, Executor executor) {
+        this(
+                store,
+                cacheDirectory,
+                executor,
+                new LinkedBlockingDeque<>(
+                        Stream.generate(ExtentEncoder::new).limit(WORKER_COUNT).toList()));
+    }
+
+    private Uploader(ObjectStore store, Path cacheDirectory, Executor executor, BlockingDeque<ExtentEncoder> encoders) {
         SegmentCache segmentCache = new SegmentCache(store, new LocalCache(cacheDirectory.resolve("segments")));
         ReuseIndexLoader loader = new ReuseIndexLoader(
                 store, segmentCache, new LocalCache(cacheDirectory.resolve("pack-indexes")), executor);
-        List<ExtentEncoder> encoders =
-                Stream.generate(ExtentEncoder::new).limit(WORKER_COUNT).toList();
-        resources = new UploadResources(
-                store,
-                segmentCache,
-                loader,
-                new PagePool(),
-                new ChecksumFailures(),
-                new LinkedBlockingDeque<>(encoders));
+
+        resources = new UploadResources(store, segmentCache, loader, new PagePool(), new ChecksumFailures(), encoders);
+    }
+
+    /** Returns an uploader that shares only the workers' buffers with this one. */
+    Uploader withStore(ObjectStore store, Path cacheDirectory, Executor executor) {
+        return new Uploader(store, cacheDirectory, executor, resources.encoders());
     }
 
     /** Reads what the repository holds. This needs no snapshot, so it can run while one is taken. */
