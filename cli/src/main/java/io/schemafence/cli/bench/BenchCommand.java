@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
             BenchCommand.Loaded.class,
             BenchCommand.Faults.class,
             BenchCommand.Restore.class,
+            CommandsCommand.class,
             DensityCommand.class,
             HistoryCommand.class,
             RingCommand.class

@@ -1,6 +1,7 @@
 package io.schemafence.cli.bench;
 
 import io.schemafence.cli.command.Subcommand;
+import io.schemafence.testkit.bench.BenchmarkEnvironment;
 import io.schemafence.testkit.bench.BenchmarkSettings;
 import io.schemafence.testkit.bench.Peer;
 import io.schemafence.testkit.bench.Scenario;
@@ -126,8 +127,13 @@ abstract class ScenarioCommand extends Subcommand {
                 config);
         BenchmarkRunner.runBenchmark(getOutput(), settings, environment -> {
             environment.start();
-            return scenario.runBenchmark(environment);
+            return runScenario(environment);
         });
         return 0;
+    }
+
+    /** Returns the name of the main figure. */
+    String runScenario(BenchmarkEnvironment environment) {
+        return scenario.runBenchmark(environment);
     }
 }
