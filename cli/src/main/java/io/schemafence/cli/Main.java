@@ -8,7 +8,10 @@ import io.schemafence.cli.output.Output;
 import io.schemafence.cli.startup.Preloader;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import picocli.CommandLine;
 
 /** Runs one command and exits with its {@link ExitCode}. */
@@ -16,6 +19,9 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        // picocli would search every jar for Groovy, and load JDBC and time classes that no option has.
+        System.setProperty("picocli.disable.closures", "true");
+        System.setProperty("picocli.converters.excludes", "java.(sql|time).*");
         System.exit(executeCommand(
                 new PrintWriter(System.out, true, StandardCharsets.UTF_8),
                 new PrintWriter(System.err, true, StandardCharsets.UTF_8),
@@ -28,10 +34,8 @@ public final class Main {
         Output output = new Output(stdout, stderr, List.of(arguments).contains("--json"));
         Session session = new Session(output);
         ArgumentScan scan = ArgumentScan.of(arguments);
-        // bin/schemafence sets the property for the commands that always call a manager.
-        if (Boolean.getBoolean("schemafence.preload")) {
-            Preloader.startPreloading(() -> session.getClient(RootCommand.resolveConfigFile(scan.configFile()))
-                    .awaitConnection());
+        if (Collections.disjoint(List.of(arguments), List.of("-h", "--help"))) {
+            startPreloading(session, () -> RootCommand.resolveConfigFile(scan.configFile()));
         }
         FailureReporter reporter = new FailureReporter(output);
         return createCommandLine(session, Subcommands.selectNames(scan.commandName()))
@@ -40,6 +44,17 @@ public final class Main {
                 .setParameterExceptionHandler(reporter)
                 .setExecutionExceptionHandler(reporter)
                 .execute(arguments);
+    }
+
+    /** bin/schemafence sets the property for the commands that call a manager or read the repository. */
+    private static void startPreloading(Session session, Supplier<Path> configFile) {
+        switch (System.getProperty("schemafence.preload", "")) {
+            case "manager" ->
+                Preloader.preloadManagerClient(
+                        () -> session.getClient(configFile.get()).awaitConnection());
+            case "repository" -> Preloader.preloadRepository(session, configFile);
+            default -> {}
+        }
     }
 
     static CommandLine createCommandLine(Session session, List<String> subcommandNames) {

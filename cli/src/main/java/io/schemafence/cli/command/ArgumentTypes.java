@@ -16,19 +16,21 @@ public final class ArgumentTypes {
 
     /** Applies to the subcommands that {@code commandLine} already has. */
     public static void registerConverters(CommandLine commandLine) {
-        commandLine.registerConverter(BackupId.class, createConverter(BackupId::parse));
-        commandLine.registerConverter(OperationId.class, createConverter(OperationId::parse));
-        commandLine.registerConverter(HostId.class, createConverter(HostId::parse));
-        commandLine.registerConverter(Duration.class, createConverter(Quantities::parseDuration));
+        commandLine.registerConverter(BackupId.class, new Converter<>(BackupId::parse));
+        commandLine.registerConverter(OperationId.class, new Converter<>(OperationId::parse));
+        commandLine.registerConverter(HostId.class, new Converter<>(HostId::parse));
+        commandLine.registerConverter(Duration.class, new Converter<>(Quantities::parseDuration));
     }
 
-    private static <T> ITypeConverter<T> createConverter(Function<String, T> parser) {
-        return text -> {
+    /** Not a lambda, which would exclude {@link ITypeConverter} and its 30 subclasses from the class data archive. */
+    private record Converter<T>(Function<String, T> parser) implements ITypeConverter<T> {
+        @Override
+        public T convert(String text) {
             try {
                 return parser.apply(text);
             } catch (IllegalArgumentException e) {
                 throw new TypeConversionException(e.getMessage());
             }
-        };
+        }
     }
 }

@@ -47,9 +47,9 @@ public abstract class Subcommand implements Callable<Integer> {
         return getRootCommand().getSession().getClient(getConfigFile());
     }
 
-    /** Opens the configured repository, which the caller closes. */
+    /** Opens the configured repository. A command calls this once, and closes the result. */
     protected final Repository openRepository() {
-        return Repository.openForReading(getConfiguration().getRepositorySettings());
+        return getRootCommand().getSession().getRepository(getConfigFile());
     }
 
     /** Runs {@code query}. A user whose configuration has only a {@code client} section asks a manager to run it. */

@@ -2,45 +2,97 @@ package io.schemafence.cli.startup;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.schemafence.cli.client.ManagerTls;
+import io.schemafence.cli.command.Session;
 import io.schemafence.cli.output.Formats;
 import io.schemafence.cli.output.JsonTrees;
+import io.schemafence.manager.api.ApiJson;
 import io.schemafence.manager.api.ApiSettings;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.tls.MutualTls;
+import io.schemafence.repository.catalog.CatalogCodec;
 import java.io.IOException;
+import java.io.StringReader;
+import java.net.ProxySelector;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.Signature;
 import java.security.cert.CertPathValidator;
 import java.security.cert.CertificateFactory;
+import java.time.format.DateTimeFormatter;
+import java.util.Calendar;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
+import java.util.function.Supplier;
 import javax.crypto.Cipher;
 import javax.crypto.KeyAgreement;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import javax.net.ssl.SNIHostName;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
+import javax.xml.stream.XMLInputFactory;
+import javax.xml.stream.XMLStreamException;
 
 /**
- * Initializes the classes that a request needs on other cores, while the main thread parses the arguments. The results
- * are discarded, so no command depends on it.
+ * Initializes the classes that a request needs on other cores, while the main thread parses the arguments. A command
+ * works the same without it.
  */
 public final class Preloader {
     private Preloader() {}
 
     /** Also runs {@code connectToManager}. The command reports its failure if it needs the connection. */
-    public static void startPreloading(Callable<Object> connectToManager) {
-        startTask(connectToManager);
+    public static void preloadManagerClient(Callable<Object> connectToManager) {
         startTask(Preloader::createClientHello);
+        startTask(connectToManager);
+        startTask(Preloader::readNetworkSettings);
         startTask(Preloader::generateSignatureKey);
         startTask(Preloader::encryptWithAgreedKey);
         startTask(Preloader::parseDocuments);
+    }
+
+    /** Also opens the configured repository, for a command that reads it. */
+    public static void preloadRepository(Session session, Supplier<Path> configFile) {
+        startTask(() -> openRepository(session, configFile.get()));
+        startTask(Executors.callable(CatalogCodec::prepareDecoders));
+        startTask(Executors.callable(ApiJson::prepareBackupCodecs));
+        startTask(Preloader::parseDocuments);
+    }
+
+    private static Object openRepository(Session session, Path configFile) {
+        if (session.getConfiguration(configFile)
+                .getRepositorySettings()
+                .uri()
+                .getScheme()
+                .equals("s3")) {
+            startTask(SSLContext::getDefault);
+            startTask(Preloader::parseS3Response);
+        }
+        return session.getRepository(configFile);
+    }
+
+    private static Object parseS3Response() throws XMLStreamException {
+        return List.of(
+                XMLInputFactory.newInstance()
+                        .createXMLEventReader(new StringReader("<Error/>"))
+                        .nextTag(),
+                Calendar.getInstance(),
+                DateTimeFormatter.RFC_1123_DATE_TIME.parse("Fri, 1 Jan 2027 00:00:00 GMT"));
+    }
+
+    /** Creates a connection object, but does not connect it. */
+    private static Object readNetworkSettings() throws GeneralSecurityException, IOException {
+        URI uri = URI.create("http://localhost");
+        return List.of(
+                Cipher.getMaxAllowedKeyLength("AES"),
+                ProxySelector.getDefault().select(uri),
+                uri.toURL().openConnection());
     }
 
     private static void startTask(Callable<Object> task) {

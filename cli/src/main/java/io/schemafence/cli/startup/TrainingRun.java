@@ -6,24 +6,31 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
+import io.schemafence.agent.upload.UploadWarmUp;
+import io.schemafence.agent.upload.Uploader;
 import io.schemafence.cli.Main;
 import io.schemafence.cli.command.ExitCode;
-import io.schemafence.manager.api.ApiJson;
 import io.schemafence.manager.certificate.CertificateAuthority;
-import io.schemafence.manager.history.AuditLog;
 import io.schemafence.protocol.tls.MutualTls;
 import io.schemafence.protocol.tls.TlsFiles;
-import io.schemafence.repository.Repository;
 import io.schemafence.repository.RepositorySettings;
-import io.schemafence.repository.catalog.CatalogEvent;
+import io.schemafence.repository.s3.S3ObjectStore;
+import io.schemafence.repository.store.HedgingObjectStore;
+import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.S3Settings;
+import io.schemafence.testkit.bench.Report;
+import io.schemafence.testkit.density.RepositoryBenchmark;
+import io.schemafence.testkit.density.RepositoryShape;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Runs commands against loopback servers in this JVM, so that bin/schemafence can record which classes they load.
@@ -34,6 +41,7 @@ public final class TrainingRun {
     private static final String BACKUP_RESPONSE = """
             {"status": "restorable", "started_at": "2027-01-01T00:00:00.000Z", "total_bytes": 2048, "nodes": [null, true]}""";
 
+    private final PrintWriter log = new PrintWriter(System.err, true, StandardCharsets.UTF_8);
     private final Path directory;
 
     private TrainingRun(Path directory) {
@@ -41,13 +49,14 @@ public final class TrainingRun {
     }
 
     /** The argument is {@code client} for the commands that call a manager, or {@code full} for the others. */
-    public static void main(String[] arguments) throws IOException {
+    public static void main(String[] arguments) throws IOException, InterruptedException {
         TrainingRun training = new TrainingRun(Files.createTempDirectory("schemafence-training"));
         try {
             if (arguments[0].equals("client")) {
                 training.callManager();
             } else {
                 training.readRepository();
+                training.uploadFiles();
             }
         } finally {
             MoreFiles.deleteRecursively(training.directory, RecursiveDeleteOption.ALLOW_INSECURE);
@@ -55,7 +64,7 @@ public final class TrainingRun {
     }
 
     private void callManager() throws IOException {
-        System.setProperty("schemafence.preload", "true");
+        System.setProperty("schemafence.preload", "manager");
         TlsFiles files = CertificateAuthority.create(directory)
                 .issueManagerCertificate(directory, List.of(), Duration.ofDays(1));
         HttpsServer server = HttpsServer.create(ANY_LOOPBACK_PORT, 0);
@@ -70,11 +79,13 @@ public final class TrainingRun {
     }
 
     private void readRepository() throws IOException {
+        System.setProperty("schemafence.preload", "repository");
+        new RepositoryBenchmark(directory, RepositoryShape.SMALLEST, new Report(log)).runBenchmark(false);
         RepositorySettings settings = RepositorySettings.forDirectory(directory.resolve("repository"));
-        try (Repository repository = Repository.openForWriting(settings)) {
-            repository.getCatalog().append("training", new CatalogEvent.SchedulePauseChanged(true));
-            ApiJson.toTree(AuditLog.readEntries(repository.getCatalog(), 1, Long.MAX_VALUE));
+        for (String command : List.of("list", "show latest", "audit")) {
+            runCommand(command, "repository: {uri: \"" + settings.uri() + "\"}");
         }
+
         HttpServer server = HttpServer.create(ANY_LOOPBACK_PORT, 0);
         server.createContext(
                 "/",
@@ -89,28 +100,51 @@ public final class TrainingRun {
                 """);
     }
 
-    /** Runs {@code command} with text and with JSON output. The server's port replaces {@code %s} in the configuration. */
-    private void runCommand(HttpServer server, String command, String configuration) throws IOException {
+    private void uploadFiles() throws IOException, InterruptedException {
+        HttpServer server = HttpServer.create(ANY_LOOPBACK_PORT, 0);
+        server.createContext("/", exchange -> sendResponse(exchange, 200, "<DeleteResult/>"));
         server.start();
-        try {
-            Files.writeString(directory.resolve("secret"), "training");
-            Path configFile = Files.writeString(
-                    directory.resolve("schemafence.yaml"),
-                    configuration.formatted(server.getAddress().getPort()));
-            PrintWriter log = new PrintWriter(System.err, true, StandardCharsets.UTF_8);
-            for (String format : List.of("--json", "--json=false")) {
-                if (Main.executeCommand(log, log, command, format, "--config", configFile.toString())
-                        != ExitCode.SUCCESS) {
-                    throw new IllegalStateException("The training run of command " + command + " failed");
-                }
-            }
+        URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+        S3Settings settings =
+                new S3Settings(endpoint, "us-east-1", new S3Settings.Credentials("a", "training"), null, null, null);
+        try (ObjectStore store = new HedgingObjectStore(new S3ObjectStore(URI.create("s3://bucket"), settings))) {
+            store.put("pack", new byte[2 << 20]);
+            store.createIfAbsent("record", new byte[1]);
+            store.delete(List.of("pack", "record"));
+            UploadWarmUp.runWarmUp(
+                    new Uploader(store, directory, Runnable::run), directory.resolve("warm-up"), Runnable::run);
         } finally {
             server.stop(0);
         }
     }
 
+    /** The server's port replaces {@code %s} in the configuration. */
+    private void runCommand(HttpServer server, String command, String configuration) throws IOException {
+        server.start();
+        try {
+            runCommand(command, configuration.formatted(server.getAddress().getPort()));
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    /** Runs {@code command} with text and with JSON output. */
+    private void runCommand(String command, String configuration) throws IOException {
+        Files.writeString(directory.resolve("secret"), "training");
+        Path configFile = Files.writeString(directory.resolve("schemafence.yaml"), configuration);
+        for (String format : List.of("--json", "--json=false")) {
+            String[] arguments = Stream.concat(
+                            Stream.of(command.split(" ")), Stream.of(format, "--config", configFile.toString()))
+                    .toArray(String[]::new);
+            if (Main.executeCommand(log, log, arguments) != ExitCode.SUCCESS) {
+                throw new IllegalStateException("The training run of command " + command + " failed");
+            }
+        }
+    }
+
     private static void sendResponse(HttpExchange exchange, int status, String body) throws IOException {
         try (exchange) {
+            exchange.getRequestBody().readAllBytes();
             exchange.getResponseHeaders()
                     .add("Content-Type", body.startsWith("{") ? "application/json" : "application/xml");
             exchange.sendResponseHeaders(status, body.length());

@@ -33,6 +33,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.function.Function;
 
 /** The stored form of records and checkpoints: JSON, in an envelope with its SHA-256. */
@@ -48,6 +49,16 @@ public final class CatalogCodec {
             .build();
 
     private CatalogCodec() {}
+
+    /** Builds and caches what Jackson needs to read a checkpoint and the records of a backup. */
+    public static void prepareDecoders() {
+        List.of(
+                        CatalogState.class,
+                        CatalogRecord.class,
+                        CatalogEvent.BackupStarted.class,
+                        CatalogEvent.BackupCommitted.class)
+                .forEach(MAPPER::readerFor);
+    }
 
     /** Returns an event as it is stored, for audit output. */
     public static JsonNode toJson(CatalogEvent event) {

@@ -9,6 +9,8 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param packCount the packs of one node in one backup, of 16 MiB each
  */
 public record RepositoryShape(int nodeCount, int backupCount, int fileCount, int packCount) {
+    public static final RepositoryShape SMALLEST = new RepositoryShape(1, 10, 1_000, GeneratedNode.LIVE_UPLOAD_COUNT);
+
     public RepositoryShape {
         checkArgument(nodeCount > 0, "--nodes must be positive, but is %s", nodeCount);
         checkArgument(backupCount >= 10, "--backups must be at least 10, but is %s", backupCount);
