@@ -6,6 +6,9 @@ import java.util.List;
 
 /** A histogram of the client requests of one kind during one interval. Buckets are in ascending order of latency. */
 record LatencyWindow(ImmutableLongArray counts) {
+    /** The ratio of consecutive bucket bounds in Cassandra's histograms. */
+    private static final double BUCKET_RATIO = 1.2;
+
     /** Returns the requests between two cumulative samples, or none if the node restarted between them. */
     static LatencyWindow between(List<Long> earlier, List<Long> later) {
         long[] counts = new long[later.size()];
@@ -33,25 +36,16 @@ record LatencyWindow(ImmutableLongArray counts) {
     }
 
     long getRequestCount() {
-        return countAbove(-1);
+        return counts.stream().sum();
     }
 
-    /** Returns the number of requests in the buckets after {@code bucketIndex}. */
-    long countAbove(int bucketIndex) {
-        long count = 0;
-        for (int i = bucketIndex + 1; i < counts.length(); i++) {
-            count += counts.get(i);
-        }
-        return count;
-    }
-
-    /** Returns the first bucket that has at most {@code fraction} of the requests after it. */
-    int findTailBucket(double fraction) {
+    /** Returns a quantile, interpolated within its bucket. The unit is arbitrary, so only ratios have a meaning. */
+    double computeQuantile(double fraction) {
         double remaining = fraction * (double) getRequestCount();
-        int bucketIndex = counts.length() - 1;
-        while (bucketIndex > 0 && remaining >= (double) counts.get(bucketIndex)) {
-            remaining -= (double) counts.get(bucketIndex--);
+        int bucketIndex = 0;
+        while (remaining > (double) counts.get(bucketIndex)) {
+            remaining -= (double) counts.get(bucketIndex++);
         }
-        return bucketIndex;
+        return Math.pow(BUCKET_RATIO, bucketIndex + remaining / (double) counts.get(bucketIndex));
     }
 }

@@ -22,9 +22,15 @@ public final class RateGovernor {
     public static final Duration UPLOAD_SAMPLE_INTERVAL = Duration.ofMillis(100);
 
     private static final Logger LOG = LoggerFactory.getLogger(RateGovernor.class);
-    private static final double LATENCY_WINDOW_SECONDS = 0.5;
+
     private static final double MIN_TRAFFIC_WINDOW_SECONDS = 0.01;
-    private static final double IDLE_REQUESTS_PER_SECOND = LatencyBaseline.MIN_REQUEST_COUNT / LATENCY_WINDOW_SECONDS;
+    private static final double IDLE_REQUESTS_PER_SECOND = 20;
+
+    /** Higher, because the metadata log and a backup's own barrier make replica requests too. */
+    private static final double IDLE_REPLICA_REQUESTS_PER_SECOND = 100;
+
+    /** A stalled node completes no requests either. An upload that has seen traffic waits this long before it speeds up. */
+    private static final double MAX_STALL_SECONDS = 5;
 
     private final Throttle throttle = new Throttle();
     private final RateController controller = new RateController();
@@ -34,7 +40,9 @@ public final class RateGovernor {
     private double capBytesPerSecond = Double.POSITIVE_INFINITY;
     private Observation latencyWindowStart;
     private Observation trafficWindowStart;
+    private double quietSeconds = MAX_STALL_SECONDS;
     private boolean nodeIdle = true;
+    private boolean replicaIdle = true;
 
     /** {@code latencyProbe} may throw {@link PluginException}; the rate then stays as it is. */
     public RateGovernor(Supplier<ClientLatencySample> latencyProbe, LongSupplier nanoClock) {
@@ -83,7 +91,7 @@ public final class RateGovernor {
 
     private synchronized boolean isSampleDue() {
         return !requiredRates.isEmpty()
-                || latencyWindowStart.getSecondsUntil(nanoClock.getAsLong()) >= LATENCY_WINDOW_SECONDS;
+                || latencyWindowStart.getSecondsUntil(nanoClock.getAsLong()) >= RateController.WINDOW_SECONDS;
     }
 
     private synchronized void recordObservation(Observation now) {
@@ -92,18 +100,35 @@ public final class RateGovernor {
             long requestCount = Math.max(
                     trafficWindowStart.getReadsUntil(now).getRequestCount(),
                     trafficWindowStart.getWritesUntil(now).getRequestCount());
-            nodeIdle = requestCount < IDLE_REQUESTS_PER_SECOND * trafficSeconds;
+            boolean quiet = requestCount < IDLE_REQUESTS_PER_SECOND * trafficSeconds
+                    && (replicaIdle
+                            || trafficWindowStart.countReplicaRequestsUntil(now)
+                                    < IDLE_REPLICA_REQUESTS_PER_SECOND * trafficSeconds);
+            quietSeconds = quiet ? quietSeconds + trafficSeconds : 0;
+            if (requiredRates.isEmpty()) {
+                quietSeconds = MAX_STALL_SECONDS;
+            }
+            nodeIdle = quiet && quietSeconds >= MAX_STALL_SECONDS;
             trafficWindowStart = now;
         }
         double latencySeconds = latencyWindowStart.getSecondsUntil(now.nanos());
-        if (latencySeconds >= LATENCY_WINDOW_SECONDS) {
-            controller.recordWindow(
-                    latencyWindowStart.getReadsUntil(now),
-                    latencyWindowStart.getWritesUntil(now),
-                    (double) (now.readBytes() - latencyWindowStart.readBytes()) / latencySeconds);
+        if (latencySeconds >= RateController.WINDOW_SECONDS) {
+            recordWindow(latencyWindowStart, now, latencySeconds);
             latencyWindowStart = now;
         }
         applyRate();
+    }
+
+    private void recordWindow(Observation start, Observation end, double seconds) {
+        replicaIdle = start.countReplicaRequestsUntil(end) < IDLE_REPLICA_REQUESTS_PER_SECOND * seconds;
+        if (requiredRates.isEmpty()) {
+            controller.recordIdleWindow(start.getReadsUntil(end), start.getWritesUntil(end));
+        } else {
+            controller.recordUploadWindow(
+                    start.getReadsUntil(end),
+                    start.getWritesUntil(end),
+                    (double) (end.readBytes() - start.readBytes()) / seconds);
+        }
     }
 
     private void applyRate() {
@@ -120,6 +145,10 @@ public final class RateGovernor {
     private record Observation(ClientLatencySample sample, long nanos, long readBytes) {
         double getSecondsUntil(long laterNanos) {
             return (double) (laterNanos - nanos) / 1e9;
+        }
+
+        double countReplicaRequestsUntil(Observation later) {
+            return (double) (later.sample.getReplicaRequestCount() - sample.getReplicaRequestCount());
         }
 
         LatencyWindow getReadsUntil(Observation later) {

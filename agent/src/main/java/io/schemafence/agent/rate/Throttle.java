@@ -17,19 +17,22 @@ public final class Throttle {
     private static final double SLOW_BYTES_PER_SECOND = 200 << 20;
 
     /** Keeps one pack's request within the store's timeout, however low the rate is. */
-    private static final double MIN_SEND_BYTES_PER_SECOND = 16 << 20;
+    private static final double MIN_SEND_BYTES_PER_SECOND = 8 << 20;
+
+    /** Sending must keep up with reading, but a higher ratio makes bursts that saturate a link below its mean capacity. */
+    private static final double SEND_RATE_RATIO = 1.1;
 
     private static final int MAX_SEND_BYTES = 64 << 10;
 
-    private final TokenBucket reads = new TokenBucket();
-    private final TokenBucket sends = new TokenBucket();
+    private final TokenBucket reads = new TokenBucket(Duration.ofMillis(20));
+    private final TokenBucket sends = new TokenBucket(Duration.ofMillis(5));
     private final LongAdder readBytes = new LongAdder();
     private final LongAdder waitNanos = new LongAdder();
 
     /** Sets the limit, also for the callers that are waiting. Infinity means none. */
     public void setRate(double bytesPerSecond) {
         reads.setRate(bytesPerSecond);
-        sends.setRate(Math.max(MIN_SEND_BYTES_PER_SECOND, 1.5 * bytesPerSecond));
+        sends.setRate(Math.max(MIN_SEND_BYTES_PER_SECOND, SEND_RATE_RATIO * bytesPerSecond));
     }
 
     public double getRate() {

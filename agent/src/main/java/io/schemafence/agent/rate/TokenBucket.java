@@ -1,5 +1,6 @@
 package io.schemafence.agent.rate;
 
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
 /** Limits a byte rate that can change while callers wait. Thread-safe. */
@@ -7,11 +8,15 @@ final class TokenBucket {
     private static final double NANOS_PER_SECOND = 1e9;
 
     /** Unused time gives credit up to this long, which absorbs scheduling delays. */
-    private static final double MAX_CREDIT_SECONDS = 0.02;
+    private final double maxCreditSeconds;
 
     private double bytesPerSecond = Double.POSITIVE_INFINITY;
     private double debtBytes;
     private long updatedNanos = System.nanoTime();
+
+    TokenBucket(Duration maxCredit) {
+        maxCreditSeconds = (double) maxCredit.toNanos() / NANOS_PER_SECOND;
+    }
 
     synchronized double getRate() {
         return bytesPerSecond;
@@ -38,7 +43,7 @@ final class TokenBucket {
         debtBytes = Double.isInfinite(bytesPerSecond)
                 ? 0
                 : Math.max(
-                        -MAX_CREDIT_SECONDS * bytesPerSecond,
+                        -maxCreditSeconds * bytesPerSecond,
                         debtBytes - bytesPerSecond * (double) (nowNanos - updatedNanos) / NANOS_PER_SECOND);
         updatedNanos = nowNanos;
     }

@@ -23,13 +23,16 @@ public final class SourceReader {
     /** A new file below this size is usually in the page cache already, where a direct read would add disk I/O. */
     private static final long MIN_DIRECT_FILE_BYTES = 8 << 20;
 
+    /** A buffered read of this size can start megabytes of readahead, which no rate limit sees. */
+    private static final long MIN_PACED_DIRECT_FILE_BYTES = 64 << 10;
+
     /** A multiple of the block size of every common file system. */
     private static final int ALIGNMENT = 4096;
 
     private static final Logger LOG = LoggerFactory.getLogger(SourceReader.class);
 
     private final Supplier<ByteBuffer> alignedBuffer = Suppliers.memoize(
-            () -> ByteBuffer.allocateDirect(MAX_READ_BYTES + ALIGNMENT).alignedSlice(ALIGNMENT));
+            () -> ByteBuffer.allocateDirect(MAX_READ_BYTES + 2 * ALIGNMENT).alignedSlice(ALIGNMENT));
 
     private @Nullable Path pathWithoutDirectIo;
 
@@ -37,14 +40,16 @@ public final class SourceReader {
      * Returns {@code length} bytes of {@code file} in a direct buffer, which is valid until the next call.
      *
      * @param offset a multiple of {@link #MAX_READ_BYTES}
+     * @param paced whether the disk must not be read faster than the caller asks
      * @throws EOFException if the file has become shorter
      */
-    public ByteBuffer readBlock(SourceFile file, long offset, int length) throws IOException {
-        if (file.size() >= MIN_DIRECT_FILE_BYTES
-                && file.version().isPresent()
-                && !file.path().equals(pathWithoutDirectIo)) {
+    public ByteBuffer readBlock(SourceFile file, long offset, int length, boolean paced) throws IOException {
+        boolean direct = paced
+                ? file.size() >= MIN_PACED_DIRECT_FILE_BYTES
+                : file.size() >= MIN_DIRECT_FILE_BYTES && file.version().isPresent();
+        if (direct && !file.path().equals(pathWithoutDirectIo)) {
             try {
-                return readDirect(file.path(), offset, length);
+                return readDirect(file.path(), file.offset() + offset, length);
             } catch (IOException | UnsupportedOperationException e) {
                 // tmpfs and some network file systems refuse direct I/O. A real read error recurs below.
                 LOG.debug("Direct I/O on {} failed", file.path(), e);
@@ -65,11 +70,13 @@ public final class SourceReader {
 
     private ByteBuffer readDirect(Path path, long offset, int length) throws IOException {
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ, ExtendedOpenOption.DIRECT)) {
-            ByteBuffer buffer = alignedBuffer.get().clear().limit(MAX_READ_BYTES);
-            if (channel.read(buffer, offset) < length) {
+            int start = (int) (offset % ALIGNMENT);
+            int end = start + length;
+            ByteBuffer buffer = alignedBuffer.get().clear().limit(end + Math.floorMod(-end, ALIGNMENT));
+            if (channel.read(buffer, offset - start) < end) {
                 throw new EOFException("short direct read at offset " + offset);
             }
-            return buffer.flip().limit(length);
+            return buffer.slice(start, length);
         }
     }
 }

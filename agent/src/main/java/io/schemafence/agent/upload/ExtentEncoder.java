@@ -40,7 +40,7 @@ final class ExtentEncoder {
             for (int position = 0; position < range.length(); position += SourceReader.MAX_READ_BYTES) {
                 int length = Math.min(SourceReader.MAX_READ_BYTES, range.length() - position);
                 throttle.acquireRead(length);
-                ByteBuffer content = reader.readBlock(file, range.offset() + position, length);
+                ByteBuffer content = reader.readBlock(file, range.offset() + position, length, throttle.isSlow());
                 // Cassandra has compressed Data.db already.
                 ByteBuffer stored = file.isDataComponent() || range.fillsPack() ? content : compressIfSmaller(content);
                 digest.addBytes(stored);

@@ -118,7 +118,8 @@ final class StreamedPack implements ObjectContent, AutoCloseable {
                 if (reader == null) {
                     reader = Objects.requireNonNullElseGet(idleReaders.poll(), SourceReader::new);
                 }
-                return reader.readBlock(range.getFile(), range.offset() + position, SourceReader.MAX_READ_BYTES);
+                return reader.readBlock(
+                        range.getFile(), range.offset() + position, SourceReader.MAX_READ_BYTES, /* paced= */ false);
             } catch (IOException e) {
                 // With an IOException as the cause, the store would retry this like a network failure.
                 throw new StoreException("Cannot read " + range.getFile().path() + ": " + e);

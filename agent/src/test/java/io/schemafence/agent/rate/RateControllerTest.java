@@ -51,6 +51,28 @@ class RateControllerTest {
         assertThat(runUpload(100 * MIB, 1)).isGreaterThan(70 * MIB);
     }
 
+    /** Stalls in a third of the windows put the p99 far above the delay of a saturated link. */
+    @Test
+    void findsTheSpareCapacityWhenStallsDecideTheP99() {
+        stallProbability = 0.2;
+        recordBaseline();
+        runUpload(50 * MIB, 1);
+        assertThat(runUpload(50 * MIB, 1)).isBetween(25 * MIB, 56 * MIB);
+    }
+
+    @Test
+    void reducesARateThatRaisesOnlyTheTail() {
+        recordBaseline();
+        for (int i = 0; i < 200; i++) {
+            LatencyWindow window = generateWindow(1);
+            long[] counts = window.counts().toArray();
+            counts[50] += 60;
+            controller.recordUploadWindow(
+                    new LatencyWindow(ImmutableLongArray.copyOf(counts)), window, controller.getRate());
+        }
+        assertThat(controller.getRate()).isLessThan(0.75 * RateController.INITIAL_RATE);
+    }
+
     @Test
     void ignoresTheWindowInWhichTheNodeRestarted() {
         assertThat(LatencyWindow.between(List.of(5L, 900L), List.of(50L, 3L)).getRequestCount())
@@ -58,17 +80,17 @@ class RateControllerTest {
     }
 
     private void recordBaseline() {
-        IntStream.range(0, 120).forEach(i -> controller.recordWindow(generateWindow(1), generateWindow(1), 0));
+        IntStream.range(0, 240).forEach(i -> controller.recordIdleWindow(generateWindow(1), generateWindow(1)));
     }
 
     /** Returns the mean rate over 150 seconds. */
     @CanIgnoreReturnValue
     private double runUpload(double spareRate, double latencyScale) {
-        return IntStream.range(0, 300)
+        return IntStream.range(0, 600)
                 .mapToDouble(i -> {
                     double rate = Math.min(controller.getRate(), 1000 * MIB);
                     double scale = latencyScale * Math.max(1, rate / spareRate);
-                    controller.recordWindow(generateWindow(scale), generateWindow(scale), rate);
+                    controller.recordUploadWindow(generateWindow(scale), generateWindow(scale), rate);
                     return rate;
                 })
                 .average()

@@ -10,9 +10,11 @@ import org.junit.jupiter.api.Test;
 class RateGovernorTest {
     private final AtomicLong nanos = new AtomicLong();
     private final AtomicLong writeCount = new AtomicLong();
+    private final AtomicLong replicaRequestCount = new AtomicLong();
     private final RateGovernor governor = new RateGovernor(
             () -> ClientLatencySample.newBuilder()
                     .addWriteCounts(writeCount.get())
+                    .setReplicaRequestCount(replicaRequestCount.get())
                     .build(),
             nanos::get);
 
@@ -20,6 +22,39 @@ class RateGovernorTest {
     void limitsOnlyWhileClientsAreActive() {
         assertThat(sampleRateAfterWrites(0)).isInfinite();
         assertThat(sampleRateAfterWrites(100)).isEqualTo(RateController.INITIAL_RATE);
+        assertThat(sampleRateAfterWrites(0)).isInfinite();
+    }
+
+    @Test
+    void limitsANodeThatServesOnlyAsAReplica() {
+        replicaRequestCount.addAndGet(10);
+        assertThat(sampleRateAfterWrites(0))
+                .as("a short burst, such as a barrier")
+                .isInfinite();
+        double rate = 0;
+        for (int i = 0; i < 30; i++) {
+            replicaRequestCount.addAndGet(10);
+            rate = sampleRateAfterWrites(0);
+        }
+        assertThat(rate).isEqualTo(RateController.INITIAL_RATE);
+        assertThat(sampleRateAfterWrites(0)).isInfinite();
+    }
+
+    @Test
+    void doesNotMistakeAStallDuringAnUploadForAnIdleNode() {
+        assertThat(sampleRateAfterWrites(0)).isInfinite();
+        governor.addUpload(() -> 0);
+        assertThat(sampleRateAfterWrites(100)).isFinite();
+        assertThat(sampleRateAfterWrites(0)).isFinite();
+        nanos.addAndGet(Duration.ofSeconds(5).toNanos());
+        assertThat(sampleRateAfterWrites(0)).isInfinite();
+    }
+
+    @Test
+    void doesNotLimitAnUploadThatStartsAfterTheTrafficEnded() {
+        assertThat(sampleRateAfterWrites(0)).isInfinite();
+        assertThat(sampleRateAfterWrites(100)).isFinite();
+        governor.addUpload(() -> 0);
         assertThat(sampleRateAfterWrites(0)).isInfinite();
     }
 

@@ -1,6 +1,5 @@
 package io.schemafence.cli.bench;
 
-import io.schemafence.testkit.bench.LatencyComparison;
 import io.schemafence.testkit.bench.Peer;
 import io.schemafence.testkit.bench.Report;
 import io.schemafence.testkit.bench.TestNodes;
@@ -9,13 +8,13 @@ import io.schemafence.testkit.dataset.RowChecker;
 import io.schemafence.testkit.dataset.RowClient;
 import io.schemafence.testkit.dataset.StreamPrefix;
 import io.schemafence.testkit.dataset.Traffic;
+import io.schemafence.testkit.scale.GarbageCollector;
 import io.schemafence.testkit.scale.Ring;
 import io.schemafence.testkit.scale.RingLayout;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +26,7 @@ import picocli.CommandLine.Parameters;
 /** The steps of a benchmark on a large ring. docs/benchmarks.md gives their order. */
 @Command(
         name = "ring",
+        subcommands = RingLatencyCommand.class,
         description =
                 "Run one step of a large test ring on this machine. Its nodes have no authentication: use a private network.")
 final class RingCommand {
@@ -52,15 +52,28 @@ final class RingCommand {
             @Option(names = "--nodes-per-machine", paramLabel = "COUNT", defaultValue = "1") int nodesPerMachine,
             @Option(names = "--tokens", paramLabel = "COUNT", defaultValue = "4") int tokenCount,
             @Option(names = "--heap", paramLabel = "SIZE", defaultValue = "256m") String heap,
-            @Option(names = "--full-size-nodes", description = "Keep the default JVM and larger thread pools.")
+            @Option(names = "--full-size-nodes", description = "Use production JVM flags and thread pools.")
                     boolean fullSizeNodes,
+            @Option(
+                            names = "--collector",
+                            paramLabel = "NAME",
+                            defaultValue = "g1",
+                            description =
+                                    "The garbage collector of full-size nodes: g1 or shenandoah (default: ${DEFAULT-VALUE}).")
+                    GarbageCollector collector,
             @Option(names = "--tables", paramLabel = "COUNT", defaultValue = "30") int tableCount,
             @Option(names = "--seed", paramLabel = "NUMBER", defaultValue = "1") long seed)
             throws IOException {
         Ring.writePlan(
                 options.ringDirectory,
                 new RingLayout(
-                        machines, nodesPerMachine, tokenCount, heap, fullSizeNodes, new Dataset(tableCount, seed)),
+                        machines,
+                        nodesPerMachine,
+                        tokenCount,
+                        heap,
+                        fullSizeNodes,
+                        collector,
+                        new Dataset(tableCount, seed)),
                 managers,
                 options.config);
     }
@@ -113,42 +126,12 @@ final class RingCommand {
         Ring ring = options.openRing();
         StreamPrefix prefix = StreamPrefix.parse(ring.getDataset(), rows);
         try (RowClient client = ring.openClient();
-                Traffic traffic = new Traffic(client, prefix.stream(), writeRate)) {
+                Traffic traffic = new Traffic(client, List.of(), prefix.stream(), writeRate)) {
             while (traffic.getAcknowledgedPrefix().rowCount() < prefix.rowCount()) {
                 long rowCount = traffic.getAcknowledgedPrefix().rowCount();
                 System.out.println(Instant.now() + " " + rowCount + " " + client.hasSchemaAgreement());
                 Thread.sleep(1000);
             }
-        }
-    }
-
-    @Command(
-            name = "latency",
-            description = "Write one stream at a fixed rate, and compare client latency during and between backups.")
-    void compareLatency(
-            @Mixin RingOptions options,
-            @Parameters(paramLabel = "ID:TABLES:ROW_BYTES:0") String rows,
-            @Option(names = "--write-rate", paramLabel = "COUNT", defaultValue = "1000") int writeRate,
-            @Option(names = "--runs", paramLabel = "COUNT", defaultValue = "3") int runCount,
-            @Option(names = "--window-seconds", paramLabel = "SECONDS", defaultValue = "30") int windowSeconds)
-            throws IOException {
-        Ring ring = options.openRing();
-        try (RowClient client = ring.openClient();
-                Traffic traffic =
-                        new Traffic(client, StreamPrefix.parse(ring.getDataset(), rows).stream(), writeRate)) {
-            new LatencyComparison(traffic, report).compareWindows(runCount, Duration.ofSeconds(windowSeconds), name -> {
-                report.addSample("rows acknowledged at the request", (double)
-                        traffic.getAcknowledgedPrefix().rowCount());
-                report.measureSeconds(
-                        name,
-                        () -> report.addSample(
-                                "uploaded MB",
-                                ring.getCli()
-                                                .runJson("backup")
-                                                .path("uploaded_bytes")
-                                                .asLong()
-                                        / 1e6));
-            });
         }
     }
 

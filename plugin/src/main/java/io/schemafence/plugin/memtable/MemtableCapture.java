@@ -3,12 +3,14 @@ package io.schemafence.plugin.memtable;
 import io.schemafence.plugin.spool.Spool;
 import io.schemafence.plugin.spool.SpoolRegion;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.ObjIntConsumer;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.memtable.Memtable;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +33,8 @@ public final class MemtableCapture {
         this.handles = handles;
     }
 
-    public CaptureOutput openOutput() {
-        return new CaptureOutput(spool);
+    public CaptureOutput openOutput(ObjIntConsumer<Path> writeListener) {
+        return new CaptureOutput(spool, writeListener);
     }
 
     /**

@@ -3,7 +3,6 @@ package io.schemafence.plugin.snapshot;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.schemafence.plugin.memtable.CaptureOutput;
 import io.schemafence.plugin.memtable.MemtableCapture;
-import io.schemafence.plugin.node.ClientLatency;
 import io.schemafence.plugin.node.PluginThreads;
 import java.io.IOException;
 import java.time.Duration;
@@ -15,7 +14,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.apache.cassandra.schema.TableId;
 import org.apache.cassandra.schema.TableMetadata;
@@ -61,12 +59,12 @@ final class CaptureWorkers implements AutoCloseable {
     }
 
     private void runWorker(Snapshot snapshot, Queue<TableMetadata> pendingTables, Queue<TableId> droppedTables) {
-        CapturePacer pacer = new CapturePacer(ClientLatency::countRequests, System.nanoTime());
+        CaptureThrottle throttle = new CaptureThrottle();
         Runnable yieldPoint = () -> {
-            LockSupport.parkNanos(pacer.reservePauseNanos(System.nanoTime()));
+            throttle.pauseIfDue();
             snapshot.checkActive();
         };
-        try (CaptureOutput output = memtables.openOutput()) {
+        try (CaptureOutput output = memtables.openOutput(throttle::recordWrite)) {
             for (TableMetadata table = pendingTables.poll(); table != null; table = pendingTables.poll()) {
                 if (!pinner.pinTable(snapshot, table, output, yieldPoint)) {
                     droppedTables.add(table.id);

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.ObjIntConsumer;
 import net.jpountz.xxhash.XXHash64;
 import net.jpountz.xxhash.XXHashFactory;
 import org.apache.cassandra.io.util.BufferedDataOutputStreamPlus;
@@ -22,6 +24,7 @@ public final class SpoolWriter extends BufferedDataOutputStreamPlus {
 
     private final Spool spool;
     private final String extension;
+    private final ObjIntConsumer<Path> writeListener;
     private final byte[] bytes;
     private SpoolFile file;
     private @Nullable OutputStream fileOutput;
@@ -32,14 +35,16 @@ public final class SpoolWriter extends BufferedDataOutputStreamPlus {
     private @Nullable Hasher regionHasher;
     private long regionOffset;
 
-    public SpoolWriter(Spool spool, String extension) {
-        this(spool, extension, new byte[BUFFER_BYTES]);
+    /** {@code writeListener} receives the file and the length of each write. */
+    public SpoolWriter(Spool spool, String extension, ObjIntConsumer<Path> writeListener) {
+        this(spool, extension, writeListener, new byte[BUFFER_BYTES]);
     }
 
-    private SpoolWriter(Spool spool, String extension, byte[] bytes) {
+    private SpoolWriter(Spool spool, String extension, ObjIntConsumer<Path> writeListener, byte[] bytes) {
         super(ByteBuffer.wrap(bytes));
         this.spool = spool;
         this.extension = extension;
+        this.writeListener = writeListener;
         this.bytes = bytes;
         file = spool.allocateFile(extension);
     }
@@ -133,6 +138,7 @@ public final class SpoolWriter extends BufferedDataOutputStreamPlus {
             failure = new IOException("Cannot write " + file.getPath() + ": " + e.getMessage(), e);
             throw failure;
         }
+        writeListener.accept(file.getPath(), buffer.position());
         flushedBytes += buffer.position();
         buffer.clear();
     }

@@ -21,6 +21,27 @@ class CapturePacerTest {
     }
 
     @Test
+    void pausesInProportionToTheWrittenBytes() {
+        AtomicLong requestCount = new AtomicLong();
+        CapturePacer pacer = new CapturePacer(() -> requestCount.addAndGet(1000), 0);
+        long nowNanos = Duration.ofMillis(100).toNanos();
+        nowNanos += pacer.reservePauseNanos(nowNanos);
+        pacer.recordWrite(25_000_000);
+        assertThat(Duration.ofNanos(pacer.reservePauseNanos(nowNanos + 1_000_000)))
+                .isEqualTo(Duration.ofMillis(999));
+    }
+
+    @Test
+    void keepsPausingWhileTheNodeIsStalled() {
+        AtomicLong requestCount = new AtomicLong();
+        CapturePacer pacer = new CapturePacer(requestCount::get, 0);
+        requestCount.set(1000);
+        assertThat(pacer.reservePauseNanos(Duration.ofMillis(100).toNanos())).isPositive();
+        assertThat(pacer.reservePauseNanos(Duration.ofSeconds(2).toNanos())).isPositive();
+        assertThat(pacer.reservePauseNanos(Duration.ofSeconds(6).toNanos())).isZero();
+    }
+
+    @Test
     void addsLessThanOneMinute() {
         assertThat(simulateCapture(Duration.ofMinutes(2), 10_000)).isLessThan(Duration.ofMinutes(3));
     }

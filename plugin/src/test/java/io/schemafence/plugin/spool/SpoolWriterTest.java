@@ -26,7 +26,7 @@ class SpoolWriterTest {
         Random random = new Random(seed);
         Path directory = Files.createTempDirectory("spool");
         Map<SpoolRegion, byte[]> regions = new LinkedHashMap<>();
-        try (SpoolWriter writer = new SpoolWriter(new Spool(directory), "images")) {
+        try (SpoolWriter writer = new SpoolWriter(new Spool(directory), "images", (file, byteCount) -> {})) {
             for (int index = 0; index < 60; index++) {
                 Hasher hasher = Hashing.sha256().newHasher();
                 writer.startRegion(DiskAccess.DIRECT, hasher);
@@ -55,7 +55,7 @@ class SpoolWriterTest {
         Spool spool = new Spool(directory);
         List<SpoolRegion> smallRegions = new ArrayList<>();
         List<SpoolRegion> largeRegions = new ArrayList<>();
-        try (SpoolWriter writer = new SpoolWriter(spool, "images")) {
+        try (SpoolWriter writer = new SpoolWriter(spool, "images", (file, byteCount) -> {})) {
             for (int index = 0; index < 5; index++) {
                 smallRegions.add(writeRegion(writer, 100));
                 largeRegions.add(writeRegion(writer, 8 << 20));
@@ -72,7 +72,7 @@ class SpoolWriterTest {
     @Test
     void closeReportsEarlierWriteFailure(@TempDir Path parent) throws IOException {
         Path directory = Files.createFile(parent.resolve("spool"));
-        SpoolWriter writer = new SpoolWriter(new Spool(directory), "images");
+        SpoolWriter writer = new SpoolWriter(new Spool(directory), "images", (file, byteCount) -> {});
         writeRegion(writer, 100);
         assertThatThrownBy(writer::flush).isInstanceOf(IOException.class);
 

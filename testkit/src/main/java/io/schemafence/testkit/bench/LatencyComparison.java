@@ -14,8 +14,11 @@ public final class LatencyComparison {
     private final Map<String, Histogram> pooledLatencies = new HashMap<>();
     private final Traffic traffic;
     private final Report report;
+    private final Consumer<Histogram> windowListener;
 
-    public LatencyComparison(Traffic traffic, Report report) {
+    /** {@code windowListener} receives the latencies of each window in nanoseconds, with a tag such as {@code READ-control}. */
+    public LatencyComparison(Traffic traffic, Report report, Consumer<Histogram> windowListener) {
+        this.windowListener = windowListener;
         this.traffic = traffic;
         this.report = report;
     }
@@ -45,6 +48,8 @@ public final class LatencyComparison {
     private void recordLatencies(String window) {
         for (RequestKind kind : RequestKind.values()) {
             Histogram latencies = traffic.drainLatencies(kind);
+            latencies.setTag(kind + "-" + window);
+            windowListener.accept(latencies);
             getPooledLatencies(kind, window).add(latencies);
             if (latencies.getTotalCount() > 0) {
                 report.addSample(kind + " p99 in " + window + " window ms", getP99Millis(latencies));

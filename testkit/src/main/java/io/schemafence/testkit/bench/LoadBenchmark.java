@@ -37,7 +37,7 @@ final class LoadBenchmark {
     }
 
     String measureLatency() {
-        runUnderTraffic(traffic -> new LatencyComparison(traffic, report)
+        runUnderTraffic(traffic -> new LatencyComparison(traffic, report, window -> {})
                 .compareWindows(settings.runCount(), settings.window(), name -> measureBackup(traffic, name)));
         return "backup under load s";
     }
@@ -69,7 +69,7 @@ final class LoadBenchmark {
         environment.measureBackup("first backup");
         RowStream stream = environment.createStream(settings.shape().changedTableCount());
         try (RowClient client = TestNodes.openClient(source.getNode(1));
-                Traffic traffic = new Traffic(client, stream, writeRate)) {
+                Traffic traffic = new Traffic(client, environment.getWrittenRows(), stream, writeRate)) {
 
             measurement.accept(traffic);
         }

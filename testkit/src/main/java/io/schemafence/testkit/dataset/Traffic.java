@@ -32,19 +32,19 @@ public final class Traffic implements AutoCloseable {
     private static final double READS_PER_WRITE = 0.2;
 
     private final RowClient client;
+    private final List<StreamPrefix> existingRows;
     private final RowStream stream;
     private final Map<RequestKind, Recorder> recorders = new EnumMap<>(RequestKind.class);
     private final List<Thread> threads = new ArrayList<>();
     private final NavigableSet<Long> unacknowledged = new ConcurrentSkipListSet<>(List.of(0L));
 
-    public Traffic(RowClient client, RowStream stream, double writesPerSecond) {
+    /** Writes {@code stream}. Each read selects any row of {@code existingRows} or of the stream with equal probability. */
+    public Traffic(RowClient client, List<StreamPrefix> existingRows, RowStream stream, double writesPerSecond) {
         this.client = client;
+        this.existingRows = List.copyOf(existingRows);
         this.stream = stream;
         startRequests(RequestKind.WRITE, writesPerSecond, this::writeRow);
-        startRequests(
-                RequestKind.READ,
-                writesPerSecond * READS_PER_WRITE,
-                index -> client.readRow(stream, ThreadLocalRandom.current().nextLong(unacknowledged.first() + 1)));
+        startRequests(RequestKind.READ, writesPerSecond * READS_PER_WRITE, index -> readRandomRow());
         startRequests(RequestKind.DDL, 1.0 / SCHEMA_CHANGE_INTERVAL.toSeconds(), this::changeSchema);
     }
 
@@ -65,6 +65,19 @@ public final class Traffic implements AutoCloseable {
     private CompletableFuture<?> writeRow(long sequence) {
         unacknowledged.add(sequence + 1);
         return client.writeRow(stream, sequence).thenRun(() -> unacknowledged.remove(sequence));
+    }
+
+    private CompletableFuture<?> readRandomRow() {
+        long existingRowCount =
+                existingRows.stream().mapToLong(StreamPrefix::rowCount).sum();
+        long rowIndex = ThreadLocalRandom.current().nextLong(existingRowCount + unacknowledged.first() + 1);
+        for (StreamPrefix prefix : existingRows) {
+            if (rowIndex < prefix.rowCount()) {
+                return client.readRow(prefix.stream(), rowIndex);
+            }
+            rowIndex -= prefix.rowCount();
+        }
+        return client.readRow(stream, rowIndex);
     }
 
     private CompletableFuture<?> changeSchema(long index) {

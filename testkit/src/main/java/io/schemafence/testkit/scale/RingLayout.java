@@ -17,7 +17,8 @@ import java.util.stream.LongStream;
  * Assigns the nodes of a ring to machines, ports, racks and tokens. Node 0 is the seed, on the first machine.
  *
  * @param heap the maximum heap of each node, such as {@code 3g}
- * @param fullSizeNodes whether nodes keep the JVM and thread pools of one-machine benchmarks, for latency measurements
+ * @param fullSizeNodes whether nodes have production JVM flags and Cassandra's default thread pools, for latency measurements
+ * @param collector applies to full-size nodes only
  */
 public record RingLayout(
         List<String> machines,
@@ -25,6 +26,7 @@ public record RingLayout(
         int tokensPerNode,
         String heap,
         boolean fullSizeNodes,
+        GarbageCollector collector,
         Dataset dataset) {
     private static final int MAX_NODES_PER_MACHINE = 190;
     private static final int RACK_COUNT = 3;
@@ -78,7 +80,15 @@ public record RingLayout(
                 .profile(fullSizeNodes ? JvmProfile.STANDARD : JvmProfile.LIGHT)
                 .putYaml("num_tokens", tokensPerNode)
                 .putYaml("initial_token", Joiner.on(',').join(computeTokens(nodeIndex)));
-        if (!fullSizeNodes) {
+        if (fullSizeNodes) {
+            node.addJvmFlags("-Xms" + heap, "-XX:+AlwaysPreTouch")
+                    .addJvmFlags(collector.getFlags().toArray(String[]::new))
+                    .putYaml("concurrent_reads", 32)
+                    .putYaml("concurrent_writes", 32)
+                    .putYaml("native_transport_max_threads", 128)
+                    .putYaml("compaction_throughput", "16MiB/s")
+                    .putYaml("trickle_fsync", true);
+        } else {
             node.addJvmFlags(
                             "-Dcassandra.approximate_time_precision_ms=100",
                             "-Dcassandra.test.flush_local_schema_changes=false",

@@ -1,0 +1,93 @@
+package io.schemafence.cli.bench;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.schemafence.testkit.bench.LatencyComparison;
+import io.schemafence.testkit.bench.Report;
+import io.schemafence.testkit.dataset.RowClient;
+import io.schemafence.testkit.dataset.RowStream;
+import io.schemafence.testkit.dataset.StreamPrefix;
+import io.schemafence.testkit.dataset.Traffic;
+import io.schemafence.testkit.scale.Ring;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.HdrHistogram.HistogramLogWriter;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Takes backups of a ring under traffic, and compares client latency during and between them. */
+@Command(
+        name = "latency",
+        description = "Write one stream at a fixed rate, and compare client latency during and between backups.")
+final class RingLatencyCommand implements Callable<Integer> {
+    private final PrintWriter stdout = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
+    private final Report report = new Report(stdout);
+
+    @Mixin
+    RingOptions options = new RingOptions();
+
+    @Parameters(paramLabel = "ID:TABLES:ROW_BYTES:0", description = "The stream to write.")
+    String newRows = "";
+
+    @Option(
+            names = "--read",
+            paramLabel = "ID:TABLES:ROW_BYTES:ROWS",
+            description = "Rows written earlier, which are read too.")
+    List<String> existingRows = new ArrayList<>();
+
+    @Option(
+            names = "--write-rate",
+            paramLabel = "COUNT",
+            description = "Writes per second (default: ${DEFAULT-VALUE}).")
+    int writeRate = 1000;
+
+    @Option(names = "--runs", paramLabel = "COUNT", description = "Timed backups (default: ${DEFAULT-VALUE}).")
+    int runCount = 3;
+
+    @Option(
+            names = "--window-seconds",
+            paramLabel = "SECONDS",
+            description = "Traffic before each backup (default: ${DEFAULT-VALUE}).")
+    int windowSeconds = 30;
+
+    @Option(
+            names = "--histogram-log",
+            paramLabel = "FILE",
+            description = "Write each window's latencies as an HdrHistogram log, to pool those of several rings.")
+    Path histogramLog = Path.of("/dev/null");
+
+    @Override
+    public Integer call() throws IOException {
+        Ring ring = options.openRing();
+        RowStream stream = StreamPrefix.parse(ring.getDataset(), newRows).stream();
+        List<StreamPrefix> readRows = existingRows.stream()
+                .map(text -> StreamPrefix.parse(ring.getDataset(), text))
+                .toList();
+        try (PrintStream log = new PrintStream(histogramLog.toFile(), StandardCharsets.UTF_8);
+                RowClient client = ring.openClient();
+                Traffic traffic = new Traffic(client, readRows, stream, writeRate)) {
+            new LatencyComparison(traffic, report, new HistogramLogWriter(log)::outputIntervalHistogram)
+                    .compareWindows(
+                            runCount,
+                            Duration.ofSeconds(windowSeconds),
+                            name -> report.measureSeconds(name, () -> runBackup(ring, traffic)));
+        }
+        return 0;
+    }
+
+    private void runBackup(Ring ring, Traffic traffic) {
+        long acknowledgedRowCount = traffic.getAcknowledgedPrefix().rowCount();
+        JsonNode backup = ring.getCli().runJson("backup");
+        stdout.println("backup " + backup.path("id").asText() + " must restore " + acknowledgedRowCount
+                + " rows of the stream");
+        report.addSample("uploaded MB", backup.path("uploaded_bytes").asLong() / 1e6);
+    }
+}
