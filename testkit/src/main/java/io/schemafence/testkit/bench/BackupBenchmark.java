@@ -60,7 +60,8 @@ final class BackupBenchmark {
             report.addSample(
                     "first backup % of the slower of disk and store", 100 * rate / Math.min(diskRate, storeRate));
             recordPeakMemory();
-            environment.checkBackup(backupId, environment.getWrittenRows());
+            new RestoreBenchmark(environment)
+                    .measureRestoreRate(backupId, report.getLastSample("first backup uploaded MB"));
             environment.deleteBackup(backupId);
             for (Peer.Tool tool : settings.peers()) {
                 measurePeer(tool, "first backup");

@@ -152,15 +152,26 @@ public final class BenchmarkEnvironment implements AutoCloseable {
     /** Returns the rate at which the store accepts as many bytes as the tables hold, in megabytes per second. */
     double measureStoreWrite() {
         Path root = server == null ? directory : server.getBucketDirectory();
-        try (ObjectStore store = server == null
-                ? new FileObjectStore(root)
-                : new S3ObjectStore(
-                        server.getRepositoryUri(""),
-                        S3Settings.forEndpoint(server.getEndpoint(), S3Server.ACCESS_KEY, S3Server.SECRET_KEY))) {
+        try (ObjectStore store = openStore()) {
             return Roofline.measureStoreWrite(store, settings.shape().totalBytes());
         } finally {
             Directories.deleteRecursively(root.resolve(Roofline.KEY_PREFIX));
         }
+    }
+
+    /** Returns the rate at which the store alone serves the repository's objects. */
+    double measureStoreRead() {
+        try (ObjectStore store = openStore()) {
+            return Roofline.measureStoreRead(store, server == null ? "repository/" : "schemafence/");
+        }
+    }
+
+    private ObjectStore openStore() {
+        return server == null
+                ? new FileObjectStore(directory)
+                : new S3ObjectStore(
+                        server.getRepositoryUri(""),
+                        S3Settings.forEndpoint(server.getEndpoint(), S3Server.ACCESS_KEY, S3Server.SECRET_KEY));
     }
 
     /** Deletes a backup, and frees its disk space at once. */
@@ -196,15 +207,27 @@ public final class BenchmarkEnvironment implements AutoCloseable {
 
     /** Times {@code restore} on a new, empty cluster, and then checks every row there. */
     void checkRestore(String name, List<StreamPrefix> acknowledgedRows, BiConsumer<LocalCluster, RowClient> restore) {
+        runOnEmptyCluster((target, client) -> {
+            double startCpuSeconds = getCpuSeconds(target);
+            double nodeStartCpuSeconds = ProcessUsage.getCpuSeconds(target.getNode(1));
+            double agentStartCpuSeconds = ProcessUsage.getCpuSeconds(target.getAgent(1));
+            report.measureSeconds(name, () -> restore.accept(target, client));
+            report.addSample(name + " CPU s", getCpuSeconds(target) - startCpuSeconds);
+            report.addSample(name + " node CPU s", ProcessUsage.getCpuSeconds(target.getNode(1)) - nodeStartCpuSeconds);
+            report.addSample(
+                    name + " agent CPU s", ProcessUsage.getCpuSeconds(target.getAgent(1)) - agentStartCpuSeconds);
+            report.addSample("checked rows", (double)
+                    new RowChecker(dataset, acknowledgedRows).checkTables(client, index -> true));
+        });
+    }
+
+    /** Starts a cluster on the same repository, passes it to {@code action} with a client, and deletes it. */
+    void runOnEmptyCluster(BiConsumer<LocalCluster, RowClient> action) {
         LocalCluster target = createCluster("target", targetSubnet);
         target.start();
         try (target;
                 RowClient client = TestNodes.openClient(target.getNode(1))) {
-            double startCpuSeconds = getCpuSeconds(target);
-            report.measureSeconds(name, () -> restore.accept(target, client));
-            report.addSample(name + " CPU s", getCpuSeconds(target) - startCpuSeconds);
-            report.addSample("checked rows", (double)
-                    new RowChecker(dataset, acknowledgedRows).checkTables(client, index -> true));
+            action.accept(target, client);
         }
         Directories.deleteRecursively(target.getDirectory());
     }

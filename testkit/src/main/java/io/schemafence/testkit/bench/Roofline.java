@@ -1,12 +1,19 @@
 package io.schemafence.testkit.bench;
 
+import com.sun.nio.file.ExtendedOpenOption;
 import io.schemafence.agent.source.SourceFile;
 import io.schemafence.agent.source.SourceReader;
 import io.schemafence.repository.pack.Extents;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.testkit.process.Unchecked;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -14,6 +21,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Measures the disk's and the store's own limits, each alone, in megabytes per second. */
@@ -55,6 +63,42 @@ final class Roofline {
             });
         }
         return measureRate(writes);
+    }
+
+    /** Reads every object under {@code prefix}, and discards the bytes without hashing them. */
+    static double measureStoreRead(ObjectStore store, String prefix) {
+        return measureRate(store.list(prefix)
+                .<Callable<Integer>>map(object -> () -> {
+                    byte[] buffer = new byte[128 << 10];
+                    int byteCount = 0;
+                    try (InputStream input = store.openRange(object.key(), 0, object.size())) {
+                        for (int count = 0; count >= 0; count = input.read(buffer)) {
+                            byteCount += count;
+                        }
+                    }
+                    return byteCount;
+                })
+                .toList());
+    }
+
+    /** Writes at least {@code byteCount} bytes to a temporary file in {@code directory}, with direct I/O. */
+    static double measureDiskWrite(Path directory, long byteCount) throws IOException {
+        byte[] content = new byte[1 << 20];
+        ThreadLocalRandom.current().nextBytes(content);
+        ByteBuffer buffer = ByteBuffer.allocateDirect(2 * content.length)
+                .alignedSlice(content.length)
+                .put(content)
+                .flip();
+        Path path = Files.createTempFile(directory, KEY_PREFIX, null);
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw");
+                FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE, ExtendedOpenOption.DIRECT)) {
+            file.setLength(byteCount);
+            return measureRate(LongStream.iterate(0, offset -> offset < byteCount, offset -> offset + content.length)
+                    .<Callable<Integer>>mapToObj(offset -> () -> channel.write(buffer.duplicate(), offset))
+                    .toList());
+        } finally {
+            Files.delete(path);
+        }
     }
 
     @SuppressWarnings("StreamResourceLeak") // The stream is closed outside the lambda that opens it.
