@@ -45,13 +45,12 @@ public final class BackupDownloader {
 
     private final Repository repository;
     private final ObjectStore store;
-    private final Path homeDirectory;
+    private final ConverterProcess converter;
 
-    /** Creates a downloader that finds the plugin's and Cassandra's jars under {@code homeDirectory}. */
-    public BackupDownloader(Repository repository, Path homeDirectory) {
+    public BackupDownloader(Repository repository, ConverterProcess converter) {
         this.repository = repository;
         this.store = repository.getStore();
-        this.homeDirectory = homeDirectory;
+        this.converter = converter;
     }
 
     /**
@@ -64,7 +63,10 @@ public final class BackupDownloader {
         RootManifest root = RootManifests.read(store, backup.requireResult().rootManifest());
         List<SavedNode> nodes = selectNodes(root, request.node());
         ClusterSchema provenSchema = root.hasSchema()
-                ? selectTables(new SchemaStore(store).read(root.getSchema()), root, request.selection())
+                ? selectTables(
+                        new SchemaStore(store).readKeyspaces(root.getSchema(), request.selection()::mayMatchKeyspace),
+                        root,
+                        request.selection())
                 : null;
         Function<SavedNode, ClusterSchema> schemas = node ->
                 provenSchema != null ? provenSchema : selectTables(readNodeSchema(node), root, request.selection());
@@ -83,11 +85,9 @@ public final class BackupDownloader {
 
         Path output = createEmptyDirectory(request.outputDirectory());
         List<NodeDirectory> directories = new ArrayList<>();
-        try (ConverterProcess converter = new ConverterProcess(homeDirectory)) {
-            for (SavedNode node : nodes) {
-                directories.add(downloadNode(
-                        converter, root, HostId.fromBytes(node.getNode().getHostId()), schemas.apply(node), output));
-            }
+        for (SavedNode node : nodes) {
+            directories.add(
+                    downloadNode(root, HostId.fromBytes(node.getNode().getHostId()), schemas.apply(node), output));
         }
         if (provenSchema != null) {
             Files.writeString(output.resolve(SCHEMA_FILE_NAME), SchemaScript.render(provenSchema));
@@ -119,8 +119,7 @@ public final class BackupDownloader {
                 .toList();
     }
 
-    private NodeDirectory downloadNode(
-            ConverterProcess converter, RootManifest root, HostId hostId, ClusterSchema schema, Path output)
+    private NodeDirectory downloadNode(RootManifest root, HostId hostId, ClusterSchema schema, Path output)
             throws IOException {
         SourceNodes sources = new SourceNodes(store, root, Runnable::run);
         Map<String, Map<HostId, ImmutableRangeSet<Long>>> ownership = new HashMap<>();

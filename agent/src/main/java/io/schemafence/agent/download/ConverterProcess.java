@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A child JVM that builds SSTables with Cassandra's own code, whose libraries conflict with ours. */
-final class ConverterProcess implements Closeable {
+public final class ConverterProcess implements Closeable {
     private static final String MAIN_CLASS = "io.schemafence.plugin.restore.OfflineConverter";
     private static final List<String> OPENED_PACKAGES = List.of(
             "java.io",
@@ -31,19 +31,23 @@ final class ConverterProcess implements Closeable {
     private final Path socketDirectory = Files.createTempDirectory("schemafence");
     private final Path socketPath = socketDirectory.resolve("converter.sock");
     private final Process process;
+    private final Path homeDirectory;
+    private boolean ready;
 
-    /** Returns when the converter listens. */
-    ConverterProcess(Path homeDirectory) throws IOException {
+    /** Launches the converter from the plugin's and Cassandra's jars under {@code homeDirectory}, without waiting. */
+    public ConverterProcess(Path homeDirectory) throws IOException {
+        this.homeDirectory = homeDirectory;
         process = new ProcessBuilder(buildCommand(homeDirectory, socketPath))
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();
-        if (process.inputReader(StandardCharsets.UTF_8).lines().noneMatch("ready"::equals)) {
-            close();
-            throw new IOException("The SSTable converter in " + homeDirectory + " has not started");
-        }
     }
 
-    StagingClient createClient() {
+    /** Returns when the converter listens. */
+    StagingClient createClient() throws IOException {
+        ready = ready || process.inputReader(StandardCharsets.UTF_8).lines().anyMatch("ready"::equals);
+        if (!ready) {
+            throw new IOException("The SSTable converter in " + homeDirectory + " has not started");
+        }
         return new StagingClient(new PluginClient(socketPath), socketPath);
     }
 

@@ -2,6 +2,7 @@ package io.schemafence.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.agent.download.BackupDownloader;
+import io.schemafence.agent.download.ConverterProcess;
 import io.schemafence.agent.download.DownloadRequest;
 import io.schemafence.agent.download.DownloadResult;
 import io.schemafence.cli.command.ExitCode;
@@ -43,11 +44,12 @@ final class DownloadCommand extends Subcommand {
     @Override
     public Integer call() throws IOException {
         TableSelection tables = selection.toSelection();
-        try (Repository repository = openRepository()) {
+        // The converter starts while this JVM reads the catalog and the schema.
+        try (ConverterProcess converter = new ConverterProcess(Path.of(System.getProperty("schemafence.home")));
+                Repository repository = openRepository()) {
             BackupId id = BackupViews.resolveBackup(repository.getCatalog().read(), backup)
                     .id();
-            BackupDownloader downloader =
-                    new BackupDownloader(repository, Path.of(System.getProperty("schemafence.home")));
+            BackupDownloader downloader = new BackupDownloader(repository, converter);
             DownloadResult result = downloader.downloadBackup(new DownloadRequest(id, outputDirectory, tables, node));
             getOutput().printResult(result, DownloadCommand::renderResult);
             if (!result.droppedTables().isEmpty()) {

@@ -2,6 +2,7 @@ package io.schemafence.protocol.selection;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The tables that an operation applies to. A glob is matched, case-sensitively, against {@code keyspace.table}:
@@ -32,6 +33,15 @@ public record TableSelection(List<String> includes, List<String> excludes) {
         }
         String name = keyspace + "." + table;
         return (includes.isEmpty() || matchesAnyGlob(includes, name)) && !matchesAnyGlob(excludes, name);
+    }
+
+    /** Returns false only if no table of {@code keyspace} can be selected or can match an exclude glob. */
+    public boolean mayMatchKeyspace(String keyspace) {
+        String namePrefix = keyspace + ".";
+        return includes.isEmpty()
+                || Stream.concat(includes.stream(), excludes.stream())
+                        .map(glob -> glob.substring(0, (glob.replace('?', '*') + '*').indexOf('*')))
+                        .anyMatch(globPrefix -> globPrefix.startsWith(namePrefix) || namePrefix.startsWith(globPrefix));
     }
 
     /** Returns the include globs that match none of {@code qualifiedNames}, each a {@code keyspace.table}. */

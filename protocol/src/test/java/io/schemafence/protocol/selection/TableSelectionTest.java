@@ -20,6 +20,24 @@ class TableSelectionTest {
                 .isEqualTo((keyspace + "." + table).matches(expression));
     }
 
+    @Property(seed = "2", tries = 3_000)
+    void noKeyspaceOfAMatchingTableIsRuledOut(
+            @ForAll("globs") String glob, @ForAll("names") String keyspace, @ForAll("names") String table) {
+        TableSelection selection = new TableSelection(List.of(glob), List.of());
+        if (selection.matches(keyspace, table)) {
+            assertThat(selection.mayMatchKeyspace(keyspace)).isTrue();
+            assertThat(new TableSelection(List.of("other.*"), List.of(glob)).mayMatchKeyspace(keyspace))
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void aLiteralPrefixRulesOutOtherKeyspaces() {
+        assertThat(List.of("sho", "shop", "shop2", "team1", "web"))
+                .filteredOn(new TableSelection(List.of("shop.orders", "team?.*"), List.of())::mayMatchKeyspace)
+                .containsExactly("shop", "team1");
+    }
+
     @Test
     void excludeOverridesInclude() {
         TableSelection selection = new TableSelection(List.of("shop.*", "absent.*"), List.of("*.cache"));

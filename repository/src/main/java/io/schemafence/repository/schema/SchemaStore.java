@@ -15,11 +15,14 @@ import io.schemafence.repository.store.CorruptObjectException;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectNotFoundException;
 import io.schemafence.repository.store.ObjectStore;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes schemas at a cost that follows what changed since the base layer. Thread-safe. */
@@ -42,12 +45,30 @@ public final class SchemaStore {
 
     /** Returns the stored schema. Definitions that two results take from the same cached layer are the same objects. */
     public ClusterSchema read(SchemaReference reference) {
+        return combineLayers(reference, this::readLayer);
+    }
+
+    /** Returns the stored schema with only the tables of the keyspaces that pass {@code keyspaceFilter}. Parses no other table. */
+    public ClusterSchema readKeyspaces(SchemaReference reference, Predicate<String> keyspaceFilter) {
+        return combineLayers(reference, layer -> {
+            String key = layer.getDefinitions().getKey();
+            try {
+                return SchemaLayers.parseKeyspaces(
+                        Blobs.decompress(key, Blobs.read(store, layer.getDefinitions())), keyspaceFilter);
+            } catch (IOException e) {
+                throw new CorruptObjectException(key, "it holds an invalid schema layer: " + e.getMessage());
+            }
+        });
+    }
+
+    private static ClusterSchema combineLayers(
+            SchemaReference reference, Function<SchemaLayerReference, SchemaLayer> layerReader) {
         if (reference.getLayersCount() == 0) {
             throw new IllegalArgumentException("reference names no schema layer");
         }
-        ClusterSchema schema = readLayer(reference.getLayers(0)).getSchema();
+        ClusterSchema schema = layerReader.apply(reference.getLayers(0)).getSchema();
         for (int index = 1; index < reference.getLayersCount(); index++) {
-            schema = SchemaLayers.applyDelta(schema, readLayer(reference.getLayers(index)));
+            schema = SchemaLayers.applyDelta(schema, layerReader.apply(reference.getLayers(index)));
         }
         return schema.toBuilder().setEpoch(reference.getEpoch()).build();
     }

@@ -48,6 +48,13 @@ class SchemaStoreTest {
             reference = schemas.write(BackupId.generate(), schema, reference);
             assertThat(new SchemaStore(store).read(reference)).isEqualTo(schema);
             assertThat(reference.getLayersCount()).isBetween(1, 2);
+            assertThat(schemas.readKeyspaces(reference, table.getKeyspace()::equals))
+                    .isEqualTo(schema.toBuilder()
+                            .clearTables()
+                            .addAllTables(tables.values().stream()
+                                    .filter(other -> other.getKeyspace().equals(table.getKeyspace()))
+                                    .toList())
+                            .build());
         }
     }
 
