@@ -11,6 +11,8 @@ import io.schemafence.protocol.format.SavedNode;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.repository.manifest.NodeManifestReader;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.pack.PackReader;
@@ -18,6 +20,7 @@ import io.schemafence.repository.schema.HeaderCheck;
 import io.schemafence.repository.schema.SchemaStore;
 import io.schemafence.repository.store.ObjectStore;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +48,13 @@ public final class BackupReader {
                 .map(this::readNodeSchema)
                 .orElseThrow(
                         () -> new RestoreRefusedException("No node saved a schema in backup " + root.getBackupId()));
+    }
+
+    /** Returns the proven schema without the tables on which a restore of {@code selection} cannot depend. */
+    ClusterSchema readProvenSchema(RootManifest root, TableSelection selection) {
+        Map<String, Boolean> matchesByKeyspace = new HashMap<>(Map.of(SystemKeyspaces.AUTH, true));
+        return schemas.readKeyspaces(
+                root.getSchema(), keyspace -> matchesByKeyspace.computeIfAbsent(keyspace, selection::mayMatchKeyspace));
     }
 
     ClusterSchema readSchemaOfNode(RootManifest root, HostId hostId) {

@@ -114,9 +114,12 @@ final class RestorePreparation {
     }
 
     private RestoreSource readSource() throws InterruptedException {
-        ClusterSchema newest = reader.readNewestSchema(root);
         String choice = request.schemaFrom();
-        if (choice == null || choice.equals(RestoreRequest.NEWEST_SCHEMA)) {
+        if (choice == null) {
+            return new RestoreSource(backup, root, reader.readProvenSchema(root, request.toSelection()));
+        }
+        ClusterSchema newest = reader.readNewestSchema(root);
+        if (choice.equals(RestoreRequest.NEWEST_SCHEMA)) {
             return new RestoreSource(backup, root, newest);
         }
         List<String> keyspaces = newest.getKeyspacesList().stream()

@@ -182,7 +182,7 @@ final class SchemaClient {
     /** Only a new coordinator must catch up: the last one has committed this restore's changes itself. */
     private synchronized SchemaDescription describeOnCmsMember(Collection<String> keyspaces) {
         DescribeSchemaRequest.Builder request =
-                DescribeSchemaRequest.newBuilder().addAllKeyspaces(keyspaces);
+                DescribeSchemaRequest.newBuilder().addAllKeyspaces(keyspaces).setOmitFillingRestoreIds(true);
         StatusRuntimeException failure =
                 Status.UNAVAILABLE.withDescription("No node is a CMS member").asRuntimeException();
         for (int attempt = 0; attempt < endpoints.size(); attempt++) {

@@ -45,7 +45,7 @@ public final class SchemaHandlers {
 
     private static SchemaDescription describeSchema(DescribeSchemaRequest request, SchemaConverter converter) {
         if (!ClusterMetadata.current().isCMSMember()) {
-            return describeFillMarks(ClusterMetadata.current()).build();
+            return describeFillMarks(request, ClusterMetadata.current()).build();
         }
         ClusterMetadata metadata = !request.getCatchUp()
                 ? ClusterMetadata.current()
@@ -53,7 +53,7 @@ public final class SchemaHandlers {
                         .processor()
                         .fetchLogAndWait(
                                 null, Retry.untilElapsed(CATCH_UP_TIMEOUT_NANOS, TCMMetrics.instance.fetchLogRetries));
-        SchemaDescription.Builder description = describeFillMarks(metadata)
+        SchemaDescription.Builder description = describeFillMarks(request, metadata)
                 .setCmsMember(true)
                 .setUserTableCount(metadata.schema.getKeyspaces().stream()
                         .filter(keyspace -> !SchemaConstants.isSystemKeyspace(keyspace.name))
@@ -73,8 +73,12 @@ public final class SchemaHandlers {
         return description.build();
     }
 
-    private static SchemaDescription.Builder describeFillMarks(ClusterMetadata metadata) {
+    private static SchemaDescription.Builder describeFillMarks(
+            DescribeSchemaRequest request, ClusterMetadata metadata) {
         SchemaDescription.Builder description = SchemaDescription.newBuilder();
+        if (request.getOmitFillingRestoreIds()) {
+            return description;
+        }
         for (KeyspaceMetadata keyspace : metadata.schema.getKeyspaces()) {
             keyspace.tables.forEach(table -> FillMark.findRestoreId(table.params.comment)
                     .ifPresent(id -> description.putFillingRestoreIds(keyspace.name + "." + table.name, id)));
