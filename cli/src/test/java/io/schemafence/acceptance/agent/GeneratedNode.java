@@ -23,6 +23,7 @@ import io.schemafence.protocol.plugin.PinnedSstable;
 import io.schemafence.protocol.plugin.PluginMethods;
 import io.schemafence.protocol.plugin.PluginServer;
 import io.schemafence.repository.pack.Extents;
+import io.schemafence.testkit.density.GeneratedSstables;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -30,7 +31,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
@@ -45,15 +45,6 @@ import org.slf4j.LoggerFactory;
 /** Answers the plugin's snapshot calls from generated files, for more files than a real node can hold open here. */
 final class GeneratedNode implements AutoCloseable {
     static final HostId HOST_ID = new HostId(new UUID(7, 7));
-    static final List<String> COMPONENTS = List.of(
-            "CompressionInfo.db",
-            "Data.db",
-            "Digest.crc32",
-            "Filter.db",
-            "Index.db",
-            "Statistics.db",
-            "Summary.db",
-            "TOC.txt");
 
     private static final int SSTABLES_PER_TABLE = 10;
 
@@ -116,7 +107,7 @@ final class GeneratedNode implements AutoCloseable {
     void addSstable(long number, long dataBytes) {
         try {
             Files.createDirectories(getTableDirectory(number));
-            for (String component : COMPONENTS) {
+            for (String component : GeneratedSstables.COMPONENTS) {
                 Files.write(
                         getPath(number, component),
                         ByteBuffer.allocate(component.equals("Statistics.db") ? 4700 : 64)
@@ -141,7 +132,7 @@ final class GeneratedNode implements AutoCloseable {
     }
 
     Path getPath(long number, String component) {
-        return getTableDirectory(number).resolve(getName(number) + "-" + component);
+        return getTableDirectory(number).resolve(GeneratedSstables.getFileName(number, component));
     }
 
     ClusterSchema describeSchema() {
@@ -179,17 +170,13 @@ final class GeneratedNode implements AutoCloseable {
                 .setTableId(getTableId(number).toBytes())
                 .setSstable(PinnedSstable.newBuilder()
                         .setDirectory(getTableDirectory(number).toString())
-                        .setName(getName(number))
-                        .addAllComponents(COMPONENTS))
+                        .setName(GeneratedSstables.getName(number))
+                        .addAllComponents(GeneratedSstables.COMPONENTS))
                 .build();
     }
 
     private Path getTableDirectory(long number) {
         return directory.resolve("table-" + getTableId(number));
-    }
-
-    private static String getName(long number) {
-        return "pa-" + number + "-big";
     }
 
     /** Returns the file's CRC-32. */

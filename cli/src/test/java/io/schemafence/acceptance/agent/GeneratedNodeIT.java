@@ -42,6 +42,7 @@ import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoredObject;
 import io.schemafence.testkit.bench.ProcessUsage;
 import io.schemafence.testkit.cluster.ServiceProcess;
+import io.schemafence.testkit.density.GeneratedSstables;
 import io.schemafence.testkit.process.JvmProfile;
 import io.schemafence.testkit.process.Polling;
 import java.io.IOException;
@@ -131,7 +132,7 @@ class GeneratedNodeIT {
         AtomicLong fileCount = new AtomicLong();
         NodeManifestReader.open(store, restarted)
                 .forEachEntry(tableId -> true, entry -> fileCount.addAndGet(entry.getFilesCount()));
-        assertThat(fileCount).hasValue(SSTABLE_COUNT * GeneratedNode.COMPONENTS.size());
+        assertThat(fileCount).hasValue(SSTABLE_COUNT * GeneratedSstables.COMPONENTS.size());
     }
 
     @Test
@@ -155,7 +156,7 @@ class GeneratedNodeIT {
         StoredFile stored = NodeManifestReader.open(store, manifest)
                 .listEntries(tableId -> true)
                 .get(0)
-                .getFiles(GeneratedNode.COMPONENTS.indexOf("Data.db"));
+                .getFiles(GeneratedSstables.COMPONENTS.indexOf("Data.db"));
         try (InputStream source = Files.newInputStream(node.getPath(LARGE_SSTABLE, "Data.db"))) {
             byte[] expected = new byte[Extents.MAX_LENGTH];
             for (Extent extent : stored.getExtentsList()) {

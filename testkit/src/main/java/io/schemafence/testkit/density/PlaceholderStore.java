@@ -34,7 +34,7 @@ final class PlaceholderStore extends ForwardingObjectStore {
                 numbersByPrefix.subMap(prefix, prefix + Character.MAX_VALUE).entrySet().stream()
                         .flatMap(series -> series.getValue().stream()
                                 .mapToObj(number ->
-                                        new StoredObject(series.getKey() + number, GeneratedNode.PACK_SIZE))));
+                                        new StoredObject(series.getKey() + number, NodeManifestGenerator.PACK_SIZE))));
     }
 
     @Override

@@ -73,7 +73,7 @@ public final class RepositoryBenchmark {
         measureCleanup(
                 "cleanup after the oldest expires",
                 ids.get(0),
-                shape.packCount() / GeneratedNode.LIVE_UPLOAD_COUNT + 1);
+                shape.packCount() / NodeManifestGenerator.LIVE_UPLOAD_COUNT + 1);
         if (includeFullCleanup) {
             measureOperation(
                     "full cleanup",
@@ -110,8 +110,8 @@ public final class RepositoryBenchmark {
                 "read the entries of one table",
                 () -> checkState(
                         readers.get()
-                                .noneMatch(reader -> reader.listEntries(GeneratedNode.getTableId(
-                                                shape.backupCount() % GeneratedNode.TABLE_COUNT)::equals)
+                                .noneMatch(reader -> reader.listEntries(NodeManifestGenerator.getTableId(
+                                                shape.backupCount() % NodeManifestGenerator.TABLE_COUNT)::equals)
                                         .isEmpty()),
                         "a node lacks the table"));
     }

@@ -40,13 +40,13 @@ final class RepositoryGenerator {
                 .limit(shape.nodeCount())
                 .toList();
         List<List<SavedNode>> manifestsByNode = hostIds.parallelStream()
-                .map(hostId -> new GeneratedNode(hostId, shape, ids).writeManifests(store))
+                .map(hostId -> new NodeManifestGenerator(hostId, shape, ids).writeManifests(store))
                 .toList();
 
         Catalog catalog = new Catalog(store, Clock.systemUTC(), Runnable::run);
         BackupParameters parameters =
                 new BackupParameters(TableSelection.ALL, false, Duration.ofHours(1), null, new Epoch(1));
-        long totalBytes = (long) shape.nodeCount() * shape.packCount() * GeneratedNode.PACK_SIZE;
+        long totalBytes = (long) shape.nodeCount() * shape.packCount() * NodeManifestGenerator.PACK_SIZE;
         for (int index = 0; index < ids.size(); index++) {
             BackupId id = ids.get(index);
             catalog.append(
@@ -68,7 +68,7 @@ final class RepositoryGenerator {
                     Coverage.ALL,
                     List.of(),
                     totalBytes,
-                    totalBytes / GeneratedNode.LIVE_UPLOAD_COUNT,
+                    totalBytes / NodeManifestGenerator.LIVE_UPLOAD_COUNT,
                     0);
             long position = catalog.append(ACTOR, new CatalogEvent.BackupCommitted(id, ACTOR, result, null, hostIds))
                     .position();

@@ -9,16 +9,17 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param packCount the packs of one node in one backup, of 16 MiB each
  */
 public record RepositoryShape(int nodeCount, int backupCount, int fileCount, int packCount) {
-    public static final RepositoryShape SMALLEST = new RepositoryShape(1, 10, 1_000, GeneratedNode.LIVE_UPLOAD_COUNT);
+    public static final RepositoryShape SMALLEST =
+            new RepositoryShape(1, 10, 1_000, NodeManifestGenerator.LIVE_UPLOAD_COUNT);
 
     public RepositoryShape {
         checkArgument(nodeCount > 0, "--nodes must be positive, but is %s", nodeCount);
         checkArgument(backupCount >= 10, "--backups must be at least 10, but is %s", backupCount);
         checkArgument(fileCount >= 1_000, "--files must be at least 1000, but is %s", fileCount);
         checkArgument(
-                packCount >= GeneratedNode.LIVE_UPLOAD_COUNT,
+                packCount >= NodeManifestGenerator.LIVE_UPLOAD_COUNT,
                 "--packs must be at least %s, but is %s",
-                GeneratedNode.LIVE_UPLOAD_COUNT,
+                NodeManifestGenerator.LIVE_UPLOAD_COUNT,
                 packCount);
     }
 }

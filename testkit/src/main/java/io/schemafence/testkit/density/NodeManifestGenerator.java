@@ -27,26 +27,17 @@ import java.util.stream.IntStream;
  * The objects of one generated node. Its data is the last 30 of a numbered sequence of uploads, each with one segment
  * and a series of packs. The first backup writes 30 uploads, and each later one replaces the oldest: 3.3% change.
  */
-final class GeneratedNode {
+final class NodeManifestGenerator {
     static final int LIVE_UPLOAD_COUNT = 30;
     static final int PACK_SIZE = 16 << 20;
     static final int TABLE_COUNT = 9_000;
-    private static final List<String> COMPONENTS = List.of(
-            "CompressionInfo.db",
-            "Data.db",
-            "Digest.crc32",
-            "Filter.db",
-            "Index.db",
-            "Statistics.db",
-            "Summary.db",
-            "TOC.txt");
 
     private final HostId hostId;
     private final RepositoryShape shape;
     private final List<BackupId> backupIds;
     private final int packsPerUpload;
 
-    GeneratedNode(HostId hostId, RepositoryShape shape, List<BackupId> backupIds) {
+    NodeManifestGenerator(HostId hostId, RepositoryShape shape, List<BackupId> backupIds) {
         this.hostId = hostId;
         this.shape = shape;
         this.backupIds = backupIds;
@@ -97,11 +88,11 @@ final class GeneratedNode {
             return BlobReference.newBuilder().setKey(keyPrefix + 0).build();
         }
         SegmentWriter writer = new SegmentWriter(keyPrefix + 0);
-        int entryCount = shape.fileCount() / COMPONENTS.size() / LIVE_UPLOAD_COUNT;
+        int entryCount = shape.fileCount() / GeneratedSstables.COMPONENTS.size() / LIVE_UPLOAD_COUNT;
         for (long index = 0; index < entryCount; index++) {
             writer.addEntry(createEntry(
                     getTableId((int) ((index * TABLE_COUNT / entryCount + upload) % TABLE_COUNT)),
-                    "oa-" + (index + (long) upload * entryCount) + "-big",
+                    index + (long) upload * entryCount,
                     getKeyPrefix(upload, "pack") + (index * packsPerUpload / entryCount)));
         }
         SegmentWriter.EncodedSegment segment = writer.encode();
@@ -110,20 +101,20 @@ final class GeneratedNode {
     }
 
     /** Hashes and fingerprints are constant, so a segment parses like a real one but takes little disk space. */
-    private static DataEntry createEntry(TableId tableId, String name, String packKey) {
+    private static DataEntry createEntry(TableId tableId, long number, String packKey) {
         Extent extent = Extent.newBuilder()
                 .setBlob(BlobReference.newBuilder()
                         .setKey(packKey)
-                        .setLength(PACK_SIZE / COMPONENTS.size())
+                        .setLength(PACK_SIZE / GeneratedSstables.COMPONENTS.size())
                         .setSha256(ByteString.copyFrom(new byte[32])))
                 .build();
         ByteString fingerprint = ByteString.copyFrom(new byte[16]);
         DataEntry.Builder entry = DataEntry.newBuilder()
                 .setTableId(tableId.toBytes())
                 .setKind(DataEntry.Kind.SSTABLE)
-                .setName(name);
-        COMPONENTS.forEach(component -> entry.addFiles(StoredFile.newBuilder()
-                .setName(name + "-" + component)
+                .setName(GeneratedSstables.getName(number));
+        GeneratedSstables.COMPONENTS.forEach(component -> entry.addFiles(StoredFile.newBuilder()
+                .setName(GeneratedSstables.getFileName(number, component))
                 .setSize(extent.getBlob().getLength())
                 .setFingerprint(fingerprint)
                 .addExtents(extent)));
