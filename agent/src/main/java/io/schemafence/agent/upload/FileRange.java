@@ -10,6 +10,8 @@ import io.schemafence.repository.pack.Extents;
 
 /** The part of a source file that becomes one extent. */
 record FileRange(PendingEntry entry, int fileIndex, long offset, int length) {
+    private static final int MIN_RESUMABLE_IMAGE_BYTES = 4096;
+
     /**
      * Returns the range that starts at {@code offset}. An SSTable component is cut into ranges of 16 MiB, each of which
      * fills a pack, and its remainder into ranges of 1 MiB. A memtable image is cut into ranges of 1 MiB throughout,
@@ -43,6 +45,12 @@ record FileRange(PendingEntry entry, int fileIndex, long offset, int length) {
 
     void addToEntry(String packKey, Extent extent) {
         entry.addExtent(fileIndex, offset, Extents.withKey(extent, packKey));
+    }
+
+    /** An index entry would add over 1% to a smaller image, so an interrupted upload sends such an image again. */
+    boolean isResumable() {
+        return length >= MIN_RESUMABLE_IMAGE_BYTES
+                || entry.getSource().description().getKind() == DataEntry.Kind.SSTABLE;
     }
 
     boolean fillsPack() {

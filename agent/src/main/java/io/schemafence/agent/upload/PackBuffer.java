@@ -46,7 +46,9 @@ final class PackBuffer {
         Extent placed = extent.toBuilder()
                 .setBlob(extent.getBlob().toBuilder().setOffset(extentOffset))
                 .build();
-        serializedIndex.writeBytes(range.serializeIndexEntry(placed));
+        if (range.isResumable()) {
+            serializedIndex.writeBytes(range.serializeIndexEntry(placed));
+        }
         range.addToEntry(key, placed);
         PendingEntry entry = range.entry();
         entry.getPin().addReference();
