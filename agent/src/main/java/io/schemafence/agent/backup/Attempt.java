@@ -60,7 +60,8 @@ final class Attempt {
                 request.getResumableBackupIdsList().stream()
                         .map(BackupId::parse)
                         .toList(),
-                Set.copyOf(request.getDamagedKeysList()));
+                Set.copyOf(request.getDamagedKeysList()),
+                Duration.ofMillis(request.getRetentionMillis()));
     }
 
     void start() {

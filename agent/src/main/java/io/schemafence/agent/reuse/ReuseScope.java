@@ -3,7 +3,9 @@ package io.schemafence.agent.reuse;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.repository.manifest.NumberedKey;
 import io.schemafence.repository.store.ObjectKeys;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -15,16 +17,27 @@ import java.util.stream.Stream;
  * @param baseManifests the node's manifests in the pinned backups, newest first
  * @param resumableBackups the backups whose partial uploads are pinned
  * @param damagedKeys objects that must not be referenced although they may exist
+ * @param retention about how long a backup is retained
  */
 public record ReuseScope(
         HostId hostId,
         BackupId backupId,
         List<BlobReference> baseManifests,
         List<BackupId> resumableBackups,
-        Set<String> damagedKeys) {
+        Set<String> damagedKeys,
+        Duration retention) {
     /** Returns the prefix of the backup's own objects. */
     public String getOwnPrefix() {
         return ObjectKeys.getNodePrefix(hostId, backupId);
+    }
+
+    /** Returns the time from the backup that wrote the node's {@code object} until this one. */
+    public Duration computeAge(NumberedKey object) {
+        String writerId = object.prefix()
+                .substring(
+                        ObjectKeys.getNodePrefix(hostId).length(),
+                        object.prefix().lastIndexOf('/'));
+        return Duration.between(BackupId.parse(writerId).parseTime(), backupId.parseTime());
     }
 
     /** Returns the prefixes under which every pack may be referenced. */

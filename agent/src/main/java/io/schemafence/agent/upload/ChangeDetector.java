@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.schemafence.agent.reuse.EntrySummary;
 import io.schemafence.agent.reuse.ReuseIndex;
+import io.schemafence.agent.reuse.ReuseScope;
 import io.schemafence.agent.reuse.Segment;
 import io.schemafence.agent.reuse.StoredEntry;
 import io.schemafence.agent.source.Fingerprint;
@@ -45,15 +46,13 @@ final class ChangeDetector {
         this.knownHandles = knownHandles;
     }
 
-    /** A pack is recent if its key sorts after {@code recentPrefix}. */
-    ChangeSet detectChanges(String recentPrefix) throws IOException {
+    ChangeSet detectChanges(ReuseScope scope) throws IOException {
         for (List<Long> batch : Lists.partition(matchKnownHandles(), DESCRIBE_BATCH_SIZE)) {
             snapshot.describeEntries(batch).forEach(this::matchEntry);
         }
         long newBytes = changedBytes;
         markChanged(reuseIndex.getVanishedPacks());
-        Set<NumberedKey> sparsePacks =
-                RepackPolicy.selectPacks(measurePacks(), pack -> pack.prefix().compareTo(recentPrefix) >= 0);
+        Set<NumberedKey> sparsePacks = RepackPolicy.selectPacks(measurePacks(), scope::computeAge, scope.retention());
         markChanged(sparsePacks);
 
         snapshot.releaseEntries(List.copyOf(storedEntries.keySet()));

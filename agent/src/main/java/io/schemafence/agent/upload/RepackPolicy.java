@@ -1,10 +1,11 @@
 package io.schemafence.agent.upload;
 
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.Function;
 
 /** Decides which sparse packs and segments a backup stops referencing, so that cleanup can delete them later. */
 final class RepackPolicy {
@@ -19,9 +20,6 @@ final class RepackPolicy {
 
     private static final double MAX_LIVE_FRACTION = 0.8;
 
-    /** The rest of a recent pack is often compacted away soon, and retained backups keep the whole pack anyway. */
-    private static final double MAX_RECENT_LIVE_FRACTION = 0.5;
-
     private static final long MIN_PACK_BUDGET_BYTES = 64 << 20;
     private static final double PACK_BUDGET_RATIO = 0.003;
     private static final long SEGMENT_BUDGET_BYTES = 16 << 20;
@@ -35,8 +33,13 @@ final class RepackPolicy {
         }
     }
 
-    /** Selects the sparsest packs. One backup repacks at most 0.3% of the node's bytes, or 64 MiB if that is more. */
-    static <T> Set<T> selectPacks(List<Occupancy<T>> packs, Predicate<T> isRecent) {
+    /**
+     * Selects the sparsest packs. One backup repacks at most 0.3% of the node's bytes, or 64 MiB if that is more.
+     *
+     * <p>Repacking stores a pack's live bytes twice for {@code retention}, and compaction may delete them sooner. So a
+     * pack is selected only once keeping its dead bytes, throughout its age, has cost as much (journal/packs.md).
+     */
+    static <T> Set<T> selectPacks(List<Occupancy<T>> packs, Function<T, Duration> getAge, Duration retention) {
         long liveBytes = packs.stream().mapToLong(Occupancy::liveBytes).sum();
         long wasteBytes = packs.stream().mapToLong(Occupancy::size).sum() - liveBytes;
         long budgetBytes = Math.max(MIN_PACK_BUDGET_BYTES, (long) (PACK_BUDGET_RATIO * (double) liveBytes));
@@ -46,7 +49,9 @@ final class RepackPolicy {
             if (wasteBytes <= maxWasteBytes || pack.liveBytes() > budgetBytes) {
                 break;
             }
-            if (pack.getLiveFraction() >= MAX_RECENT_LIVE_FRACTION && isRecent.test(pack.object())) {
+            double keepingCost = (double) (pack.size() - pack.liveBytes())
+                    * getAge.apply(pack.object()).toMillis();
+            if (keepingCost < (double) pack.liveBytes() * retention.toMillis()) {
                 continue;
             }
             selected.add(pack.object());

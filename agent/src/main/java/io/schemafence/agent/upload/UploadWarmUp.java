@@ -1,5 +1,6 @@
 package io.schemafence.agent.upload;
 
+import java.time.Duration;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -59,7 +60,7 @@ public final class UploadWarmUp {
             HostId hostId = new HostId(UUID.randomUUID());
             List<BlobReference> baseManifests = List.of();
             for (int run = 1; run <= RUN_COUNT; run++) {
-                ReuseScope scope = new ReuseScope(hostId, BackupId.generate(), baseManifests, List.of(), Set.of());
+                ReuseScope scope = new ReuseScope(hostId, BackupId.generate(), baseManifests, List.of(), Set.of(), Duration.ZERO);
                 UploadResult result = uploader.uploadSnapshot(
                         scope,
                         uploader.loadReuseIndex(scope),

@@ -8,28 +8,21 @@ import io.schemafence.agent.reuse.ReuseScope;
 import io.schemafence.agent.reuse.SegmentCache;
 import io.schemafence.agent.source.Fingerprint;
 import io.schemafence.agent.source.SnapshotSource;
-import io.schemafence.protocol.id.BackupId;
 import io.schemafence.repository.manifest.ObjectListing;
-import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingDeque;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 
 /** Stores snapshots of one node incrementally, within fixed buffers. Thread-safe. */
 public final class Uploader {
     /** The number of concurrent requests for large files. Each worker has 2 MiB of direct buffers. */
     private static final int WORKER_COUNT = 8;
-
-    private static final Duration RECENT_PACK_AGE = Duration.ofDays(1);
 
     private final UploadResources resources;
     private String handleScope = "";
@@ -80,11 +73,8 @@ public final class Uploader {
                 .set(listing.streamKeys(scope.getOwnPrefix())
                         .mapToLong(listing::getSize)
                         .sum());
-        // Backup IDs sort by time. A wrong clock only makes repacking early or late.
-        String recentPrefix = ObjectKeys.getNodePrefix(
-                scope.hostId(), BackupId.generate(Instant.now().minus(RECENT_PACK_AGE), ThreadLocalRandom.current()));
-        ChangeSet changes =
-                new ChangeDetector(snapshot, reuseIndex, retainKnownHandles(snapshot)).detectChanges(recentPrefix);
+
+        ChangeSet changes = new ChangeDetector(snapshot, reuseIndex, retainKnownHandles(snapshot)).detectChanges(scope);
         counters.newBytes().set(changes.newBytes());
         counters.pendingBytes().set(changes.changedBytes());
         counters.totalBytes()

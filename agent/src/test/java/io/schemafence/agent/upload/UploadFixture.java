@@ -100,8 +100,8 @@ final class UploadFixture implements AutoCloseable {
 
     @CanIgnoreReturnValue
     Backup backUp(SnapshotSource snapshot) throws Exception {
-        ReuseScope scope =
-                new ReuseScope(hostId, BackupId.generate(), baseManifests, List.copyOf(failedBackups), Set.of());
+        ReuseScope scope = new ReuseScope(
+                hostId, BackupId.generate(), baseManifests, List.copyOf(failedBackups), Set.of(), Duration.ZERO);
         writablePrefix = scope.getOwnPrefix();
         failedBackups.add(scope.backupId());
         Throttle throttle = new Throttle();

@@ -18,6 +18,7 @@ import io.schemafence.repository.catalog.ReuseSources;
 import io.schemafence.repository.store.CorruptObjectException;
 import io.schemafence.repository.store.ObjectNotFoundException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -39,6 +40,7 @@ final class BackupContext {
     final EventLoop loop;
     private final CatalogState state;
     private final Duration remainingTime;
+    private final Duration retention;
     private final Map<BackupId, Map<ByteString, BlobReference>> pinnedNodeManifests = new HashMap<>();
     private final List<SchemaReference> pinnedSchemas = new ArrayList<>();
 
@@ -53,6 +55,8 @@ final class BackupContext {
         this.id = id;
         this.state = state;
         this.remainingTime = remainingTime;
+        retention = estimateRetention(
+                state.listBackups(), state.getBackup(id).start().time());
         parameters = state.getBackup(id).parameters();
         loop = new EventLoop(dependencies.taskQueues().get());
         state.getPinnedBackups(id).forEach(this::readPinnedBackup);
@@ -115,7 +119,19 @@ final class BackupContext {
                 .setTimeoutMillis(
                         Math.max(1, remainingTime.minus(loop.getTime()).toMillis()))
                 .setMaxBytesPerSecond(getRateLimit())
+                .setRetentionMillis(retention.toMillis())
                 .build();
+    }
+
+    /** Returns twice the median age of {@code backups}, which a few held or yearly ones do not change. */
+    private static Duration estimateRetention(List<BackupEntry> backups, Instant now) {
+        return backups.stream()
+                .map(backup -> Duration.between(backup.start().time(), now).abs())
+                .sorted()
+                .skip(backups.size() / 2)
+                .findFirst()
+                .orElse(Duration.ZERO)
+                .multipliedBy(2);
     }
 
     private void readPinnedBackup(BackupEntry pinned) {

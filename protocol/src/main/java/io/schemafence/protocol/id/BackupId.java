@@ -25,6 +25,11 @@ public record BackupId(String value) implements OperationId, Comparable<BackupId
         return new BackupId(IdText.generateTimestamped(time, random));
     }
 
+    /** Returns the second in which a manager generated this ID, by its own clock. Use it only for estimates. */
+    public Instant parseTime() {
+        return IdText.parseTime(value);
+    }
+
     @Override
     public int compareTo(BackupId other) {
         return value.compareTo(other.value);

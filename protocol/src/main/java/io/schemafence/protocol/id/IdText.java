@@ -21,6 +21,10 @@ final class IdText {
         return TIMESTAMP.format(time) + "-" + HexFormat.of().toHexDigits(random.nextLong(), 6);
     }
 
+    static Instant parseTime(String timestampedId) {
+        return TIMESTAMP.parse(timestampedId.substring(0, timestampedId.indexOf('-')), Instant::from);
+    }
+
     static void requireMatch(Pattern pattern, String value, String expectedForm) {
         if (!pattern.matcher(value).matches()) {
             throw new IllegalArgumentException("'" + value + "' is not " + expectedForm);
