@@ -4,7 +4,6 @@ import io.schemafence.agent.rate.Throttle;
 import io.schemafence.agent.reuse.ReuseScope;
 import io.schemafence.agent.source.SourceEntry;
 import io.schemafence.agent.source.SourceFile;
-import io.schemafence.agent.source.SourceReader;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.Extent;
 import io.schemafence.protocol.format.TableFinding;
@@ -97,11 +96,20 @@ final class EntryUploader {
 
     private void dispatchRange(FileRange range) throws IOException, InterruptedException {
         range.entry().startRead();
-        batch.add(range);
-        batchBytes += range.length();
-        if (batchBytes >= SourceReader.MAX_READ_BYTES || batch.size() >= MAX_BATCH_RANGES) {
+        if (range.fillsPack()) {
+            // The previous entry would otherwise stay pinned throughout this file.
+            submitBatch();
+            workers.submitTask(reader -> {
+                packWriter.writeDedicatedPack(range, reader);
+                finishRead(range.entry());
+            });
+            return;
+        }
+        if (batchBytes + range.length() > ExtentEncoder.MAX_BATCH_BYTES || batch.size() == MAX_BATCH_RANGES) {
             submitBatch();
         }
+        batch.add(range);
+        batchBytes += range.length();
     }
 
     private void submitBatch() throws IOException, InterruptedException {
@@ -111,9 +119,9 @@ final class EntryUploader {
         List<FileRange> ranges = List.copyOf(batch);
         batch.clear();
         batchBytes = 0;
-        workers.submitTask(encoder -> {
+        workers.submitTask(reader -> {
+            packWriter.appendToSharedPack(ranges, reader);
             for (FileRange range : ranges) {
-                packWriter.writeRange(range, encoder);
                 finishRead(range.entry());
             }
         });

@@ -2,14 +2,13 @@ package io.schemafence.agent.upload;
 
 import com.google.common.base.Stopwatch;
 import io.schemafence.agent.rate.Throttle;
+import io.schemafence.agent.source.SourceReader;
 import io.schemafence.protocol.format.Extent;
 import io.schemafence.repository.pack.Blobs;
 import io.schemafence.repository.pack.Extents;
 import io.schemafence.repository.store.ObjectContent;
 import io.schemafence.repository.store.StoreException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
@@ -50,14 +49,29 @@ final class PackWriter {
         this.storedListener = storedListener;
     }
 
-    /** Adds the extent of {@code range} to its entry, unless the file changed. It is stored by {@link #flush} at the latest. */
-    void writeRange(FileRange range, ExtentEncoder encoder) throws IOException, InterruptedException {
-        if (!range.fillsPack()) {
-            appendToSharedPack(range, encoder);
-        } else if (throttle.isSlow()) {
-            bufferDedicatedPack(range, encoder);
+    /** Adds the extent of each range to its entry, unless the file changed. They are stored by {@link #flush} at the latest. */
+    void appendToSharedPack(List<FileRange> ranges, SourceReader reader) throws IOException, InterruptedException {
+        Optional<FullPack> full;
+        ExtentEncoder encoder = resources.encoders().take();
+        try {
+            full = appendExtents(encoder.encodeBatch(ranges, reader, throttle));
+        } finally {
+            resources.encoders().addFirst(encoder);
+        }
+        if (full.isPresent()) {
+            try (PagePool.Reservation reservation = full.get().reservation()) {
+                storePack(full.get().pack());
+            }
+        }
+        ranges.forEach(range -> counters.pendingBytes().addAndGet(-range.length()));
+    }
+
+    /** Stores a range that fills a pack and adds the extent to its entry, unless the file changed. */
+    void writeDedicatedPack(FileRange range, SourceReader reader) throws IOException, InterruptedException {
+        if (throttle.isSlow()) {
+            bufferDedicatedPack(range, reader);
         } else {
-            streamDedicatedPack(range, encoder);
+            streamDedicatedPack(range, reader);
         }
         counters.pendingBytes().addAndGet(-range.length());
     }
@@ -70,10 +84,10 @@ final class PackWriter {
         }
     }
 
-    private void streamDedicatedPack(FileRange range, ExtentEncoder encoder) throws IOException, InterruptedException {
+    private void streamDedicatedPack(FileRange range, SourceReader reader) throws IOException, InterruptedException {
         throttle.acquireRead(range.length());
         String key = keys.createKey();
-        try (StreamedPack pack = new StreamedPack(range, encoder.getReader())) {
+        try (StreamedPack pack = new StreamedPack(range, reader)) {
             putPack(key, pack);
             resources
                     .reuseIndexLoader()
@@ -89,14 +103,17 @@ final class PackWriter {
     }
 
     /** A request that waited for a slow read would time out, or be hedged. */
-    private void bufferDedicatedPack(FileRange range, ExtentEncoder encoder) throws IOException, InterruptedException {
+    private void bufferDedicatedPack(FileRange range, SourceReader reader) throws IOException, InterruptedException {
         try (PagePool.Reservation reservation = resources.pagePool().reservePack()) {
             PackBuffer pack = new PackBuffer(keys.createKey(), resources.pagePool());
             Optional<Extent> extent;
             // Workers that shared a low rate would finish their packs together and send them in one burst.
             sequentialRead.acquire();
             try {
-                extent = encoder.encodeRange(range, throttle, pack::appendBytes);
+                extent = ExtentEncoder.encodeRange(range, reader, throttle, block -> {
+                    pack.appendBytes(block.duplicate());
+                    return block;
+                });
             } finally {
                 sequentialRead.release();
             }
@@ -107,27 +124,20 @@ final class PackWriter {
         }
     }
 
-    private void appendToSharedPack(FileRange range, ExtentEncoder encoder) throws IOException, InterruptedException {
-        List<ByteBuffer> storedBytes = new ArrayList<>(1);
-        Optional<Extent> extent = encoder.encodeRange(range, throttle, storedBytes::add);
-        Optional<FullPack> full =
-                extent.isPresent() ? appendExtent(range, extent.get(), storedBytes.get(0)) : Optional.empty();
-        if (full.isPresent()) {
-            try (PagePool.Reservation reservation = full.get().reservation()) {
-                storePack(full.get().pack());
-            }
-        }
-    }
-
     /** Waits for the reservation with the lock held, so that no worker starts another pack meanwhile. */
-    private synchronized Optional<FullPack> appendExtent(FileRange range, Extent extent, ByteBuffer storedBytes)
+    private synchronized Optional<FullPack> appendExtents(List<ExtentEncoder.EncodedRange> batch)
             throws InterruptedException {
+        if (batch.isEmpty()) {
+            return Optional.empty();
+        }
         if (sharedPack == null) {
             sharedPack = new PackBuffer(keys.createKey(), resources.pagePool());
             sharedPackCount++;
         }
-        sharedPack.appendBytes(storedBytes);
-        sharedPack.finishExtent(range, extent);
+        for (ExtentEncoder.EncodedRange encoded : batch) {
+            sharedPack.appendBytes(encoded.storedBytes());
+            sharedPack.finishExtent(encoded.range(), encoded.extent());
+        }
         int targetLength = sharedPackCount <= EARLY_PACK_COUNT ? EARLY_PACK_BYTES : Extents.MAX_LENGTH;
         if (sharedPack.getLength() < targetLength && sharedPack.getPins().size() < MAX_EXTENT_COUNT) {
             return Optional.empty();

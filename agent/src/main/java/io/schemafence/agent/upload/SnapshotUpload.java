@@ -63,12 +63,12 @@ final class SnapshotUpload implements EntryUploader.Listener {
     }
 
     UploadResult uploadChanges(Throttle throttle) throws IOException, InterruptedException {
-        try (WorkerGroup workers = new WorkerGroup(resources.encoders())) {
+        try (WorkerGroup workers = new WorkerGroup(resources.readers())) {
             EntryUploader uploader = new EntryUploader(resources, scope, workers, throttle, counters, this);
             readChangedEntries(uploader);
             // The last pack and the segments are stored concurrently: only the node manifest must come after them.
-            workers.submitTask(encoder -> uploader.flushPacks());
-            workers.submitTask(encoder -> newEntries.flush());
+            workers.submitTask(reader -> uploader.flushPacks());
+            workers.submitTask(reader -> newEntries.flush());
             List<StoredEntry> entries = new ArrayList<>(SegmentMerger.mergeSegments(
                     changes.unchanged(),
                     reuseIndex.getListing(),

@@ -2,6 +2,7 @@ package io.schemafence.agent.upload;
 
 import io.schemafence.agent.reuse.ReuseIndexLoader;
 import io.schemafence.agent.reuse.SegmentCache;
+import io.schemafence.agent.source.SourceReader;
 import io.schemafence.repository.store.ObjectStore;
 import java.util.concurrent.BlockingDeque;
 
@@ -12,4 +13,5 @@ record UploadResources(
         ReuseIndexLoader reuseIndexLoader,
         PagePool pagePool,
         ChecksumFailures checksumFailures,
+        BlockingDeque<SourceReader> readers,
         BlockingDeque<ExtentEncoder> encoders) {}

@@ -1,6 +1,5 @@
 package io.schemafence.agent.upload;
 
-import java.time.Duration;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -22,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -60,7 +60,8 @@ public final class UploadWarmUp {
             HostId hostId = new HostId(UUID.randomUUID());
             List<BlobReference> baseManifests = List.of();
             for (int run = 1; run <= RUN_COUNT; run++) {
-                ReuseScope scope = new ReuseScope(hostId, BackupId.generate(), baseManifests, List.of(), Set.of(), Duration.ZERO);
+                ReuseScope scope =
+                        new ReuseScope(hostId, BackupId.generate(), baseManifests, List.of(), Set.of(), Duration.ZERO);
                 UploadResult result = uploader.uploadSnapshot(
                         scope,
                         uploader.loadReuseIndex(scope),

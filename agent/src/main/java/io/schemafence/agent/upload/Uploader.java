@@ -8,6 +8,7 @@ import io.schemafence.agent.reuse.ReuseScope;
 import io.schemafence.agent.reuse.SegmentCache;
 import io.schemafence.agent.source.Fingerprint;
 import io.schemafence.agent.source.SnapshotSource;
+import io.schemafence.agent.source.SourceReader;
 import io.schemafence.repository.manifest.ObjectListing;
 import io.schemafence.repository.store.ObjectStore;
 import java.io.IOException;
@@ -21,8 +22,11 @@ import java.util.stream.Stream;
 
 /** Stores snapshots of one node incrementally, within fixed buffers. Thread-safe. */
 public final class Uploader {
-    /** The number of concurrent requests for large files. Each worker has 2 MiB of direct buffers. */
-    private static final int WORKER_COUNT = 8;
+    /** The number of concurrent requests for large files. Each worker has a direct buffer of 1 MiB. */
+    private static final int WORKER_COUNT = 16;
+
+    /** The number of workers that read small files at one time. Each needs 2 MiB more. */
+    private static final int ENCODER_COUNT = 6;
 
     private final UploadResources resources;
     private String handleScope = "";
@@ -35,20 +39,28 @@ public final class Uploader {
                 cacheDirectory,
                 executor,
                 new LinkedBlockingDeque<>(
-                        Stream.generate(ExtentEncoder::new).limit(WORKER_COUNT).toList()));
+                        Stream.generate(SourceReader::new).limit(WORKER_COUNT).toList()),
+                new LinkedBlockingDeque<>(
+                        Stream.generate(ExtentEncoder::new).limit(ENCODER_COUNT).toList()));
     }
 
-    private Uploader(ObjectStore store, Path cacheDirectory, Executor executor, BlockingDeque<ExtentEncoder> encoders) {
+    private Uploader(
+            ObjectStore store,
+            Path cacheDirectory,
+            Executor executor,
+            BlockingDeque<SourceReader> readers,
+            BlockingDeque<ExtentEncoder> encoders) {
         SegmentCache segmentCache = new SegmentCache(store, new LocalCache(cacheDirectory.resolve("segments")));
         ReuseIndexLoader loader = new ReuseIndexLoader(
                 store, segmentCache, new LocalCache(cacheDirectory.resolve("pack-indexes")), executor);
 
-        resources = new UploadResources(store, segmentCache, loader, new PagePool(), new ChecksumFailures(), encoders);
+        resources = new UploadResources(
+                store, segmentCache, loader, new PagePool(), new ChecksumFailures(), readers, encoders);
     }
 
     /** Returns an uploader that shares only the workers' buffers with this one. */
     Uploader withStore(ObjectStore store, Path cacheDirectory, Executor executor) {
-        return new Uploader(store, cacheDirectory, executor, resources.encoders());
+        return new Uploader(store, cacheDirectory, executor, resources.readers(), resources.encoders());
     }
 
     /** Reads what the repository holds. This needs no snapshot, so it can run while one is taken. */

@@ -2,6 +2,7 @@ package io.schemafence.agent.upload;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.schemafence.agent.source.SourceReader;
 import java.io.IOException;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.ExecutorService;
@@ -10,11 +11,11 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
- * Runs the tasks of one upload. Each task holds one of the agent's encoders, whose number therefore bounds the memory of
+ * Runs the tasks of one upload. Each task holds one of the agent's readers, whose number therefore bounds the memory of
  * all uploads together. Only the thread that created the group may call it.
  */
 final class WorkerGroup implements AutoCloseable {
-    private final BlockingDeque<ExtentEncoder> encoders;
+    private final BlockingDeque<SourceReader> readers;
     private final ExecutorService threads = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
             .setNameFormat("upload-%d")
             .setDaemon(true)
@@ -24,26 +25,26 @@ final class WorkerGroup implements AutoCloseable {
     private int startedTaskCount;
 
     interface Task {
-        void run(ExtentEncoder encoder) throws IOException, InterruptedException;
+        void run(SourceReader reader) throws IOException, InterruptedException;
     }
 
-    WorkerGroup(BlockingDeque<ExtentEncoder> encoders) {
-        this.encoders = encoders;
+    WorkerGroup(BlockingDeque<SourceReader> readers) {
+        this.readers = readers;
     }
 
-    /** Blocks until an encoder is free. Throws the failure of an earlier task. */
+    /** Blocks until a reader is free. Throws the failure of an earlier task. */
     void submitTask(Task task) throws IOException, InterruptedException {
         throwIfFailed();
-        ExtentEncoder encoder = encoders.take();
+        SourceReader reader = readers.take();
         startedTaskCount++;
         threads.execute(() -> {
             try {
-                task.run(encoder);
+                task.run(reader);
             } catch (Throwable e) {
                 firstFailure.compareAndSet(null, e);
             } finally {
-                // An encoder allocates its buffers at its first use, so the most recent one is preferred.
-                encoders.addFirst(encoder);
+                // A reader allocates its buffer at its first use, so the most recent one is preferred.
+                readers.addFirst(reader);
                 finishedTasks.release();
             }
         });

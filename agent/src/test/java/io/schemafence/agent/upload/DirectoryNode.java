@@ -145,7 +145,7 @@ final class DirectoryNode {
                 String name = requireNonNull(pinnedNames.get(handle), "the entry was released");
                 DataEntry description = DataEntry.newBuilder()
                         .setTableId(getTableId(name).toBytes())
-                        .setKind(DataEntry.Kind.SSTABLE)
+                        .setKind(name.startsWith("memtable") ? DataEntry.Kind.MEMTABLE_IMAGE : DataEntry.Kind.SSTABLE)
                         .setName(name)
                         .build();
                 List<SourceFile> files = new ArrayList<>();

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class UploaderTest {
@@ -109,6 +110,21 @@ class UploaderTest {
 
         assertThat(backup.readBytes()).isEqualTo(backup.manifest().getTotalBytes() - 32 * MIB);
         fixture.cleanUp(backup);
+        fixture.assertRestoresNode(backup);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, 1000", "5000, 0"})
+    void resumesOnlyALargerImage(int imageBytes, long expectedReadBytes) throws Exception {
+        node.writeComponent("memtable", "image", new byte[imageBytes]);
+        // The pack and the segment are stored, but not the manifest.
+        fixture.failAfterPuts(2);
+        assertThatThrownBy(fixture::backUp).hasMessage("injected outage");
+        fixture.restartAgent(true);
+
+        Backup backup = fixture.backUp();
+
+        assertThat(backup.readBytes()).isEqualTo(expectedReadBytes);
         fixture.assertRestoresNode(backup);
     }
 
