@@ -24,7 +24,7 @@ class BenchmarkIT {
                         Installation.getCurrent().buildCliCommand(List.of(), arguments), Map.of(), Polling.TIMEOUT)
                 .requireSuccess();
 
-        assertThat(result.stdout()).contains("checked rows: median 2500.000 (2000.000 to 3000.000, n=2)");
+        assertThat(result.stdout()).contains("checked rows: median 3000.000 (2000.000 to 4000.000, n=3)");
         assertThat(result.stdout().lines()).last().asString().startsWith("incremental backup s: median");
         assertThat(directory).isEmptyDirectory();
     }
