@@ -183,9 +183,7 @@ final class Attempt {
             Throttle throttle = context.governor().getThrottle();
             Duration initialWaitTime = throttle.getWaitTime();
             UploadResult result = uploadSnapshot(snapshot.pinned(), loadedIndex);
-            if (request.getIncludesCount() + request.getExcludesCount() == 0) {
-                context.previousSnapshotAge().set(age);
-            }
+
             uploaded.complete(result);
             LOG.info(
                     "Backup {}: pinned {} entries after {} ms, listed the repository after {} ms, uploaded {} and repacked {} bytes after {} ms"
@@ -206,10 +204,9 @@ final class Attempt {
 
     private UploadResult uploadSnapshot(PinnedSnapshot snapshot, ReuseIndex reuseIndex)
             throws IOException, InterruptedException {
-        Optional<Duration> interval = Optional.ofNullable(
-                        context.previousSnapshotAge().get())
-                .filter(previous -> !scope.baseManifests().isEmpty())
-                .map(Stopwatch::elapsed);
+        Optional<Duration> interval = Optional.of(request.getBackupIntervalMillis())
+                .filter(millis -> millis > 0)
+                .map(Duration::ofMillis);
         DoubleSupplier requiredRate = () -> Math.max(
                 RequiredRate.computeForDeadline(counters.pendingBytes().get(), getRemainingTime()),
                 interval.map(elapsed -> RequiredRate.computeForProduction(

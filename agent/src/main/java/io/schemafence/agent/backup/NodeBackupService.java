@@ -49,7 +49,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -91,13 +90,7 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
         MeteredObjectStore meteredStore = new MeteredObjectStore(store);
         uploader = new Uploader(meteredStore, cacheDirectory, executor);
         attempts = new AttemptRegistry(
-                new AttemptContext(
-                        snapshots,
-                        uploader,
-                        governor,
-                        executor,
-                        new AtomicReference<>(),
-                        meteredStore::getRequestCount),
+                new AttemptContext(snapshots, uploader, governor, executor, meteredStore::getRequestCount),
                 Ticker.systemTicker());
         finisher = new AttemptFinisher(meteredStore, snapshots);
         scheduleTask(attempts::superviseAttempts, SUPERVISION_INTERVAL);

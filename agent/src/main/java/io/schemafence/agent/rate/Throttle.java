@@ -22,7 +22,10 @@ public final class Throttle {
     /** Sending must keep up with reading, but a higher ratio makes bursts that saturate a link below its mean capacity. */
     private static final double SEND_RATE_RATIO = 1.1;
 
-    private static final int MAX_SEND_BYTES = 64 << 10;
+    /** A client's packet waits behind one socket write. Smaller writes than these cost more CPU time than they save. */
+    private static final int MIN_SEND_BYTES = 32 << 10;
+
+    private static final int SENDS_PER_SECOND = 500;
 
     private final TokenBucket reads = new TokenBucket(Duration.ofMillis(20));
     private final TokenBucket sends = new TokenBucket(Duration.ofMillis(5));
@@ -83,7 +86,8 @@ public final class Throttle {
             return new FilterInputStream(content.openStream()) {
                 @Override
                 public int read(byte[] bytes, int offset, int length) throws IOException {
-                    int count = super.read(bytes, offset, Math.min(length, MAX_SEND_BYTES));
+                    int maxCount = (int) Math.max(MIN_SEND_BYTES, bucket.getRate() / SENDS_PER_SECOND);
+                    int count = super.read(bytes, offset, Math.min(length, maxCount));
                     try {
                         bucket.acquireBytes(Math.max(count, 0));
                     } catch (InterruptedException e) {

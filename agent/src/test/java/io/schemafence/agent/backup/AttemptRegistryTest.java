@@ -34,7 +34,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -81,7 +80,6 @@ class AttemptRegistryTest {
                 new Uploader(store, directory, executor),
                 new RateGovernor(ClientLatencySample::getDefaultInstance, nanos::get),
                 executor,
-                new AtomicReference<>(),
                 () -> 0);
         registry = new AttemptRegistry(context, new Ticker() {
             @Override

@@ -119,6 +119,7 @@ final class BackupContext {
                 .setTimeoutMillis(
                         Math.max(1, remainingTime.minus(loop.getTime()).toMillis()))
                 .setMaxBytesPerSecond(getRateLimit())
+                .setBackupIntervalMillis(computeIntervalMillis(sources))
                 .setRetentionMillis(retention.toMillis())
                 .build();
     }
@@ -132,6 +133,16 @@ final class BackupContext {
                 .findFirst()
                 .orElse(Duration.ZERO)
                 .multipliedBy(2);
+    }
+
+    private long computeIntervalMillis(ReuseSources sources) {
+        return sources.baseBackups().stream()
+                .filter(base -> base.parameters().selection().isWholeCluster())
+                .findFirst()
+                .map(base -> Duration.between(
+                                base.start().time(), state.getBackup(id).start().time())
+                        .toMillis())
+                .orElse(0L);
     }
 
     private void readPinnedBackup(BackupEntry pinned) {

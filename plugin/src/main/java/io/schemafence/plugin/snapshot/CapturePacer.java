@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
  * and a long one only for a bounded time. See journal/memtable-capture.md. Not thread-safe.
  */
 final class CapturePacer {
-    private static final int PAUSE_PER_WORK_RATIO = 3;
+    private static final int PAUSE_PER_WORK_RATIO = 2;
     private static final long WORK_INTERVAL_NANOS = Duration.ofMillis(1).toNanos();
     private static final long SAMPLE_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
     private static final long MAX_PACED_NANOS = Duration.ofMinutes(1).toNanos();

@@ -17,7 +17,7 @@ class CapturePacerTest {
 
     @Test
     void slowsLongCaptureOnBusyNode() {
-        assertThat(simulateCapture(Duration.ofSeconds(3), 10_000)).isGreaterThan(Duration.ofSeconds(11));
+        assertThat(simulateCapture(Duration.ofSeconds(3), 10_000)).isGreaterThan(Duration.ofSeconds(8));
     }
 
     @Test

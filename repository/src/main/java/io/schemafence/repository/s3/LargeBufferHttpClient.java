@@ -33,6 +33,9 @@ final class LargeBufferHttpClient implements SdkHttpClient {
     /** The most that the JDK passes to one socket write. */
     private static final int WRITE_SIZE = 128 * 1024;
 
+    /** A paced body returns short reads, which must not be combined into a burst. */
+    private static final int MIN_WRITE_SIZE = 8 * 1024;
+
     private static final int MAX_CONNECTION_COUNT = 256;
 
     private final CloseableHttpClient client = HttpClients.custom()
@@ -96,10 +99,16 @@ final class LargeBufferHttpClient implements SdkHttpClient {
     private static void writeBody(ContentStreamProvider body, OutputStream output) throws IOException {
         try (InputStream input = body.newStream()) {
             byte[] buffer = new byte[WRITE_SIZE];
+            int length = 0;
             int count;
-            while ((count = input.readNBytes(buffer, 0, buffer.length)) > 0) {
-                output.write(buffer, 0, count);
+            while ((count = input.read(buffer, length, buffer.length - length)) >= 0) {
+                length += count;
+                if (length >= MIN_WRITE_SIZE) {
+                    output.write(buffer, 0, length);
+                    length = 0;
+                }
             }
+            output.write(buffer, 0, length);
         }
     }
 
