@@ -2,6 +2,7 @@ package io.schemafence.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.schemafence.agent.upload.DigestWarmUp;
 import io.schemafence.cli.command.ExitCode;
 import io.schemafence.cli.command.Subcommand;
 import io.schemafence.cli.output.Formats;
@@ -48,6 +49,9 @@ final class VerifyCommand extends Subcommand {
         }
         VerifyOptions options = new VerifyOptions(
                 readData || sample != null, sample == null ? 100 : Double.parseDouble(sample.replace("%", "")), node);
+        if (options.readData()) {
+            DigestWarmUp.startInBackground();
+        }
         try (Repository repository = openRepository()) {
             VerifyReport report = new BackupVerifier(repository.getStore(), repository.getCatalog())
                     .verifyBackup(

@@ -41,6 +41,19 @@ public final class TrainingRun {
     private static final String BACKUP_RESPONSE = """
             {"status": "restorable", "started_at": "2027-01-01T00:00:00.000Z", "total_bytes": 2048, "nodes": [null, true]}""";
 
+    /** Each form of YAML has its own parser class. Loading one that is not archived opens every jar before its own. */
+    private static final String YAML_FORMS = """
+            ---
+            # A comment.
+            manager:
+              seed_agents: [a.invalid, b.invalid]
+            schedules:
+              - {name: a, cron: "b"}
+              - name: c
+                include:
+                - a.b
+            """;
+
     private final PrintWriter log = new PrintWriter(System.err, true, StandardCharsets.UTF_8);
     private final Path directory;
 
@@ -131,7 +144,7 @@ public final class TrainingRun {
     /** Runs {@code command} with text and with JSON output. */
     private void runCommand(String command, String configuration) throws IOException {
         Files.writeString(directory.resolve("secret"), "training");
-        Path configFile = Files.writeString(directory.resolve("schemafence.yaml"), configuration);
+        Path configFile = Files.writeString(directory.resolve("schemafence.yaml"), YAML_FORMS + configuration);
         for (String format : List.of("--json", "--json=false")) {
             String[] arguments = Stream.concat(
                             Stream.of(command.split(" ")), Stream.of(format, "--config", configFile.toString()))

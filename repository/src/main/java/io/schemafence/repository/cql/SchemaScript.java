@@ -19,23 +19,25 @@ public final class SchemaScript {
         Map<String, List<TableDefinition>> tablesByKeyspace = schema.getTablesList().stream()
                 .map(table -> table.toBuilder().clearId().build())
                 .collect(groupingBy(TableDefinition::getKeyspace));
-        List<String> statements = new ArrayList<>();
-        for (KeyspaceDefinition keyspace : schema.getKeyspacesList()) {
-            if (SystemKeyspaces.contains(keyspace.getName())) {
-                continue;
-            }
-            statements.addAll(KeyspaceStatements.renderCreation(keyspace));
-            statements.addAll(KeyspaceStatements.renderMembers(keyspace));
-            List<TableDefinition> tables = tablesByKeyspace.getOrDefault(keyspace.getName(), List.of());
-            Map<String, List<TableDefinition>> viewsByBase = tables.stream()
-                    .filter(TableDefinition::hasView)
-                    .collect(groupingBy(view -> view.getView().getBaseTableName()));
-            tables.stream().filter(table -> !table.hasView()).forEach(table -> {
-                List<TableDefinition> views = viewsByBase.getOrDefault(table.getName(), List.of());
-                statements.addAll(TableStatements.renderCreation(table, views));
-                statements.addAll(TableStatements.renderDependents(table, views));
-            });
-        }
-        return statements.stream().map(statement -> statement + ";\n").collect(joining("\n"));
+        return schema.getKeyspacesList().parallelStream()
+                .filter(keyspace -> !SystemKeyspaces.contains(keyspace.getName()))
+                .flatMap(keyspace ->
+                        renderKeyspace(keyspace, tablesByKeyspace.getOrDefault(keyspace.getName(), List.of())).stream())
+                .map(statement -> statement + ";\n")
+                .collect(joining("\n"));
+    }
+
+    private static List<String> renderKeyspace(KeyspaceDefinition keyspace, List<TableDefinition> tables) {
+        List<String> statements = new ArrayList<>(KeyspaceStatements.renderCreation(keyspace));
+        statements.addAll(KeyspaceStatements.renderMembers(keyspace));
+        Map<String, List<TableDefinition>> viewsByBase = tables.stream()
+                .filter(TableDefinition::hasView)
+                .collect(groupingBy(view -> view.getView().getBaseTableName()));
+        tables.stream().filter(table -> !table.hasView()).forEach(table -> {
+            List<TableDefinition> views = viewsByBase.getOrDefault(table.getName(), List.of());
+            statements.addAll(TableStatements.renderCreation(table, views));
+            statements.addAll(TableStatements.renderDependents(table, views));
+        });
+        return statements;
     }
 }
