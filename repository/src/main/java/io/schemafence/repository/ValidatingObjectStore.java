@@ -91,9 +91,9 @@ final class ValidatingObjectStore extends ForwardingObjectStore {
     }
 
     @Override
-    public byte[] readRange(String key, long offset, int length) {
+    public byte[] readAtMost(String key, long offset, int length) {
         checkDescriptor();
-        return getDelegate().readRange(key, offset, length);
+        return getDelegate().readAtMost(key, offset, length);
     }
 
     private void checkConditionalWrites() {

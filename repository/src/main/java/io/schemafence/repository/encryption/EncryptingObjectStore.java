@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /**
@@ -19,6 +20,9 @@ import java.util.stream.Stream;
  * not depend on an object's size. A changed key file takes effect with the next request.
  */
 public final class EncryptingObjectStore extends ForwardingObjectStore {
+
+    /** A longer read is streamed and not hedged, so that it is not held in memory twice. */
+    private static final int MAX_BUFFERED_READ_SIZE = 1 << 20;
 
     private final KeyFile keys;
 
@@ -66,6 +70,24 @@ public final class EncryptingObjectStore extends ForwardingObjectStore {
 
     @Override
     public InputStream openRange(String key, long offset, long length) {
+        return decryptRange(key, offset, length, (start, count) -> getDelegate().openRange(key, start, count));
+    }
+
+    @Override
+    public byte[] readAtMost(String key, long offset, int length) {
+        if (length > MAX_BUFFERED_READ_SIZE) {
+            return super.readAtMost(key, offset, length);
+        }
+        return readAllBytes(decryptRange(
+                key,
+                offset,
+                length,
+                (start, count) -> new ByteArrayInputStream(getDelegate().readAtMost(key, start, count.intValue()))));
+    }
+
+    /** {@code openCiphertext} receives the offset and the length of the segments that hold the range. */
+    private InputStream decryptRange(
+            String key, long offset, long length, BiFunction<Long, Long, InputStream> openCiphertext) {
         if (length == 0) {
             return InputStream.nullInputStream();
         }
@@ -73,8 +95,8 @@ public final class EncryptingObjectStore extends ForwardingObjectStore {
         long endOffset = offset + Math.min(length, MAX_OBJECT_SIZE);
         long firstIndex = offset / SegmentCipher.PLAINTEXT_SIZE;
         long segmentCount = (endOffset - 1) / SegmentCipher.PLAINTEXT_SIZE + 1 - firstIndex;
-        InputStream ciphertext = super.openRange(
-                key, firstIndex * SegmentCipher.CIPHERTEXT_SIZE, segmentCount * SegmentCipher.CIPHERTEXT_SIZE);
+        InputStream ciphertext = openCiphertext.apply(
+                firstIndex * SegmentCipher.CIPHERTEXT_SIZE, segmentCount * SegmentCipher.CIPHERTEXT_SIZE);
         return new SegmentInputStream(ciphertext, SegmentCipher.CIPHERTEXT_SIZE, firstIndex, (index, segment) -> {
             long segmentOffset = index * SegmentCipher.PLAINTEXT_SIZE;
             return segment.length == 0

@@ -50,9 +50,9 @@ public final class HedgingObjectStore extends ForwardingObjectStore {
     }
 
     @Override
-    public byte[] readRange(String key, long offset, int length) {
+    public byte[] readAtMost(String key, long offset, int length) {
         return (length < LARGE_TRANSFER_SIZE ? smallReads : largeTransfers)
-                .executeRead(key, () -> super.readRange(key, offset, length));
+                .executeRead(key, () -> super.readAtMost(key, offset, length));
     }
 
     @Override

@@ -48,9 +48,9 @@ public final class MeteredObjectStore extends ForwardingObjectStore {
     }
 
     @Override
-    public byte[] readRange(String key, long offset, int length) {
+    public byte[] readAtMost(String key, long offset, int length) {
         requestCount.increment();
-        return getDelegate().readRange(key, offset, length);
+        return getDelegate().readAtMost(key, offset, length);
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.schemafence.repository.store;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -67,12 +68,19 @@ public interface ObjectStore extends AutoCloseable {
      * @throws CorruptObjectException if the object ends before the range does
      */
     default byte[] readRange(String key, long offset, int length) {
+        byte[] bytes = readAtMost(key, offset, length);
+        if (bytes.length < length) {
+            throw new CorruptObjectException(key, "it is shorter than " + (offset + length) + " bytes");
+        }
+        return bytes;
+    }
+
+    /** Reads into memory what {@link #openRange} streams. Unlike a stream, such a request can be hedged. */
+    default byte[] readAtMost(String key, long offset, int length) {
         try (InputStream input = openRange(key, offset, length)) {
             byte[] bytes = new byte[length];
-            if (input.readNBytes(bytes, 0, length) < length) {
-                throw new CorruptObjectException(key, "it is shorter than " + (offset + length) + " bytes");
-            }
-            return bytes;
+            int count = input.readNBytes(bytes, 0, length);
+            return count == length ? bytes : Arrays.copyOf(bytes, count);
         } catch (IOException e) {
             throw new StoreException("Cannot read object " + key, e);
         }

@@ -3,10 +3,16 @@ package io.schemafence.repository.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.schemafence.repository.encryption.EncryptingObjectStore;
+import io.schemafence.repository.encryption.Keysets;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class HedgingObjectStoreTest {
     @Test
@@ -34,6 +40,30 @@ class HedgingObjectStoreTest {
             bufferReused.countDown();
             attemptsEnded.await();
             assertThat(store.get("object")).containsExactly(1, 2, 3);
+        }
+    }
+
+    @Test
+    void stalledReadOfEncryptedObjectIsHedged(@TempDir Path directory) throws Exception {
+        AtomicBoolean isFirstAttempt = new AtomicBoolean(true);
+        CountDownLatch readEnded = new CountDownLatch(1);
+        ObjectStore stalling = new ForwardingObjectStore(new MemoryObjectStore()) {
+            @Override
+            public InputStream openRange(String key, long offset, long length) {
+                if (isFirstAttempt.getAndSet(false)) {
+                    assertThat(Uninterruptibles.awaitUninterruptibly(readEnded, Duration.ofMinutes(1)))
+                            .isTrue();
+                }
+                return super.openRange(key, offset, length);
+            }
+        };
+        Path keyFile = directory.resolve("key.json");
+        Keysets.createKeyFile(keyFile);
+        try (ObjectStore store = new EncryptingObjectStore(new HedgingObjectStore(stalling), keyFile)) {
+            store.put("object", new byte[] {1, 2, 3});
+            assertThat(store.readRange("object", 1, 2)).containsExactly(2, 3);
+        } finally {
+            readEnded.countDown();
         }
     }
 }
