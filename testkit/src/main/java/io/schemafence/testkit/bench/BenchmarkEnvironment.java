@@ -18,6 +18,7 @@ import io.schemafence.testkit.dataset.RowStream;
 import io.schemafence.testkit.dataset.StreamPrefix;
 import io.schemafence.testkit.process.Directories;
 import io.schemafence.testkit.process.JvmProfile;
+import io.schemafence.testkit.process.Polling;
 import io.schemafence.testkit.process.Unchecked;
 import io.schemafence.testkit.s3.MinioServer;
 import io.schemafence.testkit.s3.S3ProxyServer;
@@ -32,6 +33,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.DoubleSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -227,9 +229,25 @@ public final class BenchmarkEnvironment implements AutoCloseable {
         target.start();
         try (target;
                 RowClient client = TestNodes.openClient(target.getNode(1))) {
+            awaitIdleServices(target);
             action.accept(target, client);
         }
         Directories.deleteRecursively(target.getDirectory());
+    }
+
+    /** Agents and managers warm up after they start, which must not count as a restore's CPU time, least of all a peer's. */
+    private static void awaitIdleServices(LocalCluster cluster) {
+        DoubleSupplier cpuSeconds = () -> Stream.concat(cluster.getAgents().stream(), cluster.getManagers().stream())
+                .mapToDouble(ProcessUsage::getCpuSeconds)
+                .average()
+                .orElse(0);
+        Polling.waitUntil(
+                "agents and managers use under 10% of a core each",
+                () -> {
+                    double startCpuSeconds = cpuSeconds.getAsDouble();
+                    Thread.sleep(300);
+                    return cpuSeconds.getAsDouble() - startCpuSeconds < 0.03;
+                });
     }
 
     /** Returns the CPU time of everything but the store: nodes, agents, managers and ended commands. */
