@@ -118,15 +118,12 @@ final class RingCommand {
             name = "traffic",
             description =
                     "Write one stream at a fixed rate, with reads and schema changes. Print the time, the acknowledged row count and the schema agreement each second.")
-    void runTraffic(
-            @Mixin RingOptions options,
-            @Parameters(paramLabel = "ID:TABLES:ROW_BYTES:ROWS") String rows,
-            @Option(names = "--write-rate", paramLabel = "COUNT", defaultValue = "1000") int writeRate)
+    void runTraffic(@Mixin RingOptions options, @Mixin TrafficOptions trafficOptions)
             throws IOException, InterruptedException {
         Ring ring = options.openRing();
-        StreamPrefix prefix = StreamPrefix.parse(ring.getDataset(), rows);
+        StreamPrefix prefix = trafficOptions.parseNewRows(ring.getDataset());
         try (RowClient client = ring.openClient();
-                Traffic traffic = new Traffic(client, List.of(), prefix.stream(), writeRate)) {
+                Traffic traffic = trafficOptions.startTraffic(client, ring.getDataset())) {
             while (traffic.getAcknowledgedPrefix().rowCount() < prefix.rowCount()) {
                 long rowCount = traffic.getAcknowledgedPrefix().rowCount();
                 System.out.println(Instant.now() + " " + rowCount + " " + client.hasSchemaAgreement());

@@ -4,8 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.testkit.bench.LatencyComparison;
 import io.schemafence.testkit.bench.Report;
 import io.schemafence.testkit.dataset.RowClient;
-import io.schemafence.testkit.dataset.RowStream;
-import io.schemafence.testkit.dataset.StreamPrefix;
 import io.schemafence.testkit.dataset.Traffic;
 import io.schemafence.testkit.scale.Ring;
 import java.io.IOException;
@@ -14,14 +12,11 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.HdrHistogram.HistogramLogWriter;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** Takes backups of a ring under traffic, and compares client latency during and between them. */
 @Command(
@@ -34,20 +29,8 @@ final class RingLatencyCommand implements Callable<Integer> {
     @Mixin
     RingOptions options = new RingOptions();
 
-    @Parameters(paramLabel = "ID:TABLES:ROW_BYTES:0", description = "The stream to write.")
-    String newRows = "";
-
-    @Option(
-            names = "--read",
-            paramLabel = "ID:TABLES:ROW_BYTES:ROWS",
-            description = "Rows written earlier, which are read too.")
-    List<String> existingRows = new ArrayList<>();
-
-    @Option(
-            names = "--write-rate",
-            paramLabel = "COUNT",
-            description = "Writes per second (default: ${DEFAULT-VALUE}).")
-    int writeRate = 1000;
+    @Mixin
+    TrafficOptions trafficOptions = new TrafficOptions();
 
     @Option(names = "--runs", paramLabel = "COUNT", description = "Timed backups (default: ${DEFAULT-VALUE}).")
     int runCount = 3;
@@ -67,13 +50,10 @@ final class RingLatencyCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Ring ring = options.openRing();
-        RowStream stream = StreamPrefix.parse(ring.getDataset(), newRows).stream();
-        List<StreamPrefix> readRows = existingRows.stream()
-                .map(text -> StreamPrefix.parse(ring.getDataset(), text))
-                .toList();
+
         try (PrintStream log = new PrintStream(histogramLog.toFile(), StandardCharsets.UTF_8);
                 RowClient client = ring.openClient();
-                Traffic traffic = new Traffic(client, readRows, stream, writeRate)) {
+                Traffic traffic = trafficOptions.startTraffic(client, ring.getDataset())) {
             new LatencyComparison(traffic, report, new HistogramLogWriter(log)::outputIntervalHistogram)
                     .compareWindows(
                             runCount,
