@@ -14,8 +14,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads source files. Large ones are read with direct I/O, so that a backup does not evict the database's page cache.
- * Not thread-safe.
+ * Reads source files. Large ones are read with direct I/O unless they are cached, so that a backup does not evict the
+ * database's page cache. Not thread-safe.
  */
 public final class SourceReader {
     public static final int MAX_READ_BYTES = 1 << 20;
@@ -34,6 +34,7 @@ public final class SourceReader {
     private final Supplier<ByteBuffer> alignedBuffer = Suppliers.memoize(
             () -> ByteBuffer.allocateDirect(MAX_READ_BYTES + 2 * ALIGNMENT).alignedSlice(ALIGNMENT));
 
+    private final PageCache pageCache = new PageCache();
     private @Nullable Path pathWithoutDirectIo;
 
     /**
@@ -49,7 +50,9 @@ public final class SourceReader {
                 : file.size() >= MIN_DIRECT_FILE_BYTES && file.version().isPresent();
         if (direct && !file.path().equals(pathWithoutDirectIo)) {
             try {
-                return readDirect(file.path(), file.offset() + offset, length);
+                if (!pageCache.containsWindow(file.path(), file.offset() + offset)) {
+                    return readDirect(file.path(), file.offset() + offset, length);
+                }
             } catch (IOException | UnsupportedOperationException e) {
                 // tmpfs and some network file systems refuse direct I/O. A real read error recurs below.
                 LOG.debug("Direct I/O on {} failed", file.path(), e);
@@ -68,7 +71,8 @@ public final class SourceReader {
         }
     }
 
-    private ByteBuffer readDirect(Path path, long offset, int length) throws IOException {
+    /** Reads from the disk even if the bytes are cached. The result is valid until the next call. */
+    public ByteBuffer readDirect(Path path, long offset, int length) throws IOException {
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ, ExtendedOpenOption.DIRECT)) {
             int start = (int) (offset % ALIGNMENT);
             int end = start + length;

@@ -41,9 +41,8 @@ final class Roofline {
             for (long position = 0; position < file.size(); position += SourceReader.MAX_READ_BYTES) {
                 long offset = position;
                 int length = (int) Math.min(SourceReader.MAX_READ_BYTES, file.size() - offset);
-                reads.add(() -> reader.get()
-                        .readBlock(file, offset, length, /* paced= */ false)
-                        .remaining());
+                reads.add(() ->
+                        reader.get().readDirect(file.path(), offset, length).remaining());
             }
         }
         return measureRate(reads);
