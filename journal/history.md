@@ -33,3 +33,5 @@ bounds the duplicates at a tenth of the uploads. This is calculated, not measure
 A run of 60 backups confirmed the cause: 50.9 MB uploaded and 32.0 MB repacked. Commit 1f3c0c9 then made the agent repack
 a pack in its first day only when less than half of it is live. With 54 backups and 10 retained, that lowered the ratio
 from 1.20 to 1.06; without any repacking it is 2.42. The two runs of 720 backups were not repeated.
+
+A rule that knows the retention later brought 720 retained backups to 1.04: see [packs.md](packs.md).

@@ -59,6 +59,8 @@ concurrently if they are large, or at most six.
 
 A small node with many referenced backups still lists everything, to stay within 20 requests. On MinIO that takes 20 ms for
 30 backups and 150 to 215 ms for 720, of which the snapshot hides 30 to 100 ms. This cost grows with retention and remains.
+Three remedies were considered and not built. Listing each referenced prefix breaks the limit of 20 requests. Repacking until
+few prefixes are referenced breaks the limit on stored bytes. A cached listing would let a backup reference a deleted object.
 
 ## Mistakes
 

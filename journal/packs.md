@@ -55,7 +55,7 @@ Shared packs remain buffered: at most four full ones, or two on a node with over
 
 Files of 8 MiB and more are read with `O_DIRECT`. `posix_fadvise(DONTNEED)` was rejected without a run: it needs native
 code on Java 17, and would also drop pages that the database had cached itself. The effect on the database's cache hit
-rate was not measured.
+rate was not measured. [upload-speed.md](upload-speed.md) adds the exception for cached ranges.
 
 ## What did not help a cold first backup
 
@@ -84,3 +84,40 @@ last row:
 With 50% alone, half-dead packs of long-lived SSTables could hold the ratio at 2 for good. The rule is therefore 50% during
 a pack's first day, and 80% afterwards. The agent does not know the retention policy, so with long retention it still
 repacks earlier than it needs to. With the 50% rule, 120 backups keeping 24 gave 1.23; 720 backups were not run again.
+
+### Repacking that knows the retention
+
+That rule still stored 1.37 bytes per distinct byte with 720 backups retained. Repacking a pack stores its live bytes twice
+for one retention period, and saves its dead bytes for as long as the live ones would have lasted, which nobody knows. As in
+the ski rental problem, the agent now waits until waiting has cost as much as acting: `dead * age >= live * retention`.
+The manager sends twice the median age of the retained backups as the retention. The oldest age would let one held backup
+stop all repacking. The rule replaces the one-day threshold.
+
+`bench history --megabytes 20` on a shared machine, one run per cell: stored per distinct byte, and MB repacked by the
+retained backups.
+
+| Rule | 120 backups, 24 retained | 240 backups, all retained |
+| --- | --- | --- |
+| 50% live during the first day | 1.29, 17.5 | 1.36, 169 |
+| Equal costs (chosen) | **1.20**, 10.4 | **1.11**, 53 |
+| A quarter of that age | 1.38, 26.4 | Not run |
+
+I had expected the earlier variant to win under short retention. With the chosen rule, 720 retained backups gave 1.04,
+and 240 backups with 24 retained gave 1.22. In `many-tables`, the backup after a flush repacks 2.3 MB instead of 28.6.
+
+## The metadata of small images
+
+`many-tables` uploaded 11.42 MB for 10 MB of payload in 3,000 images. The images themselves were 10.94 MB, so this was within
+the limit if they count as the new bytes, and over it (11.1 MB) if only the payload does. It now meets both. One run each:
+
+| Part | Before, MB | After, MB | Change |
+| --- | --- | --- | --- |
+| Payload | 10.00 | 10.00 | |
+| Row encoding and image headers | 0.94 | 0.56 | Type names omit `org.apache.cassandra.db.marshal.`, which Cassandra's parser implies |
+| Pack index and manifest entries, less compression | 0.48 | 0.45 | Images under 4 KiB have no pack index entry |
+| Uploaded | 11.42 | **11.01** | |
+
+By calculation the index entries were 0.17 MB. The third row fell by less, presumably because compression had been removing
+some of the repeated package names. The two changes were not run separately. Neither changes the format. The second makes an interrupted
+upload send its smallest images again. What is left for each image is mostly random: a SHA-256, a fingerprint, a name,
+two tokens and the table ID twice.
