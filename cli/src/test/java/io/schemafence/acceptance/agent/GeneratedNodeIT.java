@@ -94,7 +94,7 @@ class GeneratedNodeIT {
         // The launcher's limits, under which a memory leak or an unbounded structure ends the process.
         agent.addJvmFlags(
                 "-Xmx180m",
-                "-Xms32m",
+                "-Xms128m",
                 "-Xmn20m",
                 "-XX:+UseSerialGC",
                 "-XX:MaxDirectMemorySize=64m",

@@ -15,17 +15,26 @@ import org.junit.jupiter.api.io.TempDir;
 class BenchmarkIT {
     @Test
     void checksEachBackupAndPrintsTheMainFigureLast(@TempDir Path directory) {
-        List<String> arguments = new ArrayList<>(List.of(
-                "bench small --tables 20 --megabytes 2 --changed-tables 5 --changed-megabytes 1 --runs 1 --seed 1 --heap 512m --directory"
-                        .split(" ")));
-        arguments.add(directory.toString());
-
-        CommandResult result = CommandResult.runCommand(
-                        Installation.getCurrent().buildCliCommand(List.of(), arguments), Map.of(), Polling.TIMEOUT)
-                .requireSuccess();
+        CommandResult result = runBenchmark("small", directory);
 
         assertThat(result.stdout()).contains("checked rows: median 3000.000 (2000.000 to 4000.000, n=3)");
         assertThat(result.stdout().lines()).last().asString().startsWith("incremental backup s: median");
         assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void timesEachCommandAndRestoresAfterTheCleanups(@TempDir Path directory) {
+        assertThat(runBenchmark("commands --backups 2", directory).stdout())
+                .contains("cleanup API s: median", "download CLI s: median", "checked rows: median 4000.000");
+    }
+
+    private static CommandResult runBenchmark(String scenario, Path directory) {
+        String options =
+                " --tables 20 --megabytes 2 --changed-tables 5 --changed-megabytes 1 --runs 1 --seed 1 --heap 512m --directory";
+        List<String> arguments = new ArrayList<>(List.of(("bench " + scenario + options).split(" ")));
+        arguments.add(directory.toString());
+        return CommandResult.runCommand(
+                        Installation.getCurrent().buildCliCommand(List.of(), arguments), Map.of(), Polling.TIMEOUT)
+                .requireSuccess();
     }
 }
