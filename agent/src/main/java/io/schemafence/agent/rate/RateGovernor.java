@@ -25,6 +25,8 @@ public final class RateGovernor {
 
     private static final double MIN_TRAFFIC_WINDOW_SECONDS = 0.01;
     private static final double IDLE_REQUESTS_PER_SECOND = 20;
+    /** A backup's own barrier coordinates one read, which would be a high rate in a short window. */
+    private static final int MIN_TRAFFIC_REQUEST_COUNT = 2;
 
     /** Higher, because the metadata log and a backup's own barrier make replica requests too. */
     private static final double IDLE_REPLICA_REQUESTS_PER_SECOND = 100;
@@ -100,10 +102,11 @@ public final class RateGovernor {
             long requestCount = Math.max(
                     trafficWindowStart.getReadsUntil(now).getRequestCount(),
                     trafficWindowStart.getWritesUntil(now).getRequestCount());
-            boolean quiet = requestCount < IDLE_REQUESTS_PER_SECOND * trafficSeconds
-                    && (replicaIdle
-                            || trafficWindowStart.countReplicaRequestsUntil(now)
-                                    < IDLE_REPLICA_REQUESTS_PER_SECOND * trafficSeconds);
+            boolean quiet =
+                    requestCount < Math.max(MIN_TRAFFIC_REQUEST_COUNT, IDLE_REQUESTS_PER_SECOND * trafficSeconds)
+                            && (replicaIdle
+                                    || trafficWindowStart.countReplicaRequestsUntil(now)
+                                            < IDLE_REPLICA_REQUESTS_PER_SECOND * trafficSeconds);
             quietSeconds = quiet ? quietSeconds + trafficSeconds : 0;
             if (requiredRates.isEmpty()) {
                 quietSeconds = MAX_STALL_SECONDS;

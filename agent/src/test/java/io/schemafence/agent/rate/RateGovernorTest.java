@@ -51,6 +51,14 @@ class RateGovernorTest {
     }
 
     @Test
+    void doesNotMistakeTheBarrierForClientTraffic() {
+        assertThat(sampleRateAfterWrites(0)).isInfinite();
+        governor.addUpload(() -> 0);
+        assertThat(sampleRateAfterWrites(1)).isInfinite();
+        assertThat(sampleRateAfterWrites(2)).isFinite();
+    }
+
+    @Test
     void doesNotLimitAnUploadThatStartsAfterTheTrafficEnded() {
         assertThat(sampleRateAfterWrites(0)).isInfinite();
         assertThat(sampleRateAfterWrites(100)).isFinite();
