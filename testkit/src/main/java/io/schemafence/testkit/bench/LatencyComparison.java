@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
 
-/** Compares the requests that end while a backup runs with those of the control window before it. */
+/** Compares the requests that end while a backup runs with those of the control windows between backups. */
 public final class LatencyComparison {
     private final Map<String, Histogram> pooledLatencies = new HashMap<>();
     private final Traffic traffic;
@@ -34,6 +34,9 @@ public final class LatencyComparison {
             backup.accept("backup under load");
             recordLatencies("backup");
         }
+        // Latency drifts as the data grows, so every backup has a control window on both sides.
+        Uninterruptibles.sleepUninterruptibly(window);
+        recordLatencies("control");
         for (RequestKind kind : RequestKind.values()) {
             Histogram duringBackups = getPooledLatencies(kind, "backup");
             report.addSample(kind + " requests during backups", (double) duringBackups.getTotalCount());
