@@ -4,7 +4,6 @@ import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.common.math.Quantiles;
-import com.google.common.primitives.Doubles;
 import java.util.Collection;
 import java.util.Queue;
 
@@ -21,7 +20,6 @@ final class LatencyHistory {
     /** The rate settles where latency has risen by this much, so it is below the limit of 1.1. */
     private static final double TOLERATED_RATIO = 1.07;
 
-    private static final double TOLERATED_P99_FRACTION = 0.02;
     private static final double QUEUEING_RATIO = 1.35;
 
     /** What an upload does to the requests, from the best to the worst. */
@@ -69,19 +67,14 @@ final class LatencyHistory {
         return computeP99(uploadWindows) > computeToleratedP99() ? Effect.TAIL_RAISED : Effect.NONE;
     }
 
-    /**
-     * Returns the highest of three limits: the tolerated ratio, the baseline's own upper quartile, and a delay that is small
-     * against the p99. The last one applies where stalls put the p99 far above the median.
-     */
+    /** The upper quartile decides where the medians of the baseline's own windows vary by more than the tolerance. */
     private double computeToleratedMedian() {
         double[] medians = baselineWindows.stream()
                 .mapToDouble(window -> window.computeQuantile(0.5))
                 .toArray();
-        double median = Quantiles.median().compute(medians);
-        return Doubles.max(
-                TOLERATED_RATIO * median,
-                Quantiles.quartiles().index(3).compute(medians),
-                median + Math.min(median / 2, TOLERATED_P99_FRACTION * computeP99(baselineWindows)));
+        return Math.max(
+                TOLERATED_RATIO * Quantiles.median().compute(medians),
+                Quantiles.quartiles().index(3).compute(medians));
     }
 
     /** A few stalls decide a p99, so the baseline's worst part is the reference. */
