@@ -45,6 +45,26 @@ A resident client daemon, or `curl` called from the launcher, could approach 0.0
 the second needs the configuration, failover and output a second time, in shell. Scheduled backups do not use the command,
 so the remaining 0.2 s matters only to benchmarks.
 
+## A second attempt
+
+A timeline of class loading showed two chains after `main` starts at about 85 ms: picocli ends at 245 ms, and the first TLS
+request at 280. Shortening one alone gains nothing, which is why excluding converters had failed before. Same stub, 6 cores
+of a busy machine, medians of 21 alternating runs; compare only within a row.
+
+| Change | Wall ms | CPU ms |
+| --- | --- | --- |
+| One compiler thread | 308 to 288 | 818 to 695 |
+| picocli without Groovy, JDBC and time converters | 311 to 305 | No change |
+| Inline string concatenation, and no lambda that keeps picocli's 30 converters out of the archive | No change | 817 to 781 |
+| A thread for the JCE policy and the proxy settings | 277 to 274 | No change |
+| All of these, in a later run | 253 to 240 | 690 to 585 |
+
+Only the first is clearly outside the noise. Tried and not kept, each without a repeatable gain: G1, transparent huge pages,
+higher compile thresholds, TLS 1.3 with X25519 only, and a thread that loads the late classes from a list.
+
+A command that fails just before it would connect takes 208 ms, against 271 with the request. So a Unix socket to a local
+manager could gain about 60 ms, and only on that host. It was not built.
+
 ## The manager's first request
 
 The first backup after a manager's start took 876 ms against about 380 for later ones (median of 3 alternating restarts).
@@ -53,7 +73,8 @@ With `ApiWarmUp` it takes 712 ms. The rest is the backup's own cold code.
 ## Other commands
 
 On that node and a directory repository (median of 5): `cleanup` 303 ms, `status` 323, `list` 737, `audit` 761, `show` 785,
-`schema show` 924, `verify --read-data` 1,028. The last five build Jackson's mappers for the catalog, and were left alone.
+`schema show` 924, `verify --read-data` 1,028. The last five build Jackson's mappers for the catalog, and were improved later
+([other-commands.md](other-commands.md)).
 
 `list --table` first rebuilt each backup's whole schema. For 720 generated schemas of 9,000 tables in a memory store, with a
 new base layer every third backup, that took 14.0 s. Keeping only the one table of each layer takes 8.5 s, and 7.5 s in

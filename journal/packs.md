@@ -62,8 +62,8 @@ rate was not measured. [upload-speed.md](upload-speed.md) adds the exception for
 On a quiet 8-core machine, with a real node of 1,000 tables and a new agent JVM for each of 21 runs, a first backup took
 about 1.9 s plus 2 ms per MB. None of these moved it beyond the scatter of about 10%: `-Xms128m`, four compiler threads
 (about 20% more CPU), later C2 compilation, seven pack buffers, no compression. The fixed part is class loading and
-compilation; the first listing alone takes 0.35 s against 0.03 s later. A warm-up at start would speed up one backup per
-agent process, so there is none.
+compilation; the first listing alone takes 0.35 s against 0.03 s later. The agent now has a warm-up:
+see [first-backup.md](first-backup.md).
 
 The first three packs of an upload are 3 MiB, so that a small increment uses several connections. The same experiment
 could not show their gain, because flushes and compactions made the increments differ in size. It is unproven.

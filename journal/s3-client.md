@@ -48,5 +48,5 @@ A request that takes four times the recent average of its class is sent again, a
 concurrent duplicates is bounded (one for large transfers), so a store that is slow for everyone gets little extra load.
 Hedging a PUT has a trap: the loser still holds the caller's buffer after `put` returns, and the agent refills that buffer,
 so the loser could store *other bytes* under the same key. Its stream therefore fails as soon as the call has returned.
-Tests show that a stalled request is bypassed. The effect on tail latency was not measured, because there was no store
-with a realistic latency distribution. Streamed reads are not hedged; they resume at the next byte after a failure.
+Tests show that a stalled request is bypassed. [worst-case.md](worst-case.md) has the effect on whole backups
+under injected stalls. Streamed reads are not hedged; they resume at the next byte after a failure.
