@@ -37,7 +37,7 @@ final class BulkCommit {
     boolean tryCommit(List<SchemaChange> changes, Epoch agreedEpoch) {
         // Parsing is the slow part, and needs no lock.
         return commitDrafts(
-                SchemaDraft.groupByKeyspace(changes).parallelStream()
+                SchemaDraft.groupByKeyspace(changes).stream()
                         .map(keyspaceChanges -> SchemaDraft.createDraft(ClusterMetadata.current(), keyspaceChanges))
                         .toList(),
                 agreedEpoch);
