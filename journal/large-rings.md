@@ -36,8 +36,8 @@ needs many nodes and many tables together, or a store that is not on the same ma
    The second ring had rows twice as large and two fewer backups, so not all of that gain is the sort's.
 3. **It still is.** With sorted packs the store served about 1,600 requests a second at 75% of its CPU, and 39% of them
    read manifest blocks. A batch of 8 MiB costs one request for each source node and each backup that wrote part of it,
-   and its manifest blocks are read again by the next batch. A block cache and larger batches are the next steps. Neither
-   is built.
+   and its manifest blocks are read again by the next batch. Retained blocks, larger batches and ordered packs
+   later removed four fifths of the requests on a small ring ([restore-speed.md](restore-speed.md)).
 4. **Hedging had no bound.** With the only CMS member dying, the manager could start a barrier read on every node. At most
    four are now pending.
 5. **One straggler set a backup's time.** One agent needed 14.9 s for 40 MB when all others needed under 9 s. The log

@@ -52,6 +52,11 @@ batchlog holds nothing older than the end of its build, which can take until Cas
 Each node revokes a table's grants when it applies the drop, at its own clock. So they are read before the drop, kept in
 the catalog, and written back after every node has applied the later creation.
 
+That was not enough. Cassandra publishes an epoch first, and revokes grants afterwards, in a post-commit listener. A lagging
+node applies bulk drops and creations as one step, so it reported the final epoch while it was still revoking. A new test
+in `LiveRestoreIT`, a cancelled `--replace` of 20 tables with one lagging node, lost 19 of the 20 grants. A completed restore
+uses the same wait. A node now confirms an epoch only after its log follower has finished it.
+
 ## Departures from the design
 
 - An empty target table with the same columns is filled, not dropped: a write could arrive between the check and a drop.
