@@ -25,7 +25,10 @@ public record BackupId(String value) implements OperationId, Comparable<BackupId
         return new BackupId(IdText.generateTimestamped(time, random));
     }
 
-    /** Returns the second in which a manager generated this ID, by its own clock. Use it only for estimates. */
+    /**
+     * Returns the second in which a manager generated this ID, by its own clock. Use it only for estimates: an API client can
+     * choose an ID whose digits are no date, which gives {@link Instant#EPOCH}.
+     */
     public Instant parseTime() {
         return IdText.parseTime(value);
     }

@@ -4,6 +4,7 @@ import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
 import java.util.HexFormat;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
@@ -22,7 +23,11 @@ final class IdText {
     }
 
     static Instant parseTime(String timestampedId) {
-        return TIMESTAMP.parse(timestampedId.substring(0, timestampedId.indexOf('-')), Instant::from);
+        try {
+            return TIMESTAMP.parse(timestampedId.substring(0, timestampedId.indexOf('-')), Instant::from);
+        } catch (DateTimeParseException e) {
+            return Instant.EPOCH;
+        }
     }
 
     static void requireMatch(Pattern pattern, String value, String expectedForm) {
