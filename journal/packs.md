@@ -105,6 +105,10 @@ retained backups.
 I had expected the earlier variant to win under short retention. With the chosen rule, 720 retained backups gave 1.04,
 and 240 backups with 24 retained gave 1.22. In `many-tables`, the backup after a flush repacks 2.3 MB instead of 28.6.
 
+The rule has two costs. A pack can become due in a backup that has nothing else to upload: one such backup repacked 20 MB, and
+took 1.8 s instead of 0.6 s. And a pack's age comes from its backup's ID, which an API client may choose. I overlooked that,
+and an ID whose digits were no date failed later backups until `a24f136`. An ID in the future still postpones repacking.
+
 ## The metadata of small images
 
 `many-tables` uploaded 11.42 MB for 10 MB of payload in 3,000 images. The images themselves were 10.94 MB, so this was within

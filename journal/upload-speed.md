@@ -52,7 +52,7 @@ shared one disk, whose direct reads alone reached 2,700 to 4,100 MB/s, although 
 asks `mincore` first. My first version asked about each 1 MiB block. That is wrong: reading a cached page that carries the
 kernel's readahead mark loads the following blocks, which then count as cached, and so on through the file.
 `SourceReaderTest` reproduces it. The agent therefore requires 16 MiB beyond the block to be cached too, which assumes a
-readahead of at most that. After twelve uploads of an uncached file, `fincore` showed none of its pages resident. The kernel
+readahead of at most that. After six uploads of an uncached file, `fincore` showed none of its pages resident. The kernel
 counted 3,018 MB of reads for 3,017 MB uploaded, so each byte is read once.
 
 ## Tried and not kept
@@ -67,3 +67,25 @@ counted 3,018 MB of reads for 3,017 MB uploaded, so each byte is read once.
 At 50 MB/s the third upload of 500 MB cost 4.3 CPU s per GB, a fifth of a core, of which 0.5 was still compilation. The
 profile has the same parts as above, and 9% in the sleeps between socket writes. Pacing the sends in steps of 256 KiB gave
 3.8 to 4.3, and in steps of 1 MiB 3.7 to 3.8, in two runs each. Larger steps are bursts that delay clients, so they were not kept.
+
+## Result at 20 GB
+
+`bench large-files --store minio` on a 32-core virtual machine with 128 GB, three runs of `baseline` alternating with three
+of `74268d7`. The benchmark of `74268d7` drove both products, and the peers ran in its runs. Every run had new processes and data
+that fit in the page cache, and every restore had all rows right. Cells are median (range).
+
+| Tool | Backup, s | CPU s | Restore, s | CPU s |
+| --- | --- | --- | --- | --- |
+| `74268d7` | **25.1** (10.7 to 31.2) | **52** (50 to 71) | 21.0 (19.4 to 23.9) | 51 (47 to 69) |
+| `baseline` | 34.8 (33.1 to 36.0) | 57 (53 to 57) | 43.1 (22.8 to 46.0) | 86 (58 to 314) |
+| rclone | 42.4 (32.9 to 51.9) | 113 (106 to 127) | 24.4 (19.6 to 25.9) | 42 (40 to 47) |
+| restic | 39.5 (38.6 to 40.6) | 221 (215 to 223) | 12.4 (12.1 to 14.3) | 63 (60 to 66) |
+
+| In the runs of `74268d7` | Disk, MB/s | Store, MB/s | Our share of the slower |
+| --- | --- | --- | --- |
+| Backup | 3,404 (2,037 to 3,630) | 930 (747 to 1,005) | 86% (80 to 203) |
+| Restore | 1,052 (644 to 1,489) | 9,724 (8,144 to 13,568) | 80% (70 to 149) |
+
+The backup meets the CPU goal at the median, and misses 90% of the roofline. A share above 100% shows that this disk's write
+rate changed by more than a factor of two within a minute, so the shares are rough. The backup's CPU time is not
+distinguishable from the baseline's. The restore misses both goals.
