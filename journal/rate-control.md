@@ -7,7 +7,26 @@ operator cannot know the right value.
 
 ## Rule
 
-The plugin exposes the node's coordinator latency histograms. While no upload runs, the agent keeps the last 120 windows of
+While no upload runs, the agent keeps the last minute of the node's coordinator latency, in windows of 0.25 s. Each window of an
+upload multiplies the rate by the lowest factor that applies to reads or writes.
+
+| Observation | Factor |
+| --- | --- |
+| The medians of two consecutive windows are 35% above the tolerated median, or there is no baseline | 0.9 |
+| They are above the tolerated median: 1.07 times the baseline's, or the upper quartile of its windows | 0.985 |
+| The p99 of the last 30 s is over 1.07 times that of the baseline's worst 15 s | 0.998 |
+| None of these | 1.0125 |
+
+The median is the fast signal, because a queue delays every request and a median of 300 requests is stable. The p99 alone failed:
+see [client-latency.md](client-latency.md). The bounds of the first rule still hold: 8 MiB/s, the required rate and the cap.
+
+Two values came from the model in `RateControllerTest`. A tolerance of 1.1 settled at a rise of 10.3%. Comparing with the whole
+baseline's p99 held the rate at 16 MB/s of a spare 52 when a third of the windows had stalls, since one quiet baseline looks
+better than every later minute.
+
+## The first rule
+
+This is the rule up to `882ee64`, which the rest of this entry measured. The plugin exposes the node's coordinator latency histograms. While no upload runs, the agent keeps the last 120 windows of
 0.5 s. During an upload it counts the requests of each window that are slower than that baseline's p99. A window is
 degraded if it has more of them than nine in ten baseline windows had.
 
@@ -57,4 +76,5 @@ is the default because of the idle case and because it needs no tuning.
 
 ## Limits
 
-A node that serves only as a replica, such as one in a datacenter without clients, looks idle. Use `rate-limit` there.
+A node that serves only as a replica has no coordinator latency. From 100 replica requests a second it uploads at 24 MiB/s, or at the
+required rate. Only a unit test covers that.
