@@ -41,7 +41,7 @@ public final class SourceReader {
      * Returns {@code length} bytes of {@code file} in a direct buffer, which is valid until the next call.
      *
      * @param offset a multiple of {@link #MAX_READ_BYTES}
-     * @param paced whether the disk must not be read faster than the caller asks
+     * @param paced whether the node serves clients or has a rate limit, in which case the page cache is not used
      * @throws EOFException if the file has become shorter
      */
     public ByteBuffer readBlock(SourceFile file, long offset, int length, boolean paced) throws IOException {
@@ -50,7 +50,7 @@ public final class SourceReader {
                 : file.size() >= MIN_DIRECT_FILE_BYTES && file.version().isPresent();
         if (direct && !file.path().equals(pathWithoutDirectIo)) {
             try {
-                if (!pageCache.containsWindow(file.path(), file.offset() + offset)) {
+                if (paced || !pageCache.containsWindow(file.path(), file.offset() + offset)) {
                     return readDirect(file.path(), file.offset() + offset, length);
                 }
             } catch (IOException | UnsupportedOperationException e) {

@@ -98,6 +98,8 @@ class GeneratedNodeIT {
                 "-Xmn20m",
                 "-XX:+UseSerialGC",
                 "-XX:MaxDirectMemorySize=64m",
+                "-Djdk.nio.maxCachedBufferSize=262144",
+                "-XX:MetaspaceSize=128m",
                 "-XX:CICompilerCount=2",
                 "-XX:+ExitOnOutOfMemoryError");
         agent.start();
