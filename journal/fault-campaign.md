@@ -128,8 +128,24 @@ were on another disk, and no client wrote while the disks were full.
 | f35bb9d | 5 | 300 writes/s | 54 | 25, 1, 1 | 34 | 715,392 | 0 |
 | 2c5e373 | 12 | Trie, 500 writes/s | 54 | 27, 0, 1 | 35 | 1,074,689 | 0 |
 | 2c5e373 | 14 | 5 nodes | 54 | 29, 2, 1 | 41 | 629,156 | 0 |
+| f492559 | 11 | S3Proxy | 54 | 24, 0, 0 | 32 | 330,937 | 0 |
+| f492559 | 12 | Trie, 200 writes/s | 54 | 28, 0, 0 | 36 | 675,172 | 0 |
+| f492559 | 13 | Directory | 65 | 32, 2, 2 | 42 | 559,176 | 0 |
+| f492559 | 14 | 5 nodes | 36 | 18, 0, 0 | 25 | 226,334 | 0 |
 
 Four more ended early because a killed Cassandra node did not restart, and in two an earlier checker rejected values
 after a failed `TRUNCATE`. On 9a479bd three runs passed, and one reached its time limit after 69 faults without a
 violation. On bf99217 three passed, and seed 13 found the [unreplicated entry](schema-barrier.md). The same four runs,
 unchanged, passed with its fix.
+
+## The check after the speed work
+
+[Reliability](../docs/reliability.md#results) has the runs. The five on a24f136 shared 20 cores with the schema histories,
+at a load average of about 70. Seed 21 had passed on 74268d7, with 36 faults. Since 882ee64, the only change to the
+campaign is the truncated table and its rule: no limit, duration or seed changed.
+
+Reading the product's diff found a defect that no campaign could, because the command line always generates real dates.
+Repacking had begun to parse a backup's ID as a time, but an API client may choose any digits. After a backup with the ID
+`00000000T000000Z-000001` and a drop that made its pack sparse, a later backup failed with `DateTimeParseException`. The
+same steps pass on a24f136. The reading also found that a restore parsed statements on Cassandra's common thread pool,
+outside the plugin's bound on threads, which b299794 reverted.

@@ -57,4 +57,4 @@ update, and `BTreeRow.purge` skips a row that has no deletion at the read's time
 rows, and the restored view was right.
 
 The read time is now 12 hours ahead, which is after every write and before the 24-hour TTL. The comparison again accepts
-no missing view row. Seeds 1 to 75, which include all four, pass.
+no missing view row. Seeds 1 to 100, which include all four, pass on a24f136.
