@@ -85,3 +85,29 @@ reverted it.
 **A fixed limit at 80% of the link is twice as fast as the controller here**, with read and write p99 ratios that these samples
 cannot tell apart from it. It raises the p90 by 80%, which on a cluster without stalls would be the p99, and someone has to know the link's
 spare capacity. We kept the controller as the default. An operator who knows the capacity can turn it off.
+At 100 MB/s,
+above the link's capacity, the fixed limit gave ratios of 2.1 and 2.5.
+
+## A regression, or noise
+
+The next run was meant to confirm the race, and did not.
+
+| Commit | Rings, backups | Read p99 ratio | Write p99 ratio | DDL p99 ratio |
+| --- | --- | --- | --- | --- |
+| `d35c8d7`, the race run to its end | 4, 32 | 1.01 [0.93, 1.11] | 1.04 [0.96, 1.12] | 1.11 [0.82, 1.31] |
+| `a24f136` | 7, 28 | 1.23 [1.12, 1.36] | 1.24 [1.15, 1.33] | 1.03 [0.88, 1.33] |
+| `bd7790b` | 9, 36 | 1.05 [0.98, 1.13] | 1.09 [1.02, 1.16] | 1.13 [0.95, 1.28] |
+
+One change to the data path lay between the first two: `66def70` read cached ranges through the page cache, to speed up idle nodes.
+`bd7790b` keeps limited uploads on direct I/O, and the ratios returned. We did not profile the mechanism. Such reads may promote
+the backup's pages over the database's. The runs were 30 minutes apart on shared hosts, so it may also be their load. If so, the estimate
+is that of all 96 backups: 1.09, 1.12 and 1.04.
+
+## What is left
+
+- The median rises by 10%, about 0.8 ms. The switching experiment puts that in the shared link and its tunnel.
+- So the controller mostly sits at the required rate. A backup then takes half of its interval plus the capture, and its time follows
+  the schedule more than the hardware.
+- The first backups of a ring are faster, probably because their baseline still holds the node's warm-up. That spoiled the fault runs,
+  whose only fault-free backup came first. They need fault-free backups between the faults.
+- An agent's restart repeats the capture, which scans each changed memtable whole, about 20 s here.

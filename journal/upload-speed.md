@@ -55,6 +55,10 @@ kernel's readahead mark loads the following blocks, which then count as cached, 
 readahead of at most that. After six uploads of an uncached file, `fincore` showed none of its pages resident. The kernel
 counted 3,018 MB of reads for 3,017 MB uploaded, so each byte is read once.
 
+**Direct memory.** With 16 workers, a first backup of 720,000 generated files ran out of the agent's 64 MiB of direct memory. Each
+thread kept a temporary buffer as large as the pack index that it had written, about 1 MB. The test's default of 40,000 files does not reach
+that. With `jdk.nio.maxCachedBufferSize` (`bd7790b`), `-Ddensity.sstables=90000` passes at 288 MiB resident.
+
 ## Tried and not kept
 
 | Variant | Result |
