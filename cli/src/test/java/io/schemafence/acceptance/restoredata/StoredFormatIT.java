@@ -2,7 +2,6 @@ package io.schemafence.acceptance.restoredata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.io.MoreFiles;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.repository.encryption.Keysets;
@@ -32,7 +31,7 @@ class StoredFormatIT {
     @ValueSource(strings = {"format-1", "format-1-encrypted"})
     void restoresARepositoryOfAnEarlierVersion(String name) throws IOException {
         Path fixture = FIXTURE.createDirectory();
-        copyFiles(FIXTURES.resolve(name), fixture);
+        TableFiles.copyFiles(FIXTURES.resolve(name), fixture);
         try (TestCluster target = startCluster(fixture, 1)) {
             assertThat(target.runJson("list").findValuesAsText("status")).containsExactly("restorable", "restorable");
             target.runJson("verify", "latest", "--read-data");
@@ -91,7 +90,7 @@ class StoredFormatIT {
             source.executeCql("UPDATE fixture.visits SET total = total + 100 WHERE id = 1");
             source.runJson("backup");
         }
-        copyFiles(fixture, destination);
+        TableFiles.copyFiles(fixture, destination);
     }
 
     private static TestCluster startCluster(Path fixture, int nodeCount) {
@@ -113,13 +112,5 @@ class StoredFormatIT {
         return cluster.executeCql(query)
                 .map(row -> row.getString(0).replace('"', '\''))
                 .all();
-    }
-
-    private static void copyFiles(Path source, Path destination) throws IOException {
-        for (Path file : TableFiles.listFiles(source)) {
-            Path copy = destination.resolve(source.relativize(file));
-            MoreFiles.createParentDirectories(copy);
-            Files.write(copy, Files.readAllBytes(file));
-        }
     }
 }

@@ -1,6 +1,9 @@
 package io.schemafence.acceptance.restoredata;
 
+import com.google.common.io.MoreFiles;
 import io.schemafence.testkit.cluster.CassandraNode;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -55,5 +58,13 @@ final class TableFiles {
                     .forEach(key -> keys.add(key.get(0).asInt()));
         }
         return keys;
+    }
+
+    static void copyFiles(Path source, Path destination) throws IOException {
+        for (Path file : TableFiles.listFiles(source)) {
+            Path copy = destination.resolve(source.relativize(file));
+            MoreFiles.createParentDirectories(copy);
+            Files.write(copy, Files.readAllBytes(file));
+        }
     }
 }
