@@ -26,7 +26,7 @@ class ModuleRulesTest {
     @ParameterizedTest
     @CsvSource({
         "protocol, protocol",
-        "repository, repository protocol.id protocol.format protocol.selection",
+        "repository, repository protocol.id protocol.input protocol.format protocol.selection",
         "plugin, plugin protocol",
         "agent, agent protocol repository",
         "manager, manager protocol repository",

@@ -1,7 +1,6 @@
 package io.schemafence.agent.backup;
 
 import com.google.common.base.Stopwatch;
-import io.grpc.Status;
 import io.schemafence.agent.rate.RequiredRate;
 import io.schemafence.agent.rate.Throttle;
 import io.schemafence.agent.reuse.ReuseIndex;
@@ -10,6 +9,7 @@ import io.schemafence.agent.upload.UploadCounters;
 import io.schemafence.agent.upload.UploadResult;
 import io.schemafence.protocol.agent.StartAttemptRequest;
 import io.schemafence.protocol.agent.UploadProgress;
+import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
@@ -105,10 +105,10 @@ final class Attempt {
         } catch (TimeoutException e) {
             progress.setState(UploadProgress.State.UPLOADING);
         } catch (ExecutionException e) {
-            Status status = CallErrors.toStatus(e);
+
             progress.setState(UploadProgress.State.FAILED)
-                    .setError(String.valueOf(status.getDescription()))
-                    .setPermanent(CallErrors.isPermanent(status));
+                    .setError(CallErrors.describeFailure(e))
+                    .setPermanent(CallErrors.classifyFailure(e).isPermanent());
         }
         double rate = context.governor().getThrottle().getRate();
         return progress.setTotalBytes(counters.totalBytes().get())
@@ -151,13 +151,13 @@ final class Attempt {
     void end(Throwable reason) {
         pinned.completeExceptionally(reason);
         if (uploaded.completeExceptionally(reason)) {
-            Status status = CallErrors.toStatus(reason);
+
             LOG.warn(
                     "Backup {}: attempt {} failed: {}",
                     scope.backupId(),
                     id,
-                    status.getDescription(),
-                    status.getCause());
+                    CallErrors.describeFailure(reason),
+                    CallErrors.classifyFailure(reason) == AgentException.Kind.INTERNAL ? reason : null);
             task.cancel(true);
         }
         context.executor().execute(() -> {

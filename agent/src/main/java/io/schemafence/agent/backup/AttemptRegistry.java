@@ -5,6 +5,7 @@ import com.google.common.base.Ticker;
 import com.google.common.collect.EvictingQueue;
 import io.grpc.Status;
 import io.schemafence.protocol.agent.StartAttemptRequest;
+import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.BackupId;
 import java.time.Duration;
@@ -61,9 +62,8 @@ final class AttemptRegistry {
                                 !other.equals(current) && other.attempt().isRunning())
                         .count()
                 >= MAX_RUNNING_ATTEMPTS) {
-            throw Status.RESOURCE_EXHAUSTED
-                    .withDescription(MAX_RUNNING_ATTEMPTS + " other backups are uploading from this node")
-                    .asRuntimeException();
+            throw new AgentException(
+                    AgentException.Kind.FAILED, MAX_RUNNING_ATTEMPTS + " other backups are uploading from this node");
         }
         context.governor().setCap(request.getMaxBytesPerSecond());
         if (current != null) {

@@ -1,65 +1,105 @@
 package io.schemafence.agent.backup;
 
+import com.google.common.base.Throwables;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
+import io.schemafence.protocol.error.AgentErrors;
+import io.schemafence.protocol.error.AgentException;
+import io.schemafence.protocol.error.AgentException.Kind;
+import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.protocol.plugin.PluginException;
-import io.schemafence.repository.encryption.EncryptionKeyException;
+import io.schemafence.repository.store.StoreErrorKind;
 import io.schemafence.repository.store.StoreException;
+import java.io.IOException;
 import java.nio.file.AccessDeniedException;
-import java.util.Set;
+import java.nio.file.FileSystemException;
+import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.CancellationException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Maps the agent's exceptions to gRPC statuses whose description names the cause. */
+/** Classifies the agent's exceptions, for every service of the agent. */
 public final class CallErrors {
     private static final Logger LOG = LoggerFactory.getLogger(CallErrors.class);
 
     private CallErrors() {}
 
-    /** Answers a unary call with the result of {@code handler}, or with the status of its exception. */
+    /** Answers a unary call with the result of {@code handler}, or with the kind and description of its exception. */
     public static <T> void answerCall(StreamObserver<T> observer, Callable<T> handler) {
         T response;
         try {
             response = handler.call();
         } catch (Exception e) {
-            Status status = toStatus(e);
-            if (status.getCause() != null) {
-                LOG.error("A call failed unexpectedly", status.getCause());
+            Kind kind = classifyFailure(e);
+            if (kind == Kind.INTERNAL) {
+                LOG.error("A call failed unexpectedly", e);
             }
-            observer.onError(status.asRuntimeException());
+            Status status = findCode(unwrapFailure(e)).map(Status::fromCode).orElse(AgentErrors.getDefaultStatus(kind));
+            observer.onError(AgentErrors.encodeError(kind, status.withDescription(describeFailure(e))));
             return;
         }
         observer.onNext(response);
         observer.onCompleted();
     }
 
-    /** The status has a cause only if the exception is unexpected, so that its stack trace is worth logging. */
-    static Status toStatus(Throwable error) {
-        if ((error instanceof CompletionException || error instanceof ExecutionException) && error.getCause() != null) {
-            return toStatus(error.getCause());
-        } else if (error instanceof StatusRuntimeException e) {
-            return e.getStatus();
-        } else if (error instanceof PluginException e) {
-            return Status.Code.valueOf(e.getCode().name()).toStatus().withDescription(e.getMessage());
-        } else if (error instanceof EncryptionKeyException) {
-            return Status.FAILED_PRECONDITION.withDescription(error.getMessage());
-        } else if (error instanceof StoreException) {
-            return Status.INTERNAL.withDescription(error.getMessage());
-        } else if (error instanceof AccessDeniedException e) {
-            return Status.FAILED_PRECONDITION.withDescription("the agent's user may not read " + e.getFile());
-        } else if (error instanceof IllegalArgumentException) {
-            return Status.INVALID_ARGUMENT.withDescription(error.getMessage());
+    /**
+     * Returns the kind of the first exception of a known type in the causal chain of {@code failure}. With none it is
+     * {@link Kind#INTERNAL}, and the caller must log the stack trace.
+     */
+    public static Kind classifyFailure(Throwable failure) {
+        for (Throwable cause : Throwables.getCausalChain(failure)) {
+            Optional<Status.Code> code = findCode(cause);
+            if (code.isPresent()) {
+                return AgentErrors.classifyCode(code.get());
+            } else if (cause instanceof AgentException classified) {
+                return classified.getKind();
+            } else if (cause instanceof StoreException e && e.getKind() != StoreErrorKind.LOCAL_IO) {
+                return e.getKind().isRetryable() ? Kind.STORE_UNAVAILABLE : Kind.REFUSED;
+            } else if (cause instanceof StoreException || cause instanceof IOException) {
+                return classifyLocalFailure(cause);
+            } else if (cause instanceof InvalidInputException) {
+                return Kind.REFUSED;
+            } else if (cause instanceof InterruptedException || cause instanceof CancellationException) {
+                return Kind.FAILED;
+            }
         }
-        return Status.INTERNAL.withDescription(error.toString()).withCause(error);
+        return Kind.INTERNAL;
     }
 
-    /** Returns whether a new attempt would fail for the same reason. */
-    static boolean isPermanent(Status status) {
-        return Set.of(Status.Code.FAILED_PRECONDITION, Status.Code.INVALID_ARGUMENT, Status.Code.RESOURCE_EXHAUSTED)
-                .contains(status.getCode());
+    /** Returns one line that names the cause of {@code failure}. */
+    public static String describeFailure(Throwable failure) {
+        Throwable cause = unwrapFailure(failure);
+        if (cause instanceof StatusRuntimeException e) {
+            return String.valueOf(e.getStatus().getDescription());
+        } else if (cause instanceof AccessDeniedException e) {
+            return "the agent's user may not read or write " + e.getFile();
+        }
+        // The message of a FileSystemException is only a path.
+        boolean needsType = cause instanceof FileSystemException
+                || (findCode(cause).isEmpty() && classifyFailure(cause) == Kind.INTERNAL);
+        return needsType || cause.getMessage() == null ? cause.toString() : cause.getMessage();
+    }
+
+    /** A file that was deleted or changed is not in the next attempt's snapshot. A full disk stays full. */
+    private static Kind classifyLocalFailure(Throwable failure) {
+        StoreErrorKind kind = StoreErrorKind.classifyFailure(Throwables.getRootCause(failure));
+        return kind == StoreErrorKind.FULL || kind == StoreErrorKind.DENIED ? Kind.REFUSED : Kind.FAILED;
+    }
+
+    private static Optional<Status.Code> findCode(Throwable failure) {
+        if (failure instanceof StatusRuntimeException e) {
+            return Optional.of(e.getStatus().getCode());
+        }
+        return failure instanceof PluginException e
+                ? Optional.of(Status.Code.valueOf(e.getCode().name()))
+                : Optional.empty();
+    }
+
+    /** Skips wrappers that add no message, such as {@code ExecutionException}. */
+    private static Throwable unwrapFailure(Throwable failure) {
+        Throwable cause = failure.getCause();
+        return cause != null && cause.toString().equals(failure.getMessage()) ? unwrapFailure(cause) : failure;
     }
 }

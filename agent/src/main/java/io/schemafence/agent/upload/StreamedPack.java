@@ -8,6 +8,7 @@ import io.schemafence.repository.pack.Blobs;
 import io.schemafence.repository.pack.PackIndexes;
 import io.schemafence.repository.store.BlockInputStream;
 import io.schemafence.repository.store.ObjectContent;
+import io.schemafence.repository.store.StoreErrorKind;
 import io.schemafence.repository.store.StoreException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -81,7 +82,7 @@ final class StreamedPack implements ObjectContent, AutoCloseable {
         protected int readBlock(byte[] target, int offset, int maxCount) {
             synchronized (StreamedPack.this) {
                 if (closed) {
-                    throw new StoreException("The write was abandoned");
+                    throw new StoreException(StoreErrorKind.TRANSIENT, "The write was abandoned");
                 }
                 if (position == getLength()) {
                     return -1;
@@ -122,7 +123,10 @@ final class StreamedPack implements ObjectContent, AutoCloseable {
                         range.getFile(), range.offset() + position, SourceReader.MAX_READ_BYTES, /* paced= */ false);
             } catch (IOException e) {
                 // With an IOException as the cause, the store would retry this like a network failure.
-                throw new StoreException("Cannot read " + range.getFile().path() + ": " + e);
+                throw new StoreException(
+                        StoreErrorKind.LOCAL_IO,
+                        "Cannot read " + range.getFile().path(),
+                        e);
             }
         }
     }

@@ -29,6 +29,7 @@ import io.schemafence.repository.store.MemoryObjectStore;
 import io.schemafence.repository.store.MeteredObjectStore;
 import io.schemafence.repository.store.ObjectContent;
 import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.repository.store.StoreErrorKind;
 import io.schemafence.repository.store.StoreException;
 import io.schemafence.repository.store.StoredObject;
 import java.io.IOException;
@@ -61,7 +62,7 @@ final class UploadFixture implements AutoCloseable {
         @Override
         public synchronized void put(String key, ObjectContent content) {
             if (!key.startsWith(writablePrefix) || remainingPutCount.decrementAndGet() < 0) {
-                throw new StoreException("injected outage");
+                throw new StoreException(StoreErrorKind.TRANSIENT, "injected outage");
             }
             super.put(key, content);
         }

@@ -13,6 +13,7 @@ import io.schemafence.repository.store.FileObjectStore;
 import io.schemafence.repository.store.ForwardingObjectStore;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.StoreErrorKind;
 import io.schemafence.repository.store.StoreException;
 import io.schemafence.repository.store.StoredObject;
 import io.schemafence.testkit.cluster.Cli;
@@ -88,7 +89,7 @@ class CleanupIT {
             @Override
             public void delete(Collection<String> keys) {
                 super.delete(keys.stream().limit(1).toList());
-                throw new StoreException("Injected crash");
+                throw new StoreException(StoreErrorKind.TRANSIENT, "Injected crash");
             }
         };
         Cleanup cleanup = new Cleanup(crashing, new Catalog(store, Clock.systemUTC(), Runnable::run), Runnable::run);

@@ -165,7 +165,8 @@ public final class BackupLifecycle {
             throw new InterruptedException(failure.toString());
         }
         boolean storeFailed = failure instanceof StoreException;
-        if (storeFailed && storeFailureCounts.merge(id, 1, Integer::sum) < MAX_STORE_FAILURE_COUNT) {
+        if (StoreException.isRetryable(failure)
+                && storeFailureCounts.merge(id, 1, Integer::sum) < MAX_STORE_FAILURE_COUNT) {
             throw failure;
         }
         LOGGER.error("Backup {} failed", id, failure);

@@ -1,13 +1,13 @@
 package io.schemafence.manager.backup;
 
 import io.schemafence.manager.cluster.AgentClient;
-import io.schemafence.manager.cluster.AgentException;
 import io.schemafence.manager.cluster.Cluster;
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.protocol.agent.AwaitProgressRequest;
 import io.schemafence.protocol.agent.FinishAttemptRequest;
 import io.schemafence.protocol.agent.StartAttemptRequest;
 import io.schemafence.protocol.agent.UploadProgress;
+import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;

@@ -1,9 +1,9 @@
 package io.schemafence.manager.backup;
 
 import io.schemafence.manager.cluster.AgentClient;
-import io.schemafence.manager.cluster.AgentException;
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.manager.eventloop.HedgedCall;
+import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.SchemaLayer;
 import io.schemafence.protocol.format.SchemaLayers;

@@ -1,6 +1,6 @@
 package io.schemafence.manager.backup;
 
-import io.schemafence.manager.cluster.AgentException;
+import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.id.HostId;

@@ -7,6 +7,7 @@ import io.schemafence.protocol.agent.FinishAttemptResponse;
 import io.schemafence.protocol.agent.StartAttemptRequest;
 import io.schemafence.protocol.agent.StartAttemptResponse;
 import io.schemafence.protocol.agent.UploadProgress;
+import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.plugin.CaptureSchemaRequest;
 import io.schemafence.protocol.plugin.CaptureSchemaResponse;
 import io.schemafence.protocol.plugin.NodeState;

@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.manager.eventloop.HedgedCall;
 import io.schemafence.manager.eventloop.TaskQueue;
+import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.NodeState;

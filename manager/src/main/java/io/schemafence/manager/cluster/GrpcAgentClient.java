@@ -1,12 +1,10 @@
 package io.schemafence.manager.cluster;
 
-import com.google.common.base.Throwables;
 import com.google.protobuf.Empty;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.Grpc;
-import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.stub.ClientCalls;
@@ -19,6 +17,8 @@ import io.schemafence.protocol.agent.NodeBackupGrpc;
 import io.schemafence.protocol.agent.StartAttemptRequest;
 import io.schemafence.protocol.agent.StartAttemptResponse;
 import io.schemafence.protocol.agent.UploadProgress;
+import io.schemafence.protocol.error.AgentErrors;
+import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.plugin.CaptureSchemaRequest;
 import io.schemafence.protocol.plugin.CaptureSchemaResponse;
 import io.schemafence.protocol.plugin.NodeState;
@@ -114,7 +114,7 @@ public final class GrpcAgentClient implements AgentClient {
 
             @Override
             public void onError(Throwable error) {
-                AgentException failure = convertError(endpoint, error);
+                AgentException failure = AgentErrors.decodeError(endpoint, error);
                 if (failure.getKind() == AgentException.Kind.NO_ANSWER) {
                     channels.discardChannel(endpoint, channel);
                 }
@@ -144,27 +144,5 @@ public final class GrpcAgentClient implements AgentClient {
         } catch (SSLPeerUnverifiedException e) {
             throw new UncheckedIOException(e);
         }
-    }
-
-    private static AgentException convertError(String endpoint, Throwable error) {
-        Status status = Status.fromThrowable(error);
-        Metadata trailers = Status.trailersFromThrowable(error);
-        // A status that the client generated has no trailers.
-        if (trailers == null || trailers.keys().isEmpty()) {
-            String cause = status.getCode() == Status.Code.DEADLINE_EXCEEDED
-                    ? "timeout"
-                    : Throwables.getRootCause(error).getMessage();
-            return new AgentException(
-                    AgentException.Kind.NO_ANSWER, "agent " + endpoint + " does not answer (" + cause + ")");
-        }
-        AgentException.Kind kind = switch (status.getCode()) {
-            case UNAVAILABLE -> AgentException.Kind.NODE_UNAVAILABLE;
-            case INVALID_ARGUMENT, FAILED_PRECONDITION, UNIMPLEMENTED -> AgentException.Kind.REFUSED;
-            default -> AgentException.Kind.FAILED;
-        };
-        return new AgentException(
-                kind,
-                "agent " + endpoint + " reports: "
-                        + Objects.requireNonNullElse(status.getDescription(), status.getCode()));
     }
 }

@@ -2,6 +2,7 @@ package io.schemafence.manager.simulation;
 
 import io.schemafence.repository.store.ForwardingObjectStore;
 import io.schemafence.repository.store.ObjectContent;
+import io.schemafence.repository.store.StoreErrorKind;
 import io.schemafence.repository.store.StoreException;
 import io.schemafence.repository.store.StoredObject;
 import io.schemafence.repository.store.UnknownOutcomeException;
@@ -106,7 +107,7 @@ final class FaultyStore extends ForwardingObjectStore {
         injectProcessFault();
         process.sleep(environment.drawLatencyMillis());
         if (environment.drawFault("store error")) {
-            throw new StoreException("Simulated store error");
+            throw new StoreException(StoreErrorKind.TRANSIENT, "Simulated store error");
         }
     }
 

@@ -1,6 +1,5 @@
 package io.schemafence.manager.simulation;
 
-import io.schemafence.manager.cluster.AgentException;
 import io.schemafence.protocol.agent.AwaitProgressRequest;
 import io.schemafence.protocol.agent.EndBackupRequest;
 import io.schemafence.protocol.agent.FinishAttemptRequest;
@@ -8,6 +7,7 @@ import io.schemafence.protocol.agent.FinishAttemptResponse;
 import io.schemafence.protocol.agent.StartAttemptRequest;
 import io.schemafence.protocol.agent.StartAttemptResponse;
 import io.schemafence.protocol.agent.UploadProgress;
+import io.schemafence.protocol.error.AgentException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;

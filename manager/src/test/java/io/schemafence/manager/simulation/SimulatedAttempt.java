@@ -1,10 +1,10 @@
 package io.schemafence.manager.simulation;
 
-import io.schemafence.manager.cluster.AgentException;
 import io.schemafence.protocol.agent.FinishAttemptRequest;
 import io.schemafence.protocol.agent.StartAttemptRequest;
 import io.schemafence.protocol.agent.StartAttemptResponse;
 import io.schemafence.protocol.agent.UploadProgress;
+import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.id.BackupId;

@@ -1,7 +1,6 @@
 package io.schemafence.manager.simulation;
 
 import io.schemafence.manager.cluster.AgentClient;
-import io.schemafence.manager.cluster.AgentException;
 import io.schemafence.protocol.agent.AwaitProgressRequest;
 import io.schemafence.protocol.agent.EndBackupRequest;
 import io.schemafence.protocol.agent.FinishAttemptRequest;
@@ -9,6 +8,7 @@ import io.schemafence.protocol.agent.FinishAttemptResponse;
 import io.schemafence.protocol.agent.StartAttemptRequest;
 import io.schemafence.protocol.agent.StartAttemptResponse;
 import io.schemafence.protocol.agent.UploadProgress;
+import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.plugin.CaptureSchemaRequest;
 import io.schemafence.protocol.plugin.CaptureSchemaResponse;
 import io.schemafence.protocol.plugin.NodeState;

@@ -1,7 +1,7 @@
 package io.schemafence.manager.simulation;
 
 import com.google.protobuf.ByteString;
-import io.schemafence.manager.cluster.AgentException;
+import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.format.SchemaLayer;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.plugin.CaptureSchemaRequest;

@@ -1,5 +1,6 @@
 package io.schemafence.protocol.id;
 
+import io.schemafence.protocol.input.InvalidInputException;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -32,7 +33,7 @@ final class IdText {
 
     static void requireMatch(Pattern pattern, String value, String expectedForm) {
         if (!pattern.matcher(value).matches()) {
-            throw new IllegalArgumentException("'" + value + "' is not " + expectedForm);
+            throw new InvalidInputException("'" + value + "' is not " + expectedForm);
         }
     }
 }

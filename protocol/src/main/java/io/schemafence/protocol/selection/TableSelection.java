@@ -1,5 +1,6 @@
 package io.schemafence.protocol.selection;
 
+import io.schemafence.protocol.input.InvalidInputException;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
@@ -53,16 +54,15 @@ public record TableSelection(List<String> includes, List<String> excludes) {
 
     private static List<String> normalizeGlobs(String field, List<String> globs) {
         if (globs.size() > MAX_GLOB_COUNT) {
-            throw new IllegalArgumentException(
-                    field + " has " + globs.size() + " globs; the limit is " + MAX_GLOB_COUNT);
+            throw new InvalidInputException(field + " has " + globs.size() + " globs; the limit is " + MAX_GLOB_COUNT);
         }
         for (String glob : globs) {
             if (glob.length() > MAX_GLOB_LENGTH) {
-                throw new IllegalArgumentException(
+                throw new InvalidInputException(
                         field + " glob has " + glob.length() + " characters; the limit is " + MAX_GLOB_LENGTH);
             }
             if (glob.chars().noneMatch(character -> ".*?".indexOf(character) >= 0)) {
-                throw new IllegalArgumentException(field + " glob '" + glob
+                throw new InvalidInputException(field + " glob '" + glob
                         + "' cannot match any keyspace.table name; a whole keyspace is written KEYSPACE.*");
             }
         }

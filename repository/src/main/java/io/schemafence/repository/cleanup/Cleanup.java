@@ -8,6 +8,7 @@ import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.StoreErrorKind;
 import io.schemafence.repository.store.StoreException;
 import java.util.ArrayList;
 import java.util.List;
@@ -106,7 +107,7 @@ public final class Cleanup {
             return results;
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-            throw new StoreException("Cleanup was interrupted");
+            throw new StoreException(StoreErrorKind.TRANSIENT, "Cleanup was interrupted");
         } catch (ExecutionException e) {
             Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
             throw new IllegalStateException(e);

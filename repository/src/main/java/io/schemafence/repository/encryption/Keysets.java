@@ -9,6 +9,7 @@ import com.google.crypto.tink.aead.AeadConfig;
 import com.google.crypto.tink.aead.PredefinedAeadParameters;
 import io.schemafence.repository.store.DurableDirectories;
 import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.repository.store.StoreErrorKind;
 import io.schemafence.repository.store.StoreException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -40,7 +41,7 @@ public final class Keysets {
             writeNewFile(file, keyset);
             return getKeyId(keyset.getPrimary());
         } catch (IOException | GeneralSecurityException e) {
-            throw new StoreException("Cannot create the encryption key file " + file, e);
+            throw new StoreException(StoreErrorKind.LOCAL_IO, "Cannot create the encryption key file " + file, e);
         }
     }
 
@@ -104,7 +105,7 @@ public final class Keysets {
             syncParent(file);
             return keyset;
         } catch (IOException | GeneralSecurityException e) {
-            throw new StoreException("Cannot update the encryption key file " + file, e);
+            throw new StoreException(StoreErrorKind.LOCAL_IO, "Cannot update the encryption key file " + file, e);
         }
     }
 

@@ -4,6 +4,7 @@ import com.google.crypto.tink.Aead;
 import com.google.crypto.tink.KeysetHandle;
 import com.google.crypto.tink.RegistryConfiguration;
 import io.schemafence.repository.store.CorruptObjectException;
+import io.schemafence.repository.store.StoreErrorKind;
 import io.schemafence.repository.store.StoreException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -39,7 +40,7 @@ final class SegmentCipher {
         try {
             this.aead = keyset.getPrimitive(RegistryConfiguration.get(), Aead.class);
         } catch (GeneralSecurityException e) {
-            throw new StoreException("Cannot use the keys in " + keyFile, e);
+            throw new StoreException(StoreErrorKind.MISCONFIGURED, "Cannot use the keys in " + keyFile, e);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.schemafence.repository.s3;
 
 import io.schemafence.repository.store.S3Settings;
+import io.schemafence.repository.store.StoreErrorKind;
 import io.schemafence.repository.store.StoreException;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -55,7 +56,7 @@ final class S3Clients {
         try {
             return builder.build();
         } catch (SdkException e) {
-            throw new StoreException("Cannot configure the S3 client", e);
+            throw new StoreException(StoreErrorKind.MISCONFIGURED, "Cannot configure the S3 client", e);
         }
     }
 }

@@ -8,6 +8,7 @@ import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectNotFoundException;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.S3Settings;
+import io.schemafence.repository.store.StoreErrorKind;
 import io.schemafence.repository.store.StoreException;
 import io.schemafence.repository.store.StoredObject;
 import io.schemafence.repository.store.UnknownOutcomeException;
@@ -211,8 +212,10 @@ public final class S3ObjectStore implements ObjectStore {
         boolean hasToken = !Strings.isNullOrEmpty(page.nextContinuationToken());
         boolean isTruncated = Objects.requireNonNullElse(page.isTruncated(), hasToken);
         if (isTruncated && !hasToken) {
-            throw new StoreException("The server truncated the listing of " + prefix
-                    + " without a continuation token; it must support ListObjectsV2");
+            throw new StoreException(
+                    StoreErrorKind.MISCONFIGURED,
+                    "The server truncated the listing of " + prefix
+                            + " without a continuation token; it must support ListObjectsV2");
         }
         return isTruncated;
     }
@@ -256,7 +259,8 @@ public final class S3ObjectStore implements ObjectStore {
     }
 
     private StoreException createException(String verb, String key, Throwable cause) {
-        return new StoreException("Cannot " + verb + " s3://" + bucket + "/" + rootPrefix + key, cause);
+        return new StoreException(
+                S3Errors.classifyFailure(cause), "Cannot " + verb + " s3://" + bucket + "/" + rootPrefix + key, cause);
     }
 
     private String resolveKey(String key) {

@@ -7,7 +7,7 @@ public final class CorruptObjectException extends StoreException {
     private final String key;
 
     public CorruptObjectException(String key, String reason) {
-        super("Object " + key + " is corrupt: " + reason);
+        super(StoreErrorKind.CORRUPT, "Object " + key + " is corrupt: " + reason);
         this.key = key;
     }
 

@@ -7,7 +7,7 @@ public final class ObjectNotFoundException extends StoreException {
     private final String key;
 
     public ObjectNotFoundException(String key) {
-        super("Object " + key + " does not exist");
+        super(StoreErrorKind.NOT_FOUND, "Object " + key + " does not exist");
         this.key = key;
     }
 

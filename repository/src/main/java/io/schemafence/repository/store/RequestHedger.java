@@ -40,7 +40,7 @@ final class RequestHedger {
             return execute(key, request);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-            throw new StoreException("Interrupted while reading " + key);
+            throw new StoreException(StoreErrorKind.TRANSIENT, "Interrupted while reading " + key);
         }
     }
 

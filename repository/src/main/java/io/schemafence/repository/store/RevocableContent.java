@@ -36,7 +36,7 @@ final class RevocableContent implements ObjectContent, AutoCloseable {
                 // Checked after the read: bytes that are returned were copied before the owner could reuse the buffer.
                 VarHandle.acquireFence();
                 if (closed) {
-                    throw new StoreException("The write was abandoned");
+                    throw new StoreException(StoreErrorKind.TRANSIENT, "The write was abandoned");
                 }
                 return count;
             }

@@ -5,6 +5,6 @@ public final class UnknownOutcomeException extends StoreException {
     private static final long serialVersionUID = 1L;
 
     public UnknownOutcomeException(String key, Throwable cause) {
-        super("The outcome of writing object " + key + " is unknown", cause);
+        super(StoreErrorKind.UNKNOWN_OUTCOME, "The outcome of writing object " + key + " is unknown", cause);
     }
 }

@@ -9,6 +9,7 @@ import io.schemafence.repository.store.ForwardingObjectStore;
 import io.schemafence.repository.store.MeteredObjectStore;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.StoreErrorKind;
 import io.schemafence.repository.store.StoreException;
 import io.schemafence.repository.store.StoredObject;
 import java.io.InputStream;
@@ -114,7 +115,7 @@ class CleanupTest {
 
     /** Before each request, the cleanup may crash, or pause while other operations and another cleanup run. */
     private void runFaultyCleanup(Random random) {
-        StoreException crash = new StoreException("Injected crash");
+        StoreException crash = new StoreException(StoreErrorKind.TRANSIENT, "Injected crash");
         Runnable injectFault = () -> {
             int choice = random.nextInt(100);
             if (choice == 0) {

@@ -1,0 +1,87 @@
+package io.schemafence.repository.s3;
+
+import com.google.common.base.Throwables;
+import io.schemafence.repository.store.StoreErrorKind;
+import io.schemafence.repository.store.StoreException;
+import java.io.IOException;
+import java.security.cert.CertificateException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
+import software.amazon.awssdk.core.exception.AbortedException;
+import software.amazon.awssdk.core.exception.ApiCallAttemptTimeoutException;
+
+/** Maps the failures of the AWS SDK and the error codes of S3 servers to a {@link StoreErrorKind}. */
+final class S3Errors {
+    private S3Errors() {}
+
+    static StoreErrorKind classifyFailure(Throwable failure) {
+        List<Throwable> causes = Throwables.getCausalChain(failure);
+        for (Throwable cause : causes) {
+            if (cause instanceof StoreException classified) {
+                return classified.getKind();
+            } else if (cause instanceof AwsServiceException response) {
+                return classifyResponse(response);
+            } else if (cause instanceof CertificateException) {
+                return StoreErrorKind.MISCONFIGURED;
+            }
+        }
+        return causes.stream().anyMatch(S3Errors::isTransportFailure)
+                ? StoreErrorKind.TRANSIENT
+                : StoreErrorKind.MISCONFIGURED;
+    }
+
+    /** Returns empty for an error code that says no more than its HTTP status. */
+    static Optional<StoreErrorKind> classifyErrorCode(String errorCode) {
+        return Optional.ofNullable(
+                switch (errorCode) {
+                    case "SlowDown", "SlowDownRead", "SlowDownWrite", "ServiceUnavailable", "KMS.ThrottlingException" ->
+                        StoreErrorKind.THROTTLED;
+                    // All but the first have status 400: the body was damaged or delayed in transit, or a session has
+                    // just expired.
+                    case "InternalError",
+                            "RequestTimeout",
+                            "IncompleteBody",
+                            "BadDigest",
+                            "XAmzContentChecksumMismatch",
+                            "XAmzContentSHA256Mismatch",
+                            "ExpiredToken" -> StoreErrorKind.TRANSIENT;
+                    case "QuotaExceeded", "XMinioStorageFull", "XMinioAdminBucketQuotaExceeded" -> StoreErrorKind.FULL;
+                    case "AccessDenied", "InvalidToken" -> StoreErrorKind.DENIED;
+                    case "AuthorizationHeaderMalformed" -> StoreErrorKind.MISCONFIGURED;
+                    default -> null;
+                });
+    }
+
+    private static StoreErrorKind classifyResponse(AwsServiceException response) {
+        if (response.isThrottlingException()) {
+            return StoreErrorKind.THROTTLED;
+        } else if (response.isClockSkewException()) { // The SDK has corrected its clock for the next attempt.
+            return StoreErrorKind.TRANSIENT;
+        }
+        return classifyErrorCode(getErrorCode(response)).orElseGet(() -> switch (response.statusCode()) {
+            case 401, 403 -> StoreErrorKind.DENIED;
+            // A 404 for a key is handled before, so this one is for the bucket.
+            case 301, 404, 405, 501 -> StoreErrorKind.MISCONFIGURED;
+            // 409 is a conditional write that raced another.
+            case 408, 409 -> StoreErrorKind.TRANSIENT;
+            case 503 -> StoreErrorKind.THROTTLED;
+            case 507 -> StoreErrorKind.FULL;
+            default -> response.statusCode() >= 500 ? StoreErrorKind.TRANSIENT : StoreErrorKind.INVALID;
+        });
+    }
+
+    private static boolean isTransportFailure(Throwable cause) {
+        return cause instanceof IOException
+                || cause instanceof ApiCallAttemptTimeoutException
+                || cause instanceof AbortedException
+                || cause instanceof InterruptedException;
+    }
+
+    private static String getErrorCode(AwsServiceException response) {
+        return response.awsErrorDetails() == null
+                ? ""
+                : Objects.toString(response.awsErrorDetails().errorCode(), "");
+    }
+}
