@@ -9,6 +9,7 @@ import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.schemafence.agent.attach.AttachSettings;
 import io.schemafence.agent.attach.PluginAttacher;
 import io.schemafence.agent.backup.NodeBackupService;
+import io.schemafence.agent.fill.NodeReplicaFillService;
 import io.schemafence.agent.restore.NodeRestoreService;
 import io.schemafence.agent.schema.NodeSchemaService;
 import io.schemafence.agent.upload.DigestWarmUp;
@@ -105,6 +106,7 @@ public final class Agent implements AutoCloseable {
                 .addService(backupService)
                 .addService(restoreService)
                 .addService(new NodeSchemaService(plugin))
+                .addService(new NodeReplicaFillService(plugin))
                 .build();
         resources.register(server::shutdownNow);
         try {

@@ -3,6 +3,8 @@ package io.schemafence.plugin;
 import com.google.protobuf.ByteString;
 import io.schemafence.plugin.ddl.BulkEntryRecorder;
 import io.schemafence.plugin.ddl.SchemaHandlers;
+import io.schemafence.plugin.fill.FillHandlers;
+import io.schemafence.plugin.fill.FillRecords;
 import io.schemafence.plugin.metadata.PlacementLog;
 import io.schemafence.plugin.metadata.SchemaBarrier;
 import io.schemafence.plugin.metadata.SchemaCapture;
@@ -78,7 +80,10 @@ public final class Plugin implements AutoCloseable {
         NodeSupport.checkPartitioner();
         try {
             PluginDirectory directory = PluginDirectory.open();
-            registerHandlers(directory.loadFingerprint(), directory.resetSpoolDirectory(instanceId));
+            registerHandlers(
+                    directory.loadFingerprint(),
+                    directory.resetSpoolDirectory(instanceId),
+                    FillRecords.open(directory.getPath()));
         } catch (IOException e) {
             refuseCalls(CallStatus.Code.UNAVAILABLE, "The plugin cannot write to the data directory: " + e);
             return false;
@@ -87,7 +92,7 @@ public final class Plugin implements AutoCloseable {
         return true;
     }
 
-    private void registerHandlers(ByteString fingerprint, Path spoolDirectory) {
+    private void registerHandlers(ByteString fingerprint, Path spoolDirectory, FillRecords fillRecords) {
         SchemaConverter converter = new SchemaConverter();
         PlacementLog placements = PlacementLog.start();
         resources.push(placements);
@@ -95,6 +100,9 @@ public final class Plugin implements AutoCloseable {
         resources.push(snapshots);
 
         resources.push(BulkEntryRecorder.start());
+        FillHandlers fills = new FillHandlers(fillRecords);
+        resources.push(fills);
+        fills.register(methods);
         SchemaHandlers.register(methods, converter);
         snapshots.register(methods);
         methods.register(PluginMethods.GET_NODE_STATE, new NodeStateReader(fingerprint)::readState);

@@ -1,6 +1,7 @@
 package io.schemafence.plugin.ddl;
 
 import io.schemafence.plugin.schema.SchemaConverter;
+import io.schemafence.protocol.format.WriteBlock;
 import io.schemafence.protocol.schema.DefinitionDigest;
 import io.schemafence.protocol.schema.SchemaChange;
 import org.apache.cassandra.cql3.QueryProcessor;
@@ -27,10 +28,19 @@ final class ChangeRules {
             case SAME_DEFINITION ->
                 table != null
                         && DefinitionDigest.computeDigest(CONVERTER.convertTable(table))
-                                .equals(change.getDefinitionDigest());
+                                .equals(change.getDefinitionDigest())
+                        && requireUnchanged(change, table);
             case UNRECOGNIZED ->
                 throw new IllegalArgumentException("Unknown precondition " + change.getPreconditionValue());
         };
+    }
+
+    private static boolean requireUnchanged(SchemaChange change, TableMetadata table) {
+        if (change.getUnchangedSinceEpoch() != 0 && table.epoch.getEpoch() > change.getUnchangedSinceEpoch()) {
+            throw new InvalidRequestException(
+                    "another restore or client has changed it since this restore was planned");
+        }
+        return true;
     }
 
     /** Parses and validates {@code cql}, which must be DDL on the change's keyspace, and that no system keyspace. */
@@ -43,7 +53,9 @@ final class ChangeRules {
                 || !statement.keyspace().equals(change.getKeyspace())) {
             throw new InvalidRequestException("Not a schema change of keyspace " + change.getKeyspace() + ": " + cql);
         }
-        statement.validate(client);
+        if (!WriteBlock.isCreatedBy(cql)) {
+            statement.validate(client);
+        }
         return statement;
     }
 

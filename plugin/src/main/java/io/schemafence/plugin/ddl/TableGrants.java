@@ -2,7 +2,10 @@ package io.schemafence.plugin.ddl;
 
 import io.schemafence.protocol.schema.Grants;
 import io.schemafence.protocol.schema.ReadGrantsRequest;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
+import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.cql3.QueryProcessor;
 import org.apache.cassandra.cql3.UntypedResultSet;
 import org.apache.cassandra.db.ConsistencyLevel;
@@ -14,6 +17,9 @@ final class TableGrants {
 
     static Grants readGrants(ReadGrantsRequest request) {
         Grants.Builder grants = Grants.newBuilder();
+        if (!isAuthorizationEnabled()) {
+            return grants.build();
+        }
         for (String resource : request.getResourcesList()) {
             for (UntypedResultSet.Row grantee : executeQuery(
                     "SELECT role FROM system_auth.resource_role_permissons_index WHERE resource = ?", resource)) {
@@ -34,8 +40,16 @@ final class TableGrants {
         return grants.build();
     }
 
+    /** Skips the roles that do not exist: a role that is created later under such a name must not inherit a grant. */
     static void writeGrants(Grants grants) {
+        if (!isAuthorizationEnabled()) {
+            return;
+        }
+        Map<String, Boolean> existenceByRole = new HashMap<>();
         for (Grants.Grant grant : grants.getGrantsList()) {
+            if (!existenceByRole.computeIfAbsent(grant.getRole(), TableGrants::hasRole)) {
+                continue;
+            }
             executeQuery(
                     "UPDATE system_auth.role_permissions SET permissions = permissions + ? WHERE role = ? AND resource = ?",
                     Set.copyOf(grant.getPermissionsList()),
@@ -46,6 +60,16 @@ final class TableGrants {
                     grant.getResource(),
                     grant.getRole());
         }
+    }
+
+    /** Without authorization Cassandra neither revokes nor reads grants, and system_auth often has one replica. */
+    private static boolean isAuthorizationEnabled() {
+        return DatabaseDescriptor.getAuthorizer().requireAuthorization();
+    }
+
+    private static boolean hasRole(String role) {
+        return !executeQuery("SELECT role FROM system_auth.roles WHERE role = ?", role)
+                .isEmpty();
     }
 
     private static UntypedResultSet executeQuery(String query, Object... values) {

@@ -3,6 +3,7 @@ package io.schemafence.plugin.ddl;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.schemafence.plugin.metadata.LogCatchUp;
+import io.schemafence.plugin.node.ClusterMembers;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.schema.InspectTablesRequest;
@@ -80,6 +81,7 @@ final class TableInspector {
     private static boolean isEveryIndexKnownToBeBuilt(ColumnFamilyStore store) {
         return store.metadata().indexes.stream()
                 .allMatch(index -> ClusterMetadata.current().directory.allJoinedEndpoints().stream()
+                        .filter(ClusterMembers::isAlive)
                         .allMatch(peer ->
                                 IndexStatusManager.instance.getIndexStatus(peer, store.getKeyspaceName(), index.name)
                                         == Index.Status.BUILD_SUCCEEDED));

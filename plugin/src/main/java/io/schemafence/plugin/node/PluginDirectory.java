@@ -30,6 +30,10 @@ public final class PluginDirectory {
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"))));
     }
 
+    public Path getPath() {
+        return path;
+    }
+
     public static List<Path> getDataDirectories() {
         return Arrays.stream(DatabaseDescriptor.getNonLocalSystemKeyspacesDataFileLocations())
                 .map(location -> Path.of(location).toAbsolutePath())

@@ -8,6 +8,7 @@ import io.schemafence.protocol.format.ColumnDefinition;
 import io.schemafence.protocol.format.ColumnKind;
 import io.schemafence.protocol.format.DroppedColumnDefinition;
 import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.format.WriteBlock;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -118,10 +119,22 @@ public final class TableStatements {
     private static List<String> renderIndexesAndTriggers(TableDefinition table) {
         List<String> statements = new ArrayList<>();
         table.getIndexesList().forEach(index -> statements.add(CreateStatement.renderIndex(table, index)));
-        new TreeMap<>(table.getTriggersMap())
-                .forEach((name, className) -> statements.add("CREATE TRIGGER " + quoteIdentifier(name) + " ON "
-                        + qualifyName(table) + " USING " + quoteText(className)));
+        new TreeMap<>(table.getTriggersMap()).forEach((name, className) -> {
+            // A safety backup saves the table while its writes are blocked.
+            if (!className.equals(WriteBlock.TRIGGER_CLASS)) {
+                statements.add(renderTriggerCreation(table, name, className));
+            }
+        });
         return statements;
+    }
+
+    public static String renderTriggerCreation(TableDefinition table, String name, String className) {
+        return "CREATE TRIGGER " + quoteIdentifier(name) + " ON " + qualifyName(table) + " USING "
+                + quoteText(className);
+    }
+
+    public static String renderTriggerDrop(TableDefinition table, String name) {
+        return "DROP TRIGGER IF EXISTS " + quoteIdentifier(name) + " ON " + qualifyName(table);
     }
 
     public static String renderCommentAndCompaction(TableDefinition table) {

@@ -1,0 +1,95 @@
+package io.schemafence.plugin.fill;
+
+import io.schemafence.plugin.node.PluginThreads;
+import io.schemafence.protocol.fill.FillRecord;
+import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.protocol.plugin.CallStatus;
+import io.schemafence.protocol.plugin.PluginException;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+
+/** This node's copies of the {@link FillRecord} messages, one file each. Thread-safe. */
+public final class FillRecords {
+    private static final String SUFFIX = ".fill";
+
+    private final Map<String, FillRecord> records = new TreeMap<>();
+    private final Path directory;
+
+    private FillRecords(Path directory) {
+        this.directory = directory;
+    }
+
+    /** Reads the records in {@code directory}. A corrupt one is deleted: managers store it again from the other nodes' copies. */
+    public static FillRecords open(Path directory) throws IOException {
+        FillRecords store = new FillRecords(directory);
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
+            for (Path file : files) {
+                byte[] bytes = Files.readAllBytes(file);
+                try (InputStream input = new GZIPInputStream(new ByteArrayInputStream(bytes))) {
+                    FillRecord record = FillRecord.parseFrom(input);
+                    store.records.put(record.getSummary().getRestoreId(), record);
+                } catch (IOException e) {
+                    PluginThreads.logFailure("Deleting the corrupt file " + file, e);
+                    Files.delete(file);
+                }
+            }
+        }
+        return store;
+    }
+
+    public synchronized List<FillRecord> listRecords() {
+        return List.copyOf(records.values());
+    }
+
+    synchronized FillRecord getRecord(RestoreId id) {
+        FillRecord record = records.get(id.value());
+        if (record == null) {
+            throw new PluginException(CallStatus.Code.NOT_FOUND, "The node has no fill record of " + id);
+        }
+        return record;
+    }
+
+    /** Stores {@code record} durably, unless a higher version is stored. The gzip format adds a checksum. */
+    synchronized void storeRecord(FillRecord record) throws IOException {
+        RestoreId id = RestoreId.parse(record.getSummary().getRestoreId());
+        FillRecord stored = records.get(id.value());
+        if (stored != null
+                && stored.getSummary().getVersion() > record.getSummary().getVersion()) {
+            return;
+        }
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (OutputStream output = new GZIPOutputStream(bytes)) {
+            record.writeTo(output);
+        }
+        Path temporaryFile = Files.write(
+                directory.resolve("fill-record.tmp"),
+                bytes.toByteArray(),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.TRUNCATE_EXISTING,
+                StandardOpenOption.SYNC);
+        Files.move(temporaryFile, directory.resolve(id + SUFFIX), StandardCopyOption.ATOMIC_MOVE);
+        try (FileChannel channel = FileChannel.open(directory)) {
+            channel.force(true);
+        }
+        records.put(id.value(), record);
+    }
+
+    synchronized void deleteRecord(RestoreId id) throws IOException {
+        Files.deleteIfExists(directory.resolve(id + SUFFIX));
+        records.remove(id.value());
+    }
+}
