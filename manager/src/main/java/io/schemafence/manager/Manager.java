@@ -16,9 +16,9 @@ import io.schemafence.manager.schedule.RepositoryMaintenance;
 import io.schemafence.manager.status.StatusService;
 import io.schemafence.repository.Repository;
 import io.schemafence.repository.catalog.Catalog;
-import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.Heartbeats;
+import io.schemafence.repository.catalog.OwnershipEvents;
 import io.schemafence.repository.cleanup.Cleanup;
 import java.time.Clock;
 import java.time.Duration;
@@ -109,7 +109,7 @@ public final class Manager implements AutoCloseable {
                 .getCatalog()
                 .append(
                         actor,
-                        new CatalogEvent.RepositoryAdopted(
+                        new OwnershipEvents.RepositoryAdopted(
                                 cluster.discoverNodes().getIdentity()));
     }
 

@@ -21,9 +21,9 @@ import io.schemafence.repository.Repository;
 import io.schemafence.repository.RepositorySettings;
 import io.schemafence.repository.backup.BackupView;
 import io.schemafence.repository.catalog.BackupStatus;
-import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.Coverage;
+import io.schemafence.repository.catalog.OwnershipEvents;
 import io.schemafence.repository.store.MemoryObjectStore;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoredObject;
@@ -96,7 +96,9 @@ class ManagerTest {
         try (Repository repository = Repository.openForWriting(getRepositorySettings())) {
             repository
                     .getCatalog()
-                    .append("test", new CatalogEvent.RepositoryAdopted(new ClusterIdentity("other", List.of("node"))));
+                    .append(
+                            "test",
+                            new OwnershipEvents.RepositoryAdopted(new ClusterIdentity("other", List.of("node"))));
             List<StoredObject> expectedObjects = repository.getStore().list("").toList();
             startManager(repository.getStore());
 

@@ -3,7 +3,7 @@ package io.schemafence.repository;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.schemafence.repository.catalog.CatalogEvent;
+import io.schemafence.repository.catalog.ControlEvents;
 import io.schemafence.repository.encryption.Keysets;
 import io.schemafence.repository.store.FileObjectStore;
 import io.schemafence.repository.store.ForwardingObjectStore;
@@ -102,7 +102,7 @@ class RepositoryTest {
     }
 
     private static void appendRecord(Repository repository) {
-        repository.getCatalog().append("operator", new CatalogEvent.SchedulePauseChanged(true));
+        repository.getCatalog().append("operator", new ControlEvents.SchedulePauseChanged(true));
     }
 
     private RepositorySettings createSettings(String keyFileName) {

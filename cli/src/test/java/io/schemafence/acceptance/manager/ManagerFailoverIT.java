@@ -9,9 +9,10 @@ import io.schemafence.acceptance.TestCluster;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.repository.Repository;
 import io.schemafence.repository.RepositorySettings;
+import io.schemafence.repository.catalog.BackupEvents;
 import io.schemafence.repository.catalog.Catalog;
-import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.ControlEvents;
 import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.cluster.ServiceProcess;
 import io.schemafence.testkit.process.CommandResult;
@@ -208,7 +209,7 @@ class ManagerFailoverIT {
     private static List<Instant> listStartedSlots(long firstPosition) {
         return LongStream.rangeClosed(firstPosition, catalog.read().position())
                 .mapToObj(position -> catalog.readRecord(position).event())
-                .flatMap(event -> event instanceof CatalogEvent.BackupStarted started
+                .flatMap(event -> event instanceof BackupEvents.BackupStarted started
                         ? Stream.of(started.parameters().slot().time())
                         : Stream.empty())
                 .toList();
@@ -221,7 +222,7 @@ class ManagerFailoverIT {
     }
 
     private static void removeRateLimit() {
-        catalog.append("test", new CatalogEvent.RateLimitChanged(0L));
+        catalog.append("test", new ControlEvents.RateLimitChanged(0L));
     }
 
     private static ServiceProcess findLeaseHolder(String id) {

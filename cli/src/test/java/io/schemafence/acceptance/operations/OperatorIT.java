@@ -11,8 +11,8 @@ import io.schemafence.cli.config.Configuration;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.repository.Repository;
 import io.schemafence.repository.RepositorySettings;
-import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.Damage;
+import io.schemafence.repository.catalog.DamageEvents;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.testkit.cluster.ServiceProcess;
 import io.schemafence.testkit.process.CommandResult;
@@ -220,7 +220,7 @@ class OperatorIT {
                     .getCatalog()
                     .append(
                             "test",
-                            new CatalogEvent.DamageFound(
+                            new DamageEvents.DamageFound(
                                     id, new Damage(List.of(ObjectKeys.createBackupKey(id, "schema")), List.of())));
         }
         CommandResult presenceCheck = cluster.runCli("verify", id.value());

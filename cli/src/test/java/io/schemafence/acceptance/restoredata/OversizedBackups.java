@@ -11,10 +11,10 @@ import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.catalog.BackupEntry;
+import io.schemafence.repository.catalog.BackupEvents;
 import io.schemafence.repository.catalog.BackupResult;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.Catalog;
-import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.Coverage;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.manifest.SegmentWriter;
@@ -56,11 +56,11 @@ final class OversizedBackups {
                 0);
         catalog.append(
                 ACTOR,
-                state -> new CatalogEvent.BackupStarted(
+                state -> new BackupEvents.BackupStarted(
                         copyId, original.parameters(), state.owner(), ACTOR, state.selectPins(TableSelection.ALL)));
         catalog.append(
                 ACTOR,
-                new CatalogEvent.BackupCommitted(
+                new BackupEvents.BackupCommitted(
                         copyId,
                         ACTOR,
                         result,

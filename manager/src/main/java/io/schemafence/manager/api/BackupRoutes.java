@@ -14,7 +14,7 @@ import io.schemafence.repository.Repository;
 import io.schemafence.repository.backup.BackupView;
 import io.schemafence.repository.backup.BackupViews;
 import io.schemafence.repository.catalog.BackupStatus;
-import io.schemafence.repository.catalog.CatalogEvent;
+import io.schemafence.repository.catalog.RetentionEvents;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -102,7 +102,7 @@ final class BackupRoutes {
 
     private Map<String, Object> setHold(ApiRequest request, boolean held) {
         BackupId id = resolveId(request);
-        repository.getCatalog().append(request.actor(), new CatalogEvent.HoldChanged(id, held));
+        repository.getCatalog().append(request.actor(), new RetentionEvents.HoldChanged(id, held));
         return Map.of("id", id, "held", held);
     }
 

@@ -5,9 +5,9 @@ import io.schemafence.manager.Manager;
 import io.schemafence.manager.history.AuditLog;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.repository.catalog.Catalog;
-import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.ControlEvents;
 import io.schemafence.repository.retention.Expiry;
 import io.schemafence.repository.retention.RetentionPolicy;
 import java.io.IOException;
@@ -48,13 +48,13 @@ final class ControlRoutes {
         if (body.paused() == null) {
             throw new IllegalArgumentException("Field 'paused' is required");
         }
-        catalog.append(request.actor(), new CatalogEvent.SchedulePauseChanged(body.paused()));
+        catalog.append(request.actor(), new ControlEvents.SchedulePauseChanged(body.paused()));
         return body;
     }
 
     private RateLimitBody setRateLimit(ApiRequest request) throws IOException {
         RateLimitBody body = request.parseBody(RateLimitBody.class);
-        catalog.append(request.actor(), new CatalogEvent.RateLimitChanged(body.bytesPerSecond()));
+        catalog.append(request.actor(), new ControlEvents.RateLimitChanged(body.bytesPerSecond()));
         return body;
     }
 

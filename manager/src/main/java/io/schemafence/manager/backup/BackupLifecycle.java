@@ -9,9 +9,9 @@ import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.repository.catalog.BackupEntry;
+import io.schemafence.repository.catalog.BackupEvents;
 import io.schemafence.repository.catalog.BackupParameters;
 import io.schemafence.repository.catalog.Catalog;
-import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ClusterIdentity;
@@ -79,7 +79,7 @@ public final class BackupLifecycle {
                 request.actor(),
                 state -> state.findBackup(request.id()).isPresent()
                         ? Optional.empty()
-                        : Optional.of(new CatalogEvent.BackupStarted(
+                        : Optional.of(new BackupEvents.BackupStarted(
                                 request.id(), parameters, identity, managerId, state.selectPins(request.selection()))));
         return new StartedBackup(started, contact.getMembersList());
     }
@@ -141,7 +141,7 @@ public final class BackupLifecycle {
                 : getHostIds(members);
         CatalogState cancelled = catalog.append(
                 actor,
-                state -> new CatalogEvent.BackupAborted(
+                state -> new BackupEvents.BackupAborted(
                         state.getBackup(id).id(), null, new Reason(CANCELLED, "Cancelled by " + actor), partialNodes));
         releaseNodes(id, members);
         return cancelled;
@@ -173,7 +173,7 @@ public final class BackupLifecycle {
         Reason reason = failure instanceof BackupFailedException e
                 ? e.getReason()
                 : new Reason(storeFailed ? "repository_error" : "internal_error", failure.toString());
-        catalog.append(managerId, new CatalogEvent.BackupAborted(id, managerId, reason, getHostIds(members)));
+        catalog.append(managerId, new BackupEvents.BackupAborted(id, managerId, reason, getHostIds(members)));
     }
 
     /** A resumed run gets at least a quarter of the timeout, so a late takeover or a skewed clock drops no healthy node. */

@@ -11,9 +11,9 @@ import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.repository.backup.BackupViews;
+import io.schemafence.repository.catalog.BackupEvents;
 import io.schemafence.repository.catalog.BackupResult;
 import io.schemafence.repository.catalog.BackupStatus;
-import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.Reason;
 import io.schemafence.repository.cql.SystemKeyspaces;
 import java.util.List;
@@ -58,7 +58,7 @@ record BackupOutcome(
         return findCoverageReason(manifest, requireAllReplicas).isPresent();
     }
 
-    CatalogEvent.BackupCommitted createCommit(String managerId, BlobReference rootManifest) {
+    BackupEvents.BackupCommitted createCommit(String managerId, BlobReference rootManifest) {
         List<SavedNode> nodes = manifest.getNodesList();
         BackupResult result = new BackupResult(
                 rootManifest,
@@ -75,7 +75,7 @@ record BackupOutcome(
                 nodes.stream().mapToLong(SavedNode::getTotalBytes).sum(),
                 nodes.stream().mapToLong(SavedNode::getUploadedBytes).sum(),
                 nodes.stream().mapToLong(SavedNode::getRepackedBytes).sum());
-        return new CatalogEvent.BackupCommitted(
+        return new BackupEvents.BackupCommitted(
                 BackupId.parse(manifest.getBackupId()),
                 managerId,
                 result,

@@ -3,8 +3,8 @@ package io.schemafence.manager.operation;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.OperationId;
 import io.schemafence.repository.catalog.Catalog;
-import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.ControlEvents;
 import io.schemafence.repository.catalog.Lease;
 import java.time.Duration;
 import java.util.HashMap;
@@ -149,7 +149,8 @@ public final class OperationRunner implements AutoCloseable {
                     .findFirst()
                     .ifPresent(operation -> {
                         CatalogState acquired = catalog.append(
-                                getManagerId(), new CatalogEvent.LeaseAcquired(id, getManagerId(), lease.generation()));
+                                getManagerId(),
+                                new ControlEvents.LeaseAcquired(id, getManagerId(), lease.generation()));
                         LOGGER.info("Taking over {} from manager {}", id, lease.managerId());
                         startOperation(id, acquired.findLease(id).orElseThrow(), operation);
                     });

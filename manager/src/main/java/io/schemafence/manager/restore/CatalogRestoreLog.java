@@ -3,11 +3,11 @@ package io.schemafence.manager.restore;
 import com.google.common.collect.Maps;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.repository.catalog.Catalog;
-import io.schemafence.repository.catalog.CatalogEvent.RestoreEnded;
-import io.schemafence.repository.catalog.CatalogEvent.RestoreUpdated;
 import io.schemafence.repository.catalog.Lease;
 import io.schemafence.repository.catalog.Reason;
 import io.schemafence.repository.catalog.RestoreEntry;
+import io.schemafence.repository.catalog.RestoreEvents.RestoreEnded;
+import io.schemafence.repository.catalog.RestoreEvents.RestoreUpdated;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

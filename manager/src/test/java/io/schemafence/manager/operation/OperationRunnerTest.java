@@ -6,9 +6,9 @@ import static org.awaitility.Awaitility.await;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.catalog.BackupEvents;
 import io.schemafence.repository.catalog.BackupParameters;
 import io.schemafence.repository.catalog.Catalog;
-import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.Heartbeats;
@@ -40,7 +40,7 @@ class OperationRunnerTest {
                 new BackupParameters(TableSelection.ALL, false, Duration.ofHours(1), null, new Epoch(1));
         CatalogState state = holder.catalog.append(
                 "test",
-                new CatalogEvent.BackupStarted(
+                new BackupEvents.BackupStarted(
                         ID,
                         parameters,
                         new ClusterIdentity("test", List.of("node")),

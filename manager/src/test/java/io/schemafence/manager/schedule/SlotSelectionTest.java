@@ -7,9 +7,9 @@ import io.schemafence.manager.backup.BackupLifecycle;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.catalog.BackupEvents;
 import io.schemafence.repository.catalog.BackupParameters;
 import io.schemafence.repository.catalog.Catalog;
-import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.Pins;
 import io.schemafence.repository.catalog.Reason;
@@ -105,12 +105,12 @@ class SlotSelectionTest {
                 TableSelection.ALL, false, Duration.ofHours(1), new ScheduleSlot("hourly", SLOT_START), new Epoch(1));
         catalog.append(
                 "test",
-                new CatalogEvent.BackupStarted(
+                new BackupEvents.BackupStarted(
                         id, parameters, new ClusterIdentity("test", List.of("node")), "manager", Pins.NONE));
         return id;
     }
 
     private void abortBackup(BackupId id, String reasonCode) {
-        catalog.append("test", new CatalogEvent.BackupAborted(id, null, new Reason(reasonCode, reasonCode), List.of()));
+        catalog.append("test", new BackupEvents.BackupAborted(id, null, new Reason(reasonCode, reasonCode), List.of()));
     }
 }

@@ -1,6 +1,7 @@
 package io.schemafence.manager.simulation;
 
 import com.google.common.hash.Hashing;
+import io.schemafence.repository.catalog.BackupEvents;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.Pins;
@@ -25,10 +26,10 @@ final class CatalogBugs {
         long lastPosition = catalog.read().position();
         for (long position = 1; position <= lastPosition; position++) {
             CatalogEvent event = catalog.readRecord(position).event();
-            if (event instanceof CatalogEvent.BackupStarted start) {
+            if (event instanceof BackupEvents.BackupStarted start) {
                 copy.append(
                         "copy",
-                        new CatalogEvent.BackupStarted(
+                        new BackupEvents.BackupStarted(
                                 start.id(), start.parameters(), start.cluster(), start.managerId(), Pins.NONE));
             } else if (!event.getTypeName().matches("restore_.*|cleanup_.*")) {
                 copy.append("copy", event);

@@ -5,11 +5,14 @@ import static com.google.common.base.Verify.verify;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.OperationId;
 import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.catalog.BackupEvents;
 import io.schemafence.repository.catalog.BackupParameters;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.CatalogRecord;
+import io.schemafence.repository.catalog.RestoreEvents;
+import io.schemafence.repository.catalog.RetentionEvents;
 import io.schemafence.repository.catalog.ScheduleSlot;
 import io.schemafence.repository.store.ForwardingObjectStore;
 import io.schemafence.repository.store.MemoryObjectStore;
@@ -105,7 +108,7 @@ public final class PromiseChecker extends ForwardingObjectStore {
     private void checkRecord(CatalogRecord record) {
         CatalogEvent event = record.event();
         environment.incrementCount(event.getTypeName());
-        if (event instanceof CatalogEvent.BackupStarted start) {
+        if (event instanceof BackupEvents.BackupStarted start) {
             verify(
                     neededKeys.keySet().containsAll(start.pins().backups()),
                     "invalid record: %s pins an expired backup",
@@ -115,30 +118,30 @@ public final class PromiseChecker extends ForwardingObjectStore {
                     "invalid record: %s started twice",
                     start.id());
             runningBackups.add(start.id());
-        } else if (event instanceof CatalogEvent.BackupCommitted commit) {
+        } else if (event instanceof BackupEvents.BackupCommitted commit) {
             checkCommit(commit);
-        } else if (event instanceof CatalogEvent.BackupAborted abort) {
+        } else if (event instanceof BackupEvents.BackupAborted abort) {
             verify(runningBackups.remove(abort.id()), "invalid record: %s ended twice", abort.id());
             verify(!abort.reason().code().equals("internal_error"), "%s failed with %s", abort.id(), abort.reason());
-        } else if (event instanceof CatalogEvent.BackupsExpired expiry) {
+        } else if (event instanceof RetentionEvents.BackupsExpired expiry) {
             checkExpiry(expiry, record.header().actor());
-        } else if (event instanceof CatalogEvent.HoldChanged hold) {
+        } else if (event instanceof RetentionEvents.HoldChanged hold) {
             heldBackups.remove(hold.id());
             if (hold.held()) {
                 heldBackups.add(hold.id());
             }
-        } else if (event instanceof CatalogEvent.RestoreStarted restore) {
+        } else if (event instanceof RestoreEvents.RestoreStarted restore) {
             verify(
                     neededKeys.containsKey(restore.backupId()),
                     "invalid record: %s pins an expired backup",
                     restore.id());
             neededKeys.put(restore.id(), neededKeys.get(restore.backupId()));
-        } else if (event instanceof CatalogEvent.RestoreEnded restore) {
+        } else if (event instanceof RestoreEvents.RestoreEnded restore) {
             neededKeys.remove(restore.id());
         }
     }
 
-    private void checkCommit(CatalogEvent.BackupCommitted commit) {
+    private void checkCommit(BackupEvents.BackupCommitted commit) {
         verify(runningBackups.remove(commit.id()), "invalid record: %s ended twice", commit.id());
         neededKeys.put(commit.id(), backupChecker.checkBackup(commit.id(), commit.result()));
         environment.incrementCount(
@@ -150,7 +153,7 @@ public final class PromiseChecker extends ForwardingObjectStore {
         }
     }
 
-    private void checkExpiry(CatalogEvent.BackupsExpired expiry, String actor) {
+    private void checkExpiry(RetentionEvents.BackupsExpired expiry, String actor) {
         Map<TableSelection, BackupId> newestRestorable = new HashMap<>();
         startedBackups.keySet().stream()
                 .filter(restorableBackups::contains)

@@ -13,11 +13,13 @@ import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.Catalog;
-import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ClusterIdentity;
+import io.schemafence.repository.catalog.ControlEvents;
 import io.schemafence.repository.catalog.Refusal;
+import io.schemafence.repository.catalog.RestoreEvents;
+import io.schemafence.repository.catalog.RetentionEvents;
 import io.schemafence.repository.catalog.ScheduleSlot;
 import io.schemafence.repository.cleanup.Cleanup;
 import io.schemafence.repository.cleanup.CleanupOptions;
@@ -103,7 +105,7 @@ public final class SimulatedManager {
                             Refusal.FOREIGN_CLUSTER, "No node that the repository knows is reachable"));
             catalog.append(
                     managerId,
-                    new CatalogEvent.LeaseAcquired(
+                    new ControlEvents.LeaseAcquired(
                             id.get(),
                             managerId,
                             state.findLease(id.get()).orElseThrow().generation()));
@@ -133,8 +135,8 @@ public final class SimulatedManager {
 
     void changeHold() {
         selectBackup(catalog.read(), backup -> true)
-                .ifPresent(id ->
-                        catalog.append("operator", new CatalogEvent.HoldChanged(id, environment.random.nextBoolean())));
+                .ifPresent(id -> catalog.append(
+                        "operator", new RetentionEvents.HoldChanged(id, environment.random.nextBoolean())));
     }
 
     /** Pins a backup for a while, as a restore does. The choice comes from a state that may be stale. */
@@ -143,10 +145,10 @@ public final class SimulatedManager {
             RestoreId id = RestoreId.generate(clock.instant(), environment.random);
             catalog.append(
                     "operator",
-                    new CatalogEvent.RestoreStarted(
+                    new RestoreEvents.RestoreStarted(
                             id, backupId, new ClusterIdentity("target", List.of()), managerId, Map.of()));
             process.sleep(environment.random.nextInt(8_000));
-            catalog.append(managerId, new CatalogEvent.RestoreEnded(id, managerId, null, Map.of()));
+            catalog.append(managerId, new RestoreEvents.RestoreEnded(id, managerId, null, Map.of()));
         });
     }
 

@@ -5,7 +5,7 @@ import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 
 /** Identifies a backup. The timestamp in it is for people: only the catalog orders operations. */
-public record BackupId(String value) implements OperationId, Comparable<BackupId> {
+public record BackupId(String value) implements OperationId, WriterId {
 
     private static final Pattern PATTERN = Pattern.compile(IdText.TIMESTAMPED_PATTERN);
 
@@ -31,11 +31,6 @@ public record BackupId(String value) implements OperationId, Comparable<BackupId
      */
     public Instant parseTime() {
         return IdText.parseTime(value);
-    }
-
-    @Override
-    public int compareTo(BackupId other) {
-        return value.compareTo(other.value);
     }
 
     @Override

@@ -1,7 +1,10 @@
 package io.schemafence.repository.catalog;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.SessionId;
 import io.schemafence.repository.store.ObjectKeys;
 import java.util.HashSet;
 import java.util.List;
@@ -10,99 +13,95 @@ import java.util.stream.Collectors;
 
 /** Validates and applies the records that start and end backups. */
 final class BackupRules {
-    private static final Reason ADOPTED =
-            new Reason("repository_adopted", "The repository was adopted while the backup ran");
+    private BackupRules() {}
 
-    private final Transition next;
-
-    BackupRules(Transition next) {
-        this.next = next;
+    static void validateStart(CatalogState state, BackupEvents.BackupStarted event) {
+        if (state.getKnownWriters().contains(event.id())) {
+            throw new CatalogRefusalException(Refusal.DUPLICATE_ID, "Backup " + event.id() + " already exists");
+        }
+        OwnershipRules.validateClaim(state, event.cluster());
+        checkPins(state, event.pins());
+        ScheduleSlot slot = event.parameters().slot();
+        if (slot != null && !state.isSlotAvailable(slot)) {
+            throw new CatalogRefusalException(
+                    Refusal.SLOT_UNAVAILABLE,
+                    "Schedule '" + slot.scheduleName() + "' is paused, is running a backup, or has finished slot "
+                            + slot.time());
+        }
     }
 
-    void startBackup(CatalogEvent.BackupStarted event) {
+    static void applyStart(Transition next, BackupEvents.BackupStarted event) {
         BackupId id = event.id();
-        if (next.backups.containsKey(id) || next.expiredBackups.containsKey(id) || next.removedBackups.contains(id)) {
-            throw new CatalogRefusalException(Refusal.DUPLICATE_ID, "Backup " + id + " already exists");
-        }
-        claimRepository(event.cluster());
-        checkPins(event.pins());
+        OwnershipRules.applyClaim(next, event.cluster());
         ScheduleSlot slot = event.parameters().slot();
         if (slot != null) {
-            claimSlot(slot, id);
+            claimSlot(next, slot, id);
         }
         next.backups.put(id, new BackupEntry(id, event.parameters(), next.header, null, null, null, null));
         next.pins.put(id, event.pins());
         next.grantLease(id, event.managerId());
     }
 
-    void commitBackup(CatalogEvent.BackupCommitted event) {
-        BackupId id = event.id();
+    static void validateCommit(CatalogState state, BackupEvents.BackupCommitted event) {
         BackupResult result = event.result();
-        next.checkLease(id, event.managerId());
-        if (!result.rootManifest().getKey().startsWith(ObjectKeys.getBackupPrefix(id))) {
+        checkArgument(
+                (event.reason() == null) == (result.status() == BackupStatus.RESTORABLE),
+                "reason %s does not fit status %s",
+                event.reason(),
+                result.status());
+        ControlRules.checkLease(state, event.id(), event.managerId());
+        if (!result.rootManifest().getKey().startsWith(ObjectKeys.getBackupPrefix(event.id()))) {
             throw new CatalogRefusalException(
                     Refusal.INVALID_REFERENCE,
-                    "Root manifest " + result.rootManifest().getKey() + " was not written by backup " + id);
+                    "Root manifest " + result.rootManifest().getKey() + " was not written by backup " + event.id());
         }
+        SessionRules.checkProtected(state, event.sessions());
+    }
+
+    static void applyCommit(Transition next, BackupEvents.BackupCommitted event) {
+        BackupId id = event.id();
+        BackupResult result = event.result();
         BackupEntry backup = next.before.getBackup(id);
         Pins pins = next.before.reuse().getPins(id);
-        next.graph = next.graph.addBackup(id, pins);
-        updateMembers(event);
-        releasePartialUploads(backup, pins, Set.copyOf(result.getMissingHostIds()));
+        next.graph = next.graph.addBackup(id, next.sessions.extendPins(pins, event.sessions()));
+        updateMembers(next, event);
+        releasePartialUploads(next, backup, pins, Set.copyOf(result.getMissingHostIds()));
         if (result.status() == BackupStatus.RESTORABLE) {
             next.slots.replaceAll((name, slot) ->
                     slot.backupId().equals(id) ? new SlotState(slot.time(), id, slot.attemptCount(), true) : slot);
         }
-        endBackup(backup.withEnd(next.header, result, event.reason()), result.getMissingHostIds());
+        endBackup(next, backup.withEnd(next.header, result, event.reason()), result.getMissingHostIds());
     }
 
-    void abortBackup(CatalogEvent.BackupAborted event) {
-        next.checkLease(event.id(), event.managerId());
-        endBackup(next.before.getBackup(event.id()).withEnd(next.header, null, event.reason()), event.partialNodes());
+    static void validateAbort(CatalogState state, BackupEvents.BackupAborted event) {
+        ControlRules.checkLease(state, event.id(), event.managerId());
     }
 
-    void adoptRepository(CatalogEvent.RepositoryAdopted event) {
-        checkIdentity(event.cluster());
+    static void applyAbort(Transition next, BackupEvents.BackupAborted event) {
+        endBackup(
+                next,
+                next.before.getBackup(event.id()).withEnd(next.header, null, event.reason()),
+                event.partialNodes());
+    }
+
+    /** Fails the running backups, closes the upload sessions and releases the partial uploads. */
+    static void endAllWriters(Transition next, Reason reason) {
         for (BackupId id : next.before.reuse().pins().keySet()) {
-            abortBackup(new CatalogEvent.BackupAborted(id, null, ADOPTED, List.of()));
+            applyAbort(next, new BackupEvents.BackupAborted(id, null, reason, List.of()));
         }
-        next.backups.values().stream()
-                .map(backup -> backup.parameters().selection())
-                .distinct()
-                .flatMap(selection -> next.before.findNewestRestorable(selection).stream())
-                .forEach(backup -> next.holds.add(backup.id()));
-        next.owner = event.cluster();
-        // Host IDs repeat across clusters, so nothing that the old cluster stored is offered for reuse.
-        next.memberSince.clear();
+        for (SessionId id : next.before.sessions().open().keySet()) {
+            SessionRules.applyClose(next, new SessionEvents.SessionClosed(id));
+        }
         next.partialUploads.forEach(upload -> next.scheduleCleanup(upload.backupId()));
         next.partialUploads.clear();
     }
 
-    private void claimRepository(ClusterIdentity cluster) {
-        checkIdentity(cluster);
-        ClusterIdentity owner = next.owner;
-        if (owner != null && !owner.isSameCluster(cluster)) {
-            throw new CatalogRefusalException(
-                    Refusal.FOREIGN_CLUSTER,
-                    "The repository belongs to another cluster (named '" + owner.name()
-                            + "'). Use a different prefix, or,"
-                            + " if this cluster replaces that one, run `schemafence repository adopt`");
-        }
-        next.owner = owner == null ? cluster : cluster.addNodes(owner);
-    }
-
-    private static void checkIdentity(ClusterIdentity cluster) {
-        if (cluster.nodeFingerprints().isEmpty()) {
-            throw new CatalogRefusalException(
-                    Refusal.INVALID_REFERENCE,
-                    "Cluster '" + cluster.name() + "' cannot be identified, because none of its nodes is reachable");
-        }
-    }
-
-    private void checkPins(Pins pins) {
-        pins.backups().forEach(id -> next.before.getBackup(id).requireResult());
+    /** Refuses unless everything in {@code pins} is still retained. */
+    static void checkPins(CatalogState state, Pins pins) {
+        pins.backups().forEach(id -> state.getBackup(id).requireResult());
+        SessionRules.checkProtected(state, pins.sessions());
         for (PartialUpload pinned : pins.partialUploads()) {
-            boolean isRetained = next.partialUploads.stream()
+            boolean isRetained = state.reuse().partialUploads().stream()
                     .anyMatch(upload -> upload.backupId().equals(pinned.backupId())
                             && pinned.hostIds().stream().allMatch(upload::containsHost));
             if (!isRetained) {
@@ -113,19 +112,13 @@ final class BackupRules {
         }
     }
 
-    private void claimSlot(ScheduleSlot slot, BackupId id) {
-        if (!next.before.isSlotAvailable(slot)) {
-            throw new CatalogRefusalException(
-                    Refusal.SLOT_UNAVAILABLE,
-                    "Schedule '" + slot.scheduleName() + "' is paused, is running a backup, or has finished slot "
-                            + slot.time());
-        }
+    private static void claimSlot(Transition next, ScheduleSlot slot, BackupId id) {
         SlotState last = next.slots.get(slot.scheduleName());
         int earlierAttemptCount = last != null && last.time().equals(slot.time()) ? last.attemptCount() : 0;
         next.slots.put(slot.scheduleName(), new SlotState(slot.time(), id, earlierAttemptCount + 1, false));
     }
 
-    private void updateMembers(CatalogEvent.BackupCommitted event) {
+    private static void updateMembers(Transition next, BackupEvents.BackupCommitted event) {
         Set<HostId> members = new HashSet<>(event.savedNodes());
         members.addAll(event.result().getMissingHostIds());
         next.memberSince.keySet().retainAll(members);
@@ -133,7 +126,8 @@ final class BackupRules {
     }
 
     /** Releases the uploads that {@code backup} could reuse, except for the nodes that it is missing as well. */
-    private void releasePartialUploads(BackupEntry backup, Pins pins, Set<HostId> missingHostIds) {
+    private static void releasePartialUploads(
+            Transition next, BackupEntry backup, Pins pins, Set<HostId> missingHostIds) {
         Set<BackupId> superseded = pins.partialUploads().stream()
                 .map(PartialUpload::backupId)
                 .filter(id -> ReuseState.coversSelection(
@@ -149,7 +143,7 @@ final class BackupRules {
                 : upload);
     }
 
-    private void endBackup(BackupEntry ended, List<HostId> partialNodes) {
+    private static void endBackup(Transition next, BackupEntry ended, List<HostId> partialNodes) {
         BackupId id = ended.id();
         Pins pins = next.before.reuse().getPins(id);
         next.backups.put(id, ended);

@@ -1,5 +1,6 @@
 package io.schemafence.repository.catalog;
 
+import com.google.protobuf.ByteString;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoreException;
@@ -45,7 +46,7 @@ public final class Catalog {
         if (loaded) {
             return readRecordsAfter(getCachedState());
         }
-        CatalogState state = readRecordsAfter(checkpoints.readNewest());
+        CatalogState state = readRecordsAfter(checkpoints.readNewest(log));
         log.checkNoGapAfter(state.position());
         loaded = true;
         return state;
@@ -94,7 +95,10 @@ public final class Catalog {
             if (proposal.isEmpty() && isFresh) {
                 return state;
             }
-            if (proposal.isPresent() && log.createRecord(proposal.get().record())) {
+            if (proposal.isPresent()
+                    && log.createRecord(
+                            proposal.get().nextState().position(),
+                            proposal.get().bytes())) {
                 return finishAppend(proposal.get().nextState());
             }
             state = read();
@@ -111,10 +115,12 @@ public final class Catalog {
             CatalogState state, String actor, Function<CatalogState, Optional<CatalogEvent>> eventFactory) {
         RecordHeader header =
                 new RecordHeader(state.position() + 1, clock.instant().truncatedTo(ChronoUnit.MILLIS), actor);
-        return eventFactory
-                .apply(state)
-                .map(event -> new CatalogRecord(header, ObjectKeys.createToken(), event))
-                .map(record -> new Proposal(record, state.apply(record)));
+        return eventFactory.apply(state).map(event -> {
+            state.validateEvent(event);
+            CatalogCodec.EncodedRecord encoded =
+                    CatalogCodec.encodeRecord(header, event, state.log().sha256(), null, ObjectKeys.createToken());
+            return new Proposal(encoded.bytes(), state.applyRecord(encoded.record()));
+        });
     }
 
     private CatalogState finishAppend(CatalogState state) {
@@ -133,12 +139,7 @@ public final class Catalog {
             if (record.isEmpty()) {
                 return state;
             }
-            try {
-                state = state.apply(record.get());
-            } catch (CatalogRefusalException e) {
-                throw new StoreException(
-                        "Catalog record " + (state.position() + 1) + " contradicts the records before it", e);
-            }
+            state = state.applyRecord(record.get());
         }
     }
 
@@ -146,5 +147,5 @@ public final class Catalog {
         cachedState.updateAndGet(cached -> cached.position() >= state.position() ? cached : state);
     }
 
-    private record Proposal(CatalogRecord record, CatalogState nextState) {}
+    private record Proposal(ByteString bytes, CatalogState nextState) {}
 }

@@ -1,81 +1,139 @@
 package io.schemafence.repository.catalog;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.core.JsonParser;
+import static com.google.common.base.Preconditions.checkArgument;
+import static io.schemafence.repository.catalog.CommonFormat.HEADER;
+import static io.schemafence.repository.catalog.StoredType.INTEGER;
+import static io.schemafence.repository.catalog.StoredType.LONG;
+import static io.schemafence.repository.catalog.StoredType.TEXT;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.DeserializationContext;
-import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.KeyDeserializer;
-import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import com.fasterxml.jackson.databind.deser.std.StdDelegatingDeserializer;
-import com.fasterxml.jackson.databind.json.JsonMapper;
-import com.fasterxml.jackson.databind.module.SimpleModule;
-import com.fasterxml.jackson.databind.ser.std.StdDelegatingSerializer;
-import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
-import com.fasterxml.jackson.databind.util.StdConverter;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
-import io.schemafence.protocol.format.BlobReference;
-import io.schemafence.protocol.id.BackupId;
-import io.schemafence.protocol.id.Epoch;
-import io.schemafence.protocol.id.HostId;
-import io.schemafence.protocol.id.OperationId;
-import io.schemafence.protocol.id.RestoreId;
-import io.schemafence.protocol.id.TableId;
 import io.schemafence.repository.store.CorruptObjectException;
-import io.schemafence.repository.store.StoreException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
-/** The stored form of records and checkpoints: JSON, in an envelope with its SHA-256. */
+/** Converts records and checkpoints to and from their stored form: JSON, in an envelope with its SHA-256. */
 public final class CatalogCodec {
+    /** The format that this version writes. docs/format.md says when a change must raise it. */
+    public static final int FORMAT_VERSION = 2;
+
+    private static final String MIN_READER_VERSION = "min_reader_version";
     private static final int CONTENT_OFFSET = wrapContent(new byte[0]).length - 1;
-    private static final ObjectMapper MAPPER = JsonMapper.builder()
-            .addModule(createModule())
-            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-            .enable(MapperFeature.REQUIRE_SETTERS_FOR_GETTERS)
-            .defaultPropertyInclusion(
-                    JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.NON_NULL))
-            .registerSubtypes(CatalogEvent.class.getPermittedSubclasses())
-            .build();
+    private static final ObjectMapper MAPPER = new ObjectMapper();
 
     private CatalogCodec() {}
 
-    /** Builds and caches what Jackson needs to read a checkpoint and the records of a backup. */
+    /** A record with its stored bytes. */
+    record EncodedRecord(CatalogRecord record, ByteString bytes) {}
+
+    /** Loads the classes that read a checkpoint and the records. */
     public static void prepareDecoders() {
-        List.of(
-                        CatalogState.class,
-                        CatalogRecord.class,
-                        CatalogEvent.BackupStarted.class,
-                        CatalogEvent.BackupCommitted.class)
-                .forEach(MAPPER::readerFor);
+        List.of(StateFormat.STATE, EventTypes.EVENT).forEach(Objects::requireNonNull);
     }
 
     /** Returns an event as it is stored, for audit output. */
     public static JsonNode toJson(CatalogEvent event) {
-        return MAPPER.valueToTree(event);
+        return EventTypes.EVENT.encode(event);
     }
 
-    static byte[] encode(Object value) {
-        try {
-            return wrapContent(MAPPER.writeValueAsBytes(value));
-        } catch (JsonProcessingException e) {
-            throw new IllegalArgumentException(
-                    "Cannot serialize " + value.getClass().getSimpleName(), e);
+    /**
+     * Encodes a record, and checks that a reader decodes the same event from it.
+     *
+     * @param writerToken makes the bytes differ from those of any other writer
+     */
+    static EncodedRecord encodeRecord(
+            RecordHeader header,
+            CatalogEvent event,
+            String previousSha256,
+            @Nullable String location,
+            String writerToken) {
+        ObjectNode content = MAPPER.createObjectNode();
+        new StoredFields(content)
+                .put(MIN_READER_VERSION, INTEGER, FORMAT_VERSION)
+                .put("min_writer_version", INTEGER, FORMAT_VERSION)
+                .put("header", HEADER, header)
+                .put("previous_sha256", TEXT, previousSha256)
+                .put("location", TEXT, location)
+                .put("writer_token", TEXT, writerToken)
+                .put("event", EventTypes.EVENT, event);
+        byte[] stored = wrapContent(formatJson(content));
+        CatalogRecord record = decodeRecord(RecordLog.getKey(header.position()), stored);
+        if (!record.event().equals(event)) {
+            throw new IllegalStateException("Event " + event + " would be read as " + record.event());
         }
+        return new EncodedRecord(record, ByteString.copyFrom(stored));
     }
 
-    /** Decodes strictly: an unknown type or field could be a pin, so it is never skipped. */
-    static <T> T decode(String key, byte[] stored, Class<T> type) {
+    /**
+     * Decodes a record of format 1 or later.
+     *
+     * @throws CorruptObjectException if the bytes are not those of a record
+     * @throws NewerFormatException if this version must not interpret it
+     */
+    static CatalogRecord decodeRecord(String key, byte[] stored) {
+        byte[] content = unwrapContent(key, stored);
+        return decodeContent(key, content, json -> {
+            StoredFields fields = new StoredFields(json);
+            int minWriterVersion = fields.getOrDefault("min_writer_version", INTEGER, 1);
+            CatalogEvent event = fields.get("event", EventTypes.EVENT);
+            checkArgument(
+                    minWriterVersion > FORMAT_VERSION || !(event instanceof UnknownEvent),
+                    "unknown event type %s",
+                    event.getTypeName());
+            return new CatalogRecord(
+                    fields.get("header", HEADER),
+                    event,
+                    computeSha256(content),
+                    minWriterVersion == 1 ? null : fields.get("previous_sha256", TEXT),
+                    minWriterVersion,
+                    fields.getOrNull("location", TEXT));
+        });
+    }
+
+    static byte[] encodeState(CatalogState state) {
+        return wrapContent(formatJson(MAPPER.createObjectNode()
+                .put(MIN_READER_VERSION, FORMAT_VERSION)
+                .setAll((ObjectNode) StateFormat.STATE.encode(state))));
+    }
+
+    /**
+     * Decodes a checkpoint, with the contract of {@link #decodeRecord}.
+     *
+     * @param recordReader supplies the newest record of a format 1 checkpoint, which lacks that record's hash
+     */
+    static CatalogState decodeState(String key, byte[] stored, LongFunction<CatalogRecord> recordReader) {
+        return decodeContent(key, unwrapContent(key, stored), json -> {
+            if (!json.has(MIN_READER_VERSION)) {
+                StoredFields fields = new StoredFields(json);
+                fields.put(
+                        "log",
+                        StateFormat.LOG,
+                        LogState.EMPTY.addRecord(recordReader.apply(fields.get("position", LONG))));
+            }
+            return StateFormat.STATE.decode(json);
+        });
+    }
+
+    static byte[] wrapContent(byte[] content) {
+        byte[] head = ("{\"sha256\":\"" + computeSha256(content) + "\",\"content\":").getBytes(StandardCharsets.UTF_8);
+        byte[] stored = Arrays.copyOf(head, head.length + content.length + 1);
+        System.arraycopy(content, 0, stored, head.length, content.length);
+        stored[stored.length - 1] = '}';
+        return stored;
+    }
+
+    private static byte[] unwrapContent(String key, byte[] stored) {
         if (stored.length <= CONTENT_OFFSET) {
             throw new CorruptObjectException(key, "it has only " + stored.length + " bytes");
         }
@@ -83,73 +141,31 @@ public final class CatalogCodec {
         if (!Arrays.equals(wrapContent(content), stored)) {
             throw new CorruptObjectException(key, "SHA-256 mismatch");
         }
+        return content;
+    }
+
+    /** Content with the right hash is as its writer meant it, so a decoding error is no corruption. */
+    private static <T> T decodeContent(String key, byte[] content, Function<ObjectNode, T> decoder) {
         try {
-            return MAPPER.readValue(content, type);
-        } catch (IOException e) {
-            throw new StoreException("Catalog object " + key + " needs a newer version of schemafence", e);
+            JsonNode json = MAPPER.readTree(content);
+            int minReaderVersion = json.path(MIN_READER_VERSION).asInt(1);
+            checkArgument(json.isObject(), "the content is %s", json.getNodeType());
+            checkArgument(minReaderVersion <= FORMAT_VERSION, "%s is %s", MIN_READER_VERSION, minReaderVersion);
+            return decoder.apply((ObjectNode) json);
+        } catch (IOException | IllegalArgumentException e) {
+            throw new NewerFormatException("Catalog object " + key + " (" + e.getMessage() + ")");
         }
     }
 
-    static byte[] wrapContent(byte[] content) {
-        String sha256 = Hashing.sha256().hashBytes(content).toString();
-        byte[] head = ("{\"sha256\":\"" + sha256 + "\",\"content\":").getBytes(StandardCharsets.UTF_8);
-        byte[] stored = Arrays.copyOf(head, head.length + content.length + 1);
-        System.arraycopy(content, 0, stored, head.length, content.length);
-        stored[stored.length - 1] = '}';
-        return stored;
+    private static byte[] formatJson(JsonNode json) {
+        try {
+            return MAPPER.writeValueAsBytes(json);
+        } catch (JsonProcessingException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
-    private static SimpleModule createModule() {
-        SimpleModule module = new SimpleModule();
-        addStringType(module, BackupId.class, BackupId::parse);
-        addStringType(module, RestoreId.class, RestoreId::parse);
-        addStringType(module, OperationId.class, OperationId::parse);
-        addStringType(module, HostId.class, HostId::parse);
-        addStringType(module, TableId.class, TableId::parse);
-        addStringType(module, Instant.class, Instant::parse);
-        addStringType(module, Duration.class, Duration::parse);
-        addStringType(module, Epoch.class, text -> new Epoch(Long.parseLong(text)));
-        module.addSerializer(
-                BlobReference.class, new StdDelegatingSerializer(new StdConverter<BlobReference, StoredBlob>() {
-                    @Override
-                    public StoredBlob convert(BlobReference blob) {
-                        return new StoredBlob(
-                                blob.getKey(),
-                                blob.getOffset(),
-                                blob.getLength(),
-                                HexFormat.of().formatHex(blob.getSha256().toByteArray()));
-                    }
-                }));
-        module.addDeserializer(
-                BlobReference.class, new StdDelegatingDeserializer<>(new StdConverter<StoredBlob, BlobReference>() {
-                    @Override
-                    public BlobReference convert(StoredBlob blob) {
-                        return BlobReference.newBuilder()
-                                .setKey(blob.key())
-                                .setOffset(blob.offset())
-                                .setLength(blob.length())
-                                .setSha256(ByteString.fromHex(blob.sha256()))
-                                .build();
-                    }
-                }));
-        return module;
+    private static String computeSha256(byte[] content) {
+        return Hashing.sha256().hashBytes(content).toString();
     }
-
-    private static <T> void addStringType(SimpleModule module, Class<T> type, Function<String, T> parser) {
-        module.addSerializer(type, ToStringSerializer.instance);
-        module.addDeserializer(type, new JsonDeserializer<T>() {
-            @Override
-            public T deserialize(JsonParser input, DeserializationContext context) throws IOException {
-                return parser.apply(input.getText());
-            }
-        });
-        module.addKeyDeserializer(type, new KeyDeserializer() {
-            @Override
-            public Object deserializeKey(String text, DeserializationContext context) {
-                return parser.apply(text);
-            }
-        });
-    }
-
-    record StoredBlob(String key, long offset, long length, String sha256) {}
 }

@@ -1,10 +1,16 @@
 package io.schemafence.repository.catalog;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Sets;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.OperationId;
 import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.protocol.id.SessionId;
+import io.schemafence.protocol.id.WriterId;
 import io.schemafence.protocol.selection.TableSelection;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -12,6 +18,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param restores the running restores and the most recent finished ones, in the order of their starts
  * @param leases one for each running operation
  * @param slots by schedule name
- * @param rateLimitBytesPerSecond 0 for no cap, or null if the configured cap applies
+ * @param rateLimitBytesPerSecond 0 or null for no cap
  */
 public record CatalogState(
         long position,
@@ -37,7 +46,10 @@ public record CatalogState(
         boolean schedulePaused,
         @Nullable Long rateLimitBytesPerSecond,
         ReuseState reuse,
-        CleanupState cleanup) {
+        CleanupState cleanup,
+        SessionState sessions,
+        RepairState repairs,
+        LogState log) {
     public static final CatalogState EMPTY = new CatalogState(
             0,
             null,
@@ -50,7 +62,10 @@ public record CatalogState(
             false,
             null,
             ReuseState.EMPTY,
-            CleanupState.EMPTY);
+            CleanupState.EMPTY,
+            SessionState.EMPTY,
+            RepairState.EMPTY,
+            LogState.EMPTY);
 
     public CatalogState {
         backups = copyInOrder(backups);
@@ -62,16 +77,25 @@ public record CatalogState(
     }
 
     /**
-     * Returns the state after the next record. This pure function defines what every record means.
+     * Refuses an event that must not be appended to this state. Only writers call it, so a stricter rule never makes a
+     * stored record unreadable.
      *
-     * @throws CatalogRefusalException if this state does not allow the record
+     * @throws CatalogRefusalException if this state does not allow the event
      */
-    public CatalogState apply(CatalogRecord record) {
-        if (record.header().position() != position + 1) {
-            throw new IllegalArgumentException(
-                    "Record " + record.header().position() + " cannot follow position " + position);
-        }
-        return new Transition(this, record.header()).apply(record.event());
+    public void validateEvent(CatalogEvent event) {
+        EventTypes.getType(event).validateEvent(this, event);
+    }
+
+    /** Returns the state after the next record, without validating it. This pure function defines what every record means. */
+    public CatalogState applyRecord(CatalogRecord record) {
+        checkArgument(
+                record.header().position() == position + 1,
+                "Record %s cannot follow position %s",
+                record.header().position(),
+                position);
+        Transition next = new Transition(this, record);
+        EventTypes.getType(record.event()).applyEvent(next, record.event());
+        return next.toState();
     }
 
     /** Returns the listed backups of every status, oldest first. */
@@ -165,9 +189,40 @@ public record CatalogState(
     public Set<BackupId> getProtectedBackups() {
         Set<BackupId> ids = new HashSet<>();
         backups.values().stream().filter(BackupEntry::isCommitted).forEach(backup -> ids.add(backup.id()));
-        reuse.pins().values().forEach(pins -> ids.addAll(pins.backups()));
+        streamPins().forEach(pins -> ids.addAll(pins.backups()));
         restores.values().stream().filter(RestoreEntry::isRunning).forEach(restore -> ids.add(restore.backupId()));
         return ids;
+    }
+
+    /** Returns the upload sessions whose objects cleanup must keep: those that are open or pinned. */
+    public Set<SessionId> getProtectedSessions() {
+        Set<SessionId> ids = new HashSet<>(sessions.open().keySet());
+        streamPins().forEach(pins -> ids.addAll(pins.sessions()));
+        return ids;
+    }
+
+    /** Returns the ended writers that may have unreferenced objects. A cleanup has work unless the set is empty. */
+    public Set<WriterId> getWritersAwaitingCleanup() {
+        return new TreeSet<>(Sets.union(
+                cleanup.pendingBackups().keySet(),
+                Sets.difference(sessions.closed().keySet(), getProtectedSessions())));
+    }
+
+    /** Returns the writers that have started, except those that cleanup removed long ago. */
+    public Set<WriterId> getKnownWriters() {
+        return Stream.of(
+                        backups.keySet(),
+                        expiredBackups.keySet(),
+                        cleanup.removedBackups(),
+                        sessions.open().keySet(),
+                        sessions.closed().keySet(),
+                        sessions.removed())
+                .flatMap(Collection::stream)
+                .collect(Collectors.toCollection(HashSet::new));
+    }
+
+    private Stream<Pins> streamPins() {
+        return Stream.concat(reuse.pins().values().stream(), sessions.open().values().stream());
     }
 
     static <K, V> Map<K, V> copyInOrder(Map<K, V> map) {

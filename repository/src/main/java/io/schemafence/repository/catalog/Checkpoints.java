@@ -32,10 +32,10 @@ final class Checkpoints {
     }
 
     /** Returns the state in the newest readable checkpoint, or the empty state. */
-    CatalogState readNewest() {
+    CatalogState readNewest(RecordLog log) {
         for (String key : listNewestFirst()) {
             try {
-                return CatalogCodec.decode(key, decompress(key, store.get(key)), CatalogState.class);
+                return CatalogCodec.decodeState(key, decompress(key, store.get(key)), log::getRecord);
             } catch (ObjectNotFoundException | CorruptObjectException e) {
                 LOGGER.warn("Skipping a catalog checkpoint: {}", e.getMessage());
             }
@@ -47,7 +47,7 @@ final class Checkpoints {
     void write(CatalogState state) {
         String key = PREFIX + RecordLog.formatPosition(state.position()) + "-" + ObjectKeys.createToken() + ".json.gz";
         try {
-            store.put(key, compress(CatalogCodec.encode(state)));
+            store.put(key, compress(CatalogCodec.encodeState(state)));
             store.delete(listNewestFirst().stream().skip(RETAINED_COUNT).toList());
         } catch (StoreException e) {
             LOGGER.warn("Cannot write the catalog checkpoint at position {}: {}", state.position(), e.getMessage());

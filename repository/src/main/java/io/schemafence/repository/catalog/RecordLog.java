@@ -1,5 +1,6 @@
 package io.schemafence.repository.catalog;
 
+import com.google.protobuf.ByteString;
 import io.schemafence.repository.store.CorruptObjectException;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
@@ -20,20 +21,19 @@ final class RecordLog {
      * Returns false if another record already has the position. Fails if the previous record is gone: a writer's cached
      * state would otherwise let it confirm backups in an emptied or unmounted repository, where no reader finds them.
      */
-    boolean createRecord(CatalogRecord record) {
-        long previousPosition = record.header().position() - 1;
+    boolean createRecord(long position, ByteString bytes) {
+        long previousPosition = position - 1;
         if (previousPosition > 0 && store.findSize(getKey(previousPosition)).isEmpty()) {
             throw new StoreException(
                     "Catalog record " + getKey(previousPosition) + " has disappeared. Mount or recover the repository,"
                             + " or restart the managers if it was emptied on purpose");
         }
-        return store.createIfAbsent(getKey(record.header().position()), CatalogCodec.encode(record));
+        return store.createIfAbsent(getKey(position), bytes.toByteArray());
     }
 
     Optional<CatalogRecord> findRecord(long position) {
         String key = getKey(position);
-        Optional<CatalogRecord> record =
-                store.find(key).map(bytes -> CatalogCodec.decode(key, bytes, CatalogRecord.class));
+        Optional<CatalogRecord> record = store.find(key).map(bytes -> CatalogCodec.decodeRecord(key, bytes));
         if (record.isPresent() && record.get().header().position() != position) {
             throw new CorruptObjectException(
                     key, "it holds record " + record.get().header().position());

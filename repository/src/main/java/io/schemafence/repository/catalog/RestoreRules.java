@@ -9,26 +9,28 @@ import java.util.Map;
 final class RestoreRules {
     private static final int MAX_FINISHED_RESTORE_COUNT = 100;
 
-    private final Transition next;
+    private RestoreRules() {}
 
-    RestoreRules(Transition next) {
-        this.next = next;
+    static void validateStart(CatalogState state, RestoreEvents.RestoreStarted event) {
+        if (state.restores().containsKey(event.id())) {
+            throw new CatalogRefusalException(Refusal.DUPLICATE_ID, "Restore " + event.id() + " already exists");
+        }
+        state.getBackup(event.backupId()).requireResult();
     }
 
-    void startRestore(CatalogEvent.RestoreStarted event) {
+    static void applyStart(Transition next, RestoreEvents.RestoreStarted event) {
         RestoreId id = event.id();
-        if (next.restores.containsKey(id)) {
-            throw new CatalogRefusalException(Refusal.DUPLICATE_ID, "Restore " + id + " already exists");
-        }
-        next.before.getBackup(event.backupId()).requireResult();
         next.restores.put(
                 id,
                 new RestoreEntry(id, event.backupId(), event.cluster(), next.header, null, null, event.attributes()));
         next.grantLease(id, event.managerId());
     }
 
-    void updateRestore(CatalogEvent.RestoreUpdated event) {
-        next.checkLease(event.id(), event.managerId());
+    static void validateUpdate(CatalogState state, RestoreEvents.RestoreUpdated event) {
+        ControlRules.checkLease(state, event.id(), event.managerId());
+    }
+
+    static void applyUpdate(Transition next, RestoreEvents.RestoreUpdated event) {
         RestoreEntry restore = next.before.findRestore(event.id()).orElseThrow();
         Map<String, String> attributes = new HashMap<>(restore.attributes());
         attributes.putAll(event.attributes());
@@ -38,8 +40,11 @@ final class RestoreRules {
                         event.id(), restore.backupId(), restore.cluster(), restore.start(), null, null, attributes));
     }
 
-    void endRestore(CatalogEvent.RestoreEnded event) {
-        next.checkLease(event.id(), event.managerId());
+    static void validateEnd(CatalogState state, RestoreEvents.RestoreEnded event) {
+        ControlRules.checkLease(state, event.id(), event.managerId());
+    }
+
+    static void applyEnd(Transition next, RestoreEvents.RestoreEnded event) {
         RestoreEntry restore = next.before.findRestore(event.id()).orElseThrow();
         List<RestoreEntry> finished = next.restores.values().stream()
                 .filter(entry -> !entry.isRunning())

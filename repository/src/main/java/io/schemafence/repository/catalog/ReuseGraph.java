@@ -1,6 +1,7 @@
 package io.schemafence.repository.catalog;
 
 import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.WriterId;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -26,16 +27,16 @@ public record ReuseGraph(List<Group> groups) {
     /**
      * A committed backup with what it pinned, or the union of such groups around a removed backup.
      *
-     * @param uploads partial uploads, by writer. They are separate vertices, because a protected writer does not
+     * @param uploads partial uploads and upload sessions, by writer. They are separate vertices, because a protected writer does not
      *     reference its own partial uploads and so must not end a search.
      */
-    public record Group(List<BackupId> backups, List<BackupId> uploads) {
+    public record Group(List<BackupId> backups, List<WriterId> uploads) {
         public Group {
             backups = backups.stream().distinct().sorted().toList();
             uploads = uploads.stream().distinct().sorted().toList();
         }
 
-        private boolean containsVertex(BackupId id) {
+        private boolean containsVertex(WriterId id) {
             return backups.contains(id) || uploads.contains(id);
         }
     }
@@ -44,12 +45,17 @@ public record ReuseGraph(List<Group> groups) {
      * Returns a subset of {@code protectedBackups}. If any protected backup references an object that one of
      * {@code origins} wrote or references, then so does a member of the subset.
      */
-    public Set<BackupId> findNearestProtected(Collection<BackupId> origins, Set<BackupId> protectedBackups) {
+    public Set<BackupId> findNearestProtected(Collection<WriterId> origins, Set<BackupId> protectedBackups) {
         Set<BackupId> nearest = new TreeSet<>();
         Set<BackupId> traversedBackups = new HashSet<>();
-        Set<BackupId> traversedUploads = new HashSet<>();
+        Set<WriterId> traversedUploads = new HashSet<>();
         List<Group> unvisited = groups;
-        List<Group> reached = List.of(new Group(List.copyOf(origins), List.copyOf(origins)));
+        List<Group> reached = List.of(new Group(
+                origins.stream()
+                        .filter(BackupId.class::isInstance)
+                        .map(BackupId.class::cast)
+                        .toList(),
+                List.copyOf(origins)));
         while (!reached.isEmpty()) {
             for (Group group : reached) {
                 group.backups().forEach(id -> (protectedBackups.contains(id) ? nearest : traversedBackups).add(id));
@@ -67,19 +73,27 @@ public record ReuseGraph(List<Group> groups) {
     ReuseGraph addBackup(BackupId id, Pins pins) {
         Group added = new Group(
                 Stream.concat(pins.backups().stream(), Stream.of(id)).toList(),
-                pins.partialUploads().stream().map(PartialUpload::backupId).toList());
+                Stream.<WriterId>concat(
+                                pins.partialUploads().stream().map(PartialUpload::backupId), pins.sessions().stream())
+                        .toList());
         return mergeGroups(
                 Stream.concat(groups.stream(), Stream.of(added)).toList(),
                 group -> group.equals(added) || group.uploads().stream().anyMatch(added.uploads()::contains),
                 vertex -> true);
     }
 
-    /** Removes both vertices of a backup and keeps their neighbors connected. */
-    ReuseGraph removeBackup(BackupId id) {
+    /** Makes {@code backups} and all vertices adjacent, which is correct whatever they share. */
+    ReuseGraph connectAll(List<BackupId> backups) {
+        Group added = new Group(backups, List.copyOf(backups));
+        return mergeGroups(Stream.concat(groups.stream(), Stream.of(added)).toList(), group -> true, vertex -> true);
+    }
+
+    /** Removes the vertices of a writer and keeps their neighbors connected. */
+    ReuseGraph removeWriter(WriterId id) {
         return mergeGroups(groups, group -> group.containsVertex(id), vertex -> !vertex.equals(id));
     }
 
-    private static ReuseGraph mergeGroups(List<Group> groups, Predicate<Group> isMerged, Predicate<BackupId> isKept) {
+    private static ReuseGraph mergeGroups(List<Group> groups, Predicate<Group> isMerged, Predicate<WriterId> isKept) {
         Group merged = new Group(
                 groups.stream()
                         .filter(isMerged)

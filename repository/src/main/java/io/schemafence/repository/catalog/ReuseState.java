@@ -65,7 +65,7 @@ public record ReuseState(
                 .map(BackupEntry::id)
                 .distinct()
                 .toList();
-        return new Pins(bases, partialUploads);
+        return new Pins(bases, partialUploads, List.of());
     }
 
     ReuseSources getSources(BackupEntry running, List<BackupEntry> pinnedBackups, HostId hostId) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Transition {
     final CatalogState before;
     final RecordHeader header;
+    final LogState log;
     final Map<BackupId, BackupEntry> backups;
     final Map<BackupId, BackupEntry> expiredBackups;
     final Set<BackupId> holds;
@@ -35,12 +36,19 @@ final class Transition {
 
     ReuseGraph graph;
     long endedSinceFullCleanup;
-    private boolean schedulePaused;
-    private @Nullable Long rateLimitBytesPerSecond;
+    SessionState sessions;
+    RepairState repairs;
+    boolean schedulePaused;
 
-    Transition(CatalogState before, RecordHeader header) {
+    @Nullable
+    Long rateLimitBytesPerSecond;
+
+    Transition(CatalogState before, CatalogRecord record) {
         this.before = before;
-        this.header = header;
+        header = record.header();
+        log = before.log().addRecord(record);
+        sessions = before.sessions().deferCleanup(before.getProtectedSessions(), header.position());
+        repairs = before.repairs();
         backups = new LinkedHashMap<>(before.backups());
         expiredBackups = new LinkedHashMap<>(before.expiredBackups());
         holds = new TreeSet<>(before.holds());
@@ -60,40 +68,7 @@ final class Transition {
         rateLimitBytesPerSecond = before.rateLimitBytesPerSecond();
     }
 
-    CatalogState apply(CatalogEvent event) {
-        if (event instanceof CatalogEvent.BackupStarted started) {
-            new BackupRules(this).startBackup(started);
-        } else if (event instanceof CatalogEvent.BackupCommitted committed) {
-            new BackupRules(this).commitBackup(committed);
-        } else if (event instanceof CatalogEvent.BackupAborted aborted) {
-            new BackupRules(this).abortBackup(aborted);
-        } else if (event instanceof CatalogEvent.RepositoryAdopted adopted) {
-            new BackupRules(this).adoptRepository(adopted);
-        } else if (event instanceof CatalogEvent.BackupsExpired expired) {
-            expired.ids().forEach(new MaintenanceRules(this)::expireBackup);
-        } else if (event instanceof CatalogEvent.HoldChanged hold) {
-            new MaintenanceRules(this).changeHold(hold);
-        } else if (event instanceof CatalogEvent.DamageFound damage) {
-            new MaintenanceRules(this).addDamage(damage);
-        } else if (event instanceof CatalogEvent.DamageCleared cleared) {
-            backups.put(cleared.id(), before.getBackup(cleared.id()).withDamage(null));
-        } else if (event instanceof CatalogEvent.CleanupFinished cleanup) {
-            new MaintenanceRules(this).finishCleanup(cleanup);
-        } else if (event instanceof CatalogEvent.RestoreStarted started) {
-            new RestoreRules(this).startRestore(started);
-        } else if (event instanceof CatalogEvent.RestoreUpdated updated) {
-            new RestoreRules(this).updateRestore(updated);
-        } else if (event instanceof CatalogEvent.RestoreEnded ended) {
-            new RestoreRules(this).endRestore(ended);
-        } else if (event instanceof CatalogEvent.LeaseAcquired lease) {
-            transferLease(lease);
-        } else if (event instanceof CatalogEvent.SchedulePauseChanged pause) {
-            schedulePaused = pause.paused();
-        } else if (event instanceof CatalogEvent.RateLimitChanged limit) {
-            rateLimitBytesPerSecond = limit.bytesPerSecond();
-        } else {
-            throw new IllegalArgumentException("No rule for event type " + event.getTypeName());
-        }
+    CatalogState toState() {
         return new CatalogState(
                 header.position(),
                 owner,
@@ -106,19 +81,14 @@ final class Transition {
                 schedulePaused,
                 rateLimitBytesPerSecond,
                 new ReuseState(pins, memberSince, partialUploads, damagedKeys),
-                new CleanupState(pendingBackups, graph, endedSinceFullCleanup, removedBackups));
+                new CleanupState(pendingBackups, graph, endedSinceFullCleanup, removedBackups),
+                sessions,
+                repairs,
+                log);
     }
 
     void grantLease(OperationId id, String managerId) {
         leases.put(id, new Lease(managerId, header.position()));
-    }
-
-    /** Refuses unless the operation runs, and, if {@code managerId} is not null, under that manager's lease. */
-    void checkLease(OperationId id, @Nullable String managerId) {
-        Lease lease = getLease(id);
-        if (managerId != null && !lease.managerId().equals(managerId)) {
-            throw createLeaseRefusal(id, lease);
-        }
     }
 
     /** Notes that some objects that a backup wrote or references may have become deletable. */
@@ -130,24 +100,5 @@ final class Transition {
         if (expiredBackups.containsKey(id)) {
             scheduleCleanup(id);
         }
-    }
-
-    private void transferLease(CatalogEvent.LeaseAcquired event) {
-        Lease lease = getLease(event.id());
-        if (lease.generation() != event.expectedGeneration()) {
-            throw createLeaseRefusal(event.id(), lease);
-        }
-        grantLease(event.id(), event.managerId());
-    }
-
-    private Lease getLease(OperationId id) {
-        return before.findLease(id)
-                .orElseThrow(() -> new CatalogRefusalException(
-                        Refusal.NOT_RUNNING, "Operation " + id.value() + " is not running"));
-    }
-
-    private static CatalogRefusalException createLeaseRefusal(OperationId id, Lease lease) {
-        return new CatalogRefusalException(
-                Refusal.LEASE_LOST, "Manager " + lease.managerId() + " has taken over operation " + id.value());
     }
 }

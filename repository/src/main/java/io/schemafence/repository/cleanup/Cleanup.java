@@ -4,8 +4,8 @@ import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Futures;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.repository.catalog.Catalog;
-import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.RetentionEvents;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoreErrorKind;
@@ -53,7 +53,8 @@ public final class Cleanup {
                             || !state.cleanup().pendingBackups().isEmpty())) {
                 catalog.append(
                         actor,
-                        new CatalogEvent.CleanupFinished(state.position(), report.full(), report.deletedObjectCount()));
+                        new RetentionEvents.CleanupFinished(
+                                state.position(), report.full(), report.deletedObjectCount()));
             }
             return report;
         } catch (UnreadableManifestException e) {

@@ -1,7 +1,9 @@
 package io.schemafence.repository.cleanup;
 
+import com.google.common.collect.Sets;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.WriterId;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.CatalogState;
 import java.util.HashSet;
@@ -14,8 +16,8 @@ import java.util.stream.Stream;
 /**
  * What a cleanup examines, as a pure function of one catalog state.
  *
- * @param endedWriters the ended backups whose own objects are examined
- * @param runningWriters the backups none of whose objects may be deleted
+ * @param endedWriters the ended writers whose own objects are examined
+ * @param runningWriters the writers none of whose objects may be deleted
  * @param releasedBackups the expired, unpinned backups whose references are examined
  * @param protectedBackups the backups whose references are kept; no other protected backup references an examined
  *     object unless one of these does
@@ -23,8 +25,8 @@ import java.util.stream.Stream;
  */
 record CleanupPlan(
         CleanupOptions options,
-        Set<BackupId> endedWriters,
-        Set<BackupId> runningWriters,
+        Set<WriterId> endedWriters,
+        Set<WriterId> runningWriters,
         List<BackupEntry> releasedBackups,
         List<BackupEntry> protectedBackups,
         Map<BackupId, Set<HostId>> protectedUploads) {
@@ -37,14 +39,14 @@ record CleanupPlan(
         boolean full = requested.full()
                 || protectedIds.size() <= ALWAYS_FULL_BACKUP_COUNT
                 || state.cleanup().endedSinceFullCleanup() > protectedIds.size();
-        Set<BackupId> pendingIds = state.cleanup().pendingBackups().keySet();
-        Set<BackupId> runningIds = state.reuse().pins().keySet();
+        Set<BackupId> pendingBackups = state.cleanup().pendingBackups().keySet();
+        Set<WriterId> runningIds = Set.copyOf(Sets.union(state.reuse().pins().keySet(), state.getProtectedSessions()));
+        Set<WriterId> pendingIds = state.getWritersAwaitingCleanup();
         CleanupOptions options = new CleanupOptions(requested.dryRun(), full);
-        List<BackupEntry> released = getCommitted(state, pendingIds.stream().filter(id -> !protectedIds.contains(id)));
+        List<BackupEntry> released =
+                getCommitted(state, pendingBackups.stream().filter(id -> !protectedIds.contains(id)));
         if (full) {
-            Set<BackupId> endedIds = new TreeSet<>(state.backups().keySet());
-            endedIds.addAll(state.expiredBackups().keySet());
-            endedIds.addAll(state.cleanup().removedBackups());
+            Set<WriterId> endedIds = new TreeSet<>(state.getKnownWriters());
             endedIds.removeAll(runningIds);
             return new CleanupPlan(
                     options,
@@ -63,9 +65,9 @@ record CleanupPlan(
                 state.reuse().getProtectedUploads());
     }
 
-    /** Returns the backups under whose prefix nothing of this node may be deleted. */
-    Set<BackupId> getProtectedWriters(HostId hostId) {
-        Set<BackupId> ids = new HashSet<>(runningWriters);
+    /** Returns the writers under whose prefix nothing of this node may be deleted. */
+    Set<WriterId> getProtectedWriters(HostId hostId) {
+        Set<WriterId> ids = new HashSet<>(runningWriters);
         protectedUploads.entrySet().stream()
                 .filter(upload -> upload.getValue().contains(hostId))
                 .forEach(upload -> ids.add(upload.getKey()));

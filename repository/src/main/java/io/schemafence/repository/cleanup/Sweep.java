@@ -1,6 +1,6 @@
 package io.schemafence.repository.cleanup;
 
-import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.WriterId;
 import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
@@ -34,7 +34,7 @@ final class Sweep {
     private long unmeasuredCount;
     private long unknownCount;
 
-    Sweep(ObjectStore store, CleanupPlan plan, String prefix, Set<BackupId> protectedWriters) {
+    Sweep(ObjectStore store, CleanupPlan plan, String prefix, Set<WriterId> protectedWriters) {
         this.store = store;
         this.options = plan.options();
         this.prefix = prefix;
@@ -124,7 +124,7 @@ final class Sweep {
         return key.substring(0, Math.max(prefix.length(), key.indexOf('/', prefix.length()) + 1));
     }
 
-    private static Set<String> getDirectories(String prefix, Set<BackupId> writers) {
+    private static Set<String> getDirectories(String prefix, Set<WriterId> writers) {
         return writers.stream().map(id -> prefix + id.value() + "/").collect(Collectors.toCollection(TreeSet::new));
     }
 }

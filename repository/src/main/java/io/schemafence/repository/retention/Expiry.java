@@ -2,8 +2,8 @@ package io.schemafence.repository.retention;
 
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.repository.catalog.Catalog;
-import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.RetentionEvents;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -38,7 +38,7 @@ public final class Expiry {
             ids.clear();
             ids.addAll(selector.apply(state));
             ids.forEach(state::checkExpirable);
-            return dryRun || ids.isEmpty() ? Optional.empty() : Optional.of(new CatalogEvent.BackupsExpired(ids));
+            return dryRun || ids.isEmpty() ? Optional.empty() : Optional.of(new RetentionEvents.BackupsExpired(ids));
         });
         return List.copyOf(ids);
     }

@@ -1,12 +1,12 @@
 package io.schemafence.repository.store;
 
-import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.WriterId;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.regex.Pattern;
 
-/** The key layout of a repository. Every key outside the catalog names the backup that wrote it. */
+/** The key layout of a repository. Every key outside the catalog names its writer. */
 public final class ObjectKeys {
     public static final String CATALOG_PREFIX = "catalog/";
     public static final String NODES_PREFIX = "nodes/";
@@ -23,24 +23,24 @@ public final class ObjectKeys {
         return NODES_PREFIX + hostId.value() + "/";
     }
 
-    /** Returns {@code nodes/HOST_ID/BACKUP_ID/}. */
-    public static String getNodePrefix(HostId hostId, BackupId backupId) {
-        return getNodePrefix(hostId) + backupId.value() + "/";
+    /** Returns {@code nodes/HOST_ID/WRITER_ID/}. */
+    public static String getNodePrefix(HostId hostId, WriterId writerId) {
+        return getNodePrefix(hostId) + writerId.value() + "/";
     }
 
-    /** Returns {@code backups/BACKUP_ID/}, under which managers write the root manifest and the schema. */
-    public static String getBackupPrefix(BackupId backupId) {
-        return BACKUPS_PREFIX + backupId.value() + "/";
+    /** Returns {@code backups/WRITER_ID/}, under which managers write the root manifest and the schema. */
+    public static String getBackupPrefix(WriterId writerId) {
+        return BACKUPS_PREFIX + writerId.value() + "/";
     }
 
-    /** Returns a key that was never used: {@code nodes/HOST_ID/BACKUP_ID/KIND-RANDOM}. */
-    public static String createNodeKey(HostId hostId, BackupId backupId, String kind) {
-        return getNodePrefix(hostId, backupId) + kind + "-" + createToken();
+    /** Returns a key that was never used: {@code nodes/HOST_ID/WRITER_ID/KIND-RANDOM}. */
+    public static String createNodeKey(HostId hostId, WriterId writerId, String kind) {
+        return getNodePrefix(hostId, writerId) + kind + "-" + createToken();
     }
 
-    /** Returns a key that was never used: {@code backups/BACKUP_ID/KIND-RANDOM}. */
-    public static String createBackupKey(BackupId backupId, String kind) {
-        return getBackupPrefix(backupId) + kind + "-" + createToken();
+    /** Returns a key that was never used: {@code backups/WRITER_ID/KIND-RANDOM}. */
+    public static String createBackupKey(WriterId writerId, String kind) {
+        return getBackupPrefix(writerId) + kind + "-" + createToken();
     }
 
     /** Returns whether a key was created with this {@code kind}. */

@@ -17,6 +17,7 @@ import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.Damage;
+import io.schemafence.repository.catalog.DamageEvents;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.pack.Blobs;
 import io.schemafence.repository.store.ObjectStore;
@@ -126,7 +127,7 @@ public final class BackupVerifier {
         Damage recorded = backup.damage();
         if (problems.isEmpty()) {
             return recorded != null && options.readsEverything()
-                    ? Optional.of(new CatalogEvent.DamageCleared(backup.id()))
+                    ? Optional.of(new DamageEvents.DamageCleared(backup.id()))
                     : Optional.empty();
         }
         Damage found = new Damage(
@@ -136,6 +137,6 @@ public final class BackupVerifier {
                         .toList());
         return recorded != null && recorded.merge(found).equals(recorded)
                 ? Optional.empty()
-                : Optional.of(new CatalogEvent.DamageFound(backup.id(), found));
+                : Optional.of(new DamageEvents.DamageFound(backup.id(), found));
     }
 }

@@ -47,9 +47,9 @@ public final class CatalogFixture {
         return catalog.append("tester", event);
     }
 
-    public CatalogEvent.BackupStarted createStart(
+    public BackupEvents.BackupStarted createStart(
             TableSelection selection, ClusterIdentity cluster, ScheduleSlot slot) {
-        return new CatalogEvent.BackupStarted(
+        return new BackupEvents.BackupStarted(
                 BackupId.generate(Instant.ofEpochSecond(idRandom.nextInt(1 << 30)), idRandom),
                 new BackupParameters(selection, false, Duration.ofHours(1), slot, new Epoch(5)),
                 cluster,
@@ -58,7 +58,7 @@ public final class CatalogFixture {
     }
 
     public BackupId startBackup(TableSelection selection) {
-        CatalogEvent.BackupStarted start = createStart(selection, CLUSTER, null);
+        BackupEvents.BackupStarted start = createStart(selection, CLUSTER, null);
         append(start);
         return start.id();
     }
@@ -71,7 +71,7 @@ public final class CatalogFixture {
 
     public RestoreId startRestore(BackupId backupId) {
         RestoreId id = RestoreId.generate(Instant.EPOCH, idRandom);
-        append(new CatalogEvent.RestoreStarted(id, backupId, CLUSTER, MANAGER, Map.of("step", "plan")));
+        append(new RestoreEvents.RestoreStarted(id, backupId, CLUSTER, MANAGER, Map.of("step", "plan")));
         return id;
     }
 
@@ -98,7 +98,7 @@ public final class CatalogFixture {
                 100,
                 10,
                 0);
-        return new CatalogEvent.BackupCommitted(
+        return new BackupEvents.BackupCommitted(
                 id,
                 MANAGER,
                 result,

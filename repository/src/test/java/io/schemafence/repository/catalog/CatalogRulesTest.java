@@ -26,7 +26,7 @@ class CatalogRulesTest {
     @Test
     void commitIsFinal() {
         BackupId id = fixture.takeBackup(ALL);
-        assertRefused(new CatalogEvent.BackupAborted(id, null, REASON, List.of()), Refusal.NOT_RUNNING);
+        assertRefused(new BackupEvents.BackupAborted(id, null, REASON, List.of()), Refusal.NOT_RUNNING);
         assertRefused(createCommit(id, BackupStatus.DATA_ONLY, List.of()), Refusal.NOT_RUNNING);
     }
 
@@ -34,7 +34,7 @@ class CatalogRulesTest {
     void pinNeedsAListedBackup() {
         BackupId base = fixture.takeBackup(ALL);
         CatalogEvent start = fixture.createStart(ALL, CLUSTER, null);
-        fixture.append(new CatalogEvent.BackupsExpired(List.of(base)));
+        fixture.append(new RetentionEvents.BackupsExpired(List.of(base)));
         assertRefused(start, Refusal.NOT_FOUND);
         assertThatThrownBy(() -> fixture.startRestore(base)).hasMessageContaining("has expired");
     }
@@ -50,11 +50,11 @@ class CatalogRulesTest {
     @Test
     void runningAndHeldBackupsDoNotExpire() {
         BackupId held = fixture.takeBackup(ALL);
-        fixture.append(new CatalogEvent.HoldChanged(held, true));
-        assertRefused(new CatalogEvent.BackupsExpired(List.of(held)), Refusal.HELD);
-        assertRefused(new CatalogEvent.BackupsExpired(List.of(fixture.startBackup(ALL))), Refusal.STILL_RUNNING);
-        fixture.append(new CatalogEvent.HoldChanged(held, false));
-        assertThat(fixture.append(new CatalogEvent.BackupsExpired(List.of(held)))
+        fixture.append(new RetentionEvents.HoldChanged(held, true));
+        assertRefused(new RetentionEvents.BackupsExpired(List.of(held)), Refusal.HELD);
+        assertRefused(new RetentionEvents.BackupsExpired(List.of(fixture.startBackup(ALL))), Refusal.STILL_RUNNING);
+        fixture.append(new RetentionEvents.HoldChanged(held, false));
+        assertThat(fixture.append(new RetentionEvents.BackupsExpired(List.of(held)))
                         .findBackup(held))
                 .isEmpty();
     }
@@ -62,10 +62,10 @@ class CatalogRulesTest {
     @Test
     void takeoverFencesThePreviousManager() {
         BackupId id = fixture.startBackup(ALL);
-        fixture.append(new CatalogEvent.LeaseAcquired(id, "manager-2", 1));
-        assertRefused(new CatalogEvent.LeaseAcquired(id, "manager-3", 1), Refusal.LEASE_LOST);
+        fixture.append(new ControlEvents.LeaseAcquired(id, "manager-2", 1));
+        assertRefused(new ControlEvents.LeaseAcquired(id, "manager-3", 1), Refusal.LEASE_LOST);
         assertRefused(createCommit(id, BackupStatus.RESTORABLE, List.of()), Refusal.LEASE_LOST);
-        assertRefused(new CatalogEvent.BackupAborted(id, MANAGER, REASON, List.of()), Refusal.LEASE_LOST);
+        assertRefused(new BackupEvents.BackupAborted(id, MANAGER, REASON, List.of()), Refusal.LEASE_LOST);
     }
 
     @Test
@@ -76,11 +76,11 @@ class CatalogRulesTest {
         assertThatThrownBy(() -> fixture.append(fixture.createStart(ALL, second, null)))
                 .hasMessageContaining("repository adopt");
 
-        assertThat(fixture.append(new CatalogEvent.RepositoryAdopted(second)).holds())
+        assertThat(fixture.append(new OwnershipEvents.RepositoryAdopted(second)).holds())
                 .containsExactly(last);
         assertRefused(createCommit(running, BackupStatus.RESTORABLE, List.of()), Refusal.NOT_RUNNING);
         assertRefused(fixture.createStart(ALL, CLUSTER, null), Refusal.FOREIGN_CLUSTER);
-        CatalogEvent.BackupStarted start = fixture.createStart(ALL, second, null);
+        BackupEvents.BackupStarted start = fixture.createStart(ALL, second, null);
         assertThat(fixture.append(start).getPinnedBackups(start.id())).isEmpty();
     }
 
@@ -99,7 +99,7 @@ class CatalogRulesTest {
         ScheduleSlot slot = new ScheduleSlot("hourly", Instant.EPOCH);
         ScheduleSlot nextSlot = new ScheduleSlot("hourly", Instant.ofEpochSecond(3_600));
         for (BackupStatus status : List.of(BackupStatus.DATA_ONLY, BackupStatus.RESTORABLE)) {
-            CatalogEvent.BackupStarted start = fixture.createStart(ALL, CLUSTER, slot);
+            BackupEvents.BackupStarted start = fixture.createStart(ALL, CLUSTER, slot);
             fixture.append(start);
             assertRefused(fixture.createStart(ALL, CLUSTER, slot), Refusal.SLOT_UNAVAILABLE);
             assertRefused(fixture.createStart(ALL, CLUSTER, nextSlot), Refusal.SLOT_UNAVAILABLE);
@@ -107,7 +107,7 @@ class CatalogRulesTest {
         }
         assertRefused(fixture.createStart(ALL, CLUSTER, slot), Refusal.SLOT_UNAVAILABLE);
         assertThat(fixture.getCatalog().read().isSlotAvailable(nextSlot)).isTrue();
-        assertThat(fixture.append(new CatalogEvent.SchedulePauseChanged(true)).isSlotAvailable(nextSlot))
+        assertThat(fixture.append(new ControlEvents.SchedulePauseChanged(true)).isSlotAvailable(nextSlot))
                 .isFalse();
     }
 
@@ -138,13 +138,13 @@ class CatalogRulesTest {
         BackupId damaged = fixture.takeBackup(ALL);
         fixture.takeBackup(ALL);
         String key = ObjectKeys.createNodeKey(HOSTS.get(0), damaged, "pack");
-        assertThat(fixture.append(new CatalogEvent.DamageFound(damaged, new Damage(List.of(key), List.of())))
+        assertThat(fixture.append(new DamageEvents.DamageFound(damaged, new Damage(List.of(key), List.of())))
                         .getBackup(damaged)
                         .getStatus())
                 .isEqualTo(BackupStatus.DAMAGED);
-        long position = fixture.append(new CatalogEvent.BackupsExpired(List.of(damaged)))
+        long position = fixture.append(new RetentionEvents.BackupsExpired(List.of(damaged)))
                 .position();
-        fixture.append(new CatalogEvent.CleanupFinished(position, false, 0));
+        fixture.append(new RetentionEvents.CleanupFinished(position, false, 0));
         BackupId running = fixture.startBackup(ALL);
         assertThat(fixture.getCatalog()
                         .read()
@@ -156,9 +156,9 @@ class CatalogRulesTest {
     @Test
     void stateGrowsLinearlyWhileANodeStaysMissing() {
         IntStream.range(0, 100).forEach(index -> fixture.takeBackup(ALL, HOSTS.get(0)));
-        int sizeAt100 = CatalogCodec.encode(fixture.getCatalog().read()).length;
+        int sizeAt100 = CatalogCodec.encodeState(fixture.getCatalog().read()).length;
         IntStream.range(0, 100).forEach(index -> fixture.takeBackup(ALL, HOSTS.get(0)));
-        assertThat(CatalogCodec.encode(fixture.getCatalog().read())).hasSizeLessThan(sizeAt100 * 21 / 10);
+        assertThat(CatalogCodec.encodeState(fixture.getCatalog().read())).hasSizeLessThan(sizeAt100 * 21 / 10);
     }
 
     private void assertRefused(CatalogEvent event, Refusal expected) {

@@ -35,7 +35,7 @@ class CatalogTest {
             for (int index = 0; index < 10; index++) {
                 catalog.append(
                         "writer",
-                        state -> new CatalogEvent.RateLimitChanged(
+                        state -> new ControlEvents.RateLimitChanged(
                                 Objects.requireNonNullElse(state.rateLimitBytesPerSecond(), 0L) + 1));
             }
         });
@@ -48,7 +48,7 @@ class CatalogTest {
         BackupId id = fixture.startBackup(ALL);
         Catalog stale = openCatalog(store);
         stale.read();
-        fixture.append(new CatalogEvent.BackupAborted(id, null, CatalogFixture.REASON, List.of()));
+        fixture.append(new BackupEvents.BackupAborted(id, null, CatalogFixture.REASON, List.of()));
         assertThatThrownBy(
                         () -> stale.append("late", CatalogFixture.createCommit(id, BackupStatus.RESTORABLE, List.of())))
                 .hasMessageContaining("is not running");
@@ -60,7 +60,7 @@ class CatalogTest {
         Catalog stale = openCatalog(store);
         stale.read();
         BackupId id = fixture.takeBackup(ALL);
-        assertThat(stale.append("operator", new CatalogEvent.HoldChanged(id, true))
+        assertThat(stale.append("operator", new RetentionEvents.HoldChanged(id, true))
                         .holds())
                 .containsExactly(id);
         assertThat(stale.readRecord(3).header().actor()).isEqualTo("operator");
@@ -73,7 +73,7 @@ class CatalogTest {
         Catalog catalog = openCatalog(metered);
         catalog.read();
         long requestCountBefore = metered.getRequestCount();
-        catalog.append("operator", new CatalogEvent.SchedulePauseChanged(true));
+        catalog.append("operator", new ControlEvents.SchedulePauseChanged(true));
         assertThat(metered.getRequestCount() - requestCountBefore).isEqualTo(2);
     }
 
@@ -90,7 +90,7 @@ class CatalogTest {
     void coldReadOf720BackupsLeavesOneOf20RequestsForTheDescriptor() {
         IntStream.range(0, 720).forEach(index -> fixture.takeBackup(ALL));
         for (int index = 0; index < 13; index++) {
-            CatalogState expected = fixture.append(new CatalogEvent.SchedulePauseChanged(true));
+            CatalogState expected = fixture.append(new ControlEvents.SchedulePauseChanged(true));
             MeteredObjectStore metered = new MeteredObjectStore(store);
             assertThat(openCatalog(metered).read()).isEqualTo(expected);
             assertThat(metered.getRequestCount()).isLessThanOrEqualTo(19);
@@ -111,7 +111,7 @@ class CatalogTest {
         fixture.takeBackup(ALL);
         fixture.takeBackup(ALL);
         store.delete(List.of(RecordLog.getKey(2)));
-        assertThatThrownBy(() -> openCatalog(store).append("operator", new CatalogEvent.SchedulePauseChanged(true)))
+        assertThatThrownBy(() -> openCatalog(store).append("operator", new ControlEvents.SchedulePauseChanged(true)))
                 .hasMessageContaining(RecordLog.getKey(2) + " was deleted");
     }
 
@@ -125,15 +125,16 @@ class CatalogTest {
 
     @Property(seed = "11", tries = 200)
     void everyFlippedBitOfARecordIsDetected(@ForAll String actor, @ForAll @IntRange(min = 0) int bitIndex) {
-        CatalogRecord record = new CatalogRecord(
-                new RecordHeader(1, Instant.EPOCH, actor),
-                "token",
-                fixture.createStart(ALL, CatalogFixture.CLUSTER, null));
-        byte[] stored = CatalogCodec.encode(record);
-        assertThat(CatalogCodec.decode("key", stored, CatalogRecord.class)).isEqualTo(record);
+        RecordHeader header = new RecordHeader(1, Instant.EPOCH, actor);
+        CatalogEvent event = fixture.createStart(ALL, CatalogFixture.CLUSTER, null);
+        byte[] stored = CatalogCodec.encodeRecord(header, event, "", null, "token")
+                .bytes()
+                .toByteArray();
+        assertThat(CatalogCodec.decodeRecord("key", stored))
+                .extracting(CatalogRecord::header, CatalogRecord::event)
+                .containsExactly(header, event);
         stored[bitIndex / 8 % stored.length] ^= (byte) (1 << (bitIndex % 8));
-        assertThatThrownBy(() -> CatalogCodec.decode("key", stored, CatalogRecord.class))
-                .isInstanceOf(CorruptObjectException.class);
+        assertThatThrownBy(() -> CatalogCodec.decodeRecord("key", stored)).isInstanceOf(CorruptObjectException.class);
     }
 
     @Test

@@ -12,12 +12,14 @@ import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.catalog.BackupEntry;
+import io.schemafence.repository.catalog.BackupEvents;
 import io.schemafence.repository.catalog.BackupStatus;
-import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.CatalogFixture;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.Pins;
 import io.schemafence.repository.catalog.RestoreEntry;
+import io.schemafence.repository.catalog.RestoreEvents;
+import io.schemafence.repository.catalog.RetentionEvents;
 import io.schemafence.repository.catalog.ReuseState;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.manifest.ReferencedObjects;
@@ -63,7 +65,7 @@ final class RandomHistory {
             case 0 -> startBackup(random.nextBoolean() ? ONE_TABLE : TableSelection.ALL);
             case 1 ->
                 running.ifPresent(id -> fixture.append(
-                        new CatalogEvent.BackupAborted(id, null, CatalogFixture.REASON, selectHosts(2))));
+                        new BackupEvents.BackupAborted(id, null, CatalogFixture.REASON, selectHosts(2))));
             case 2, 3 ->
                 selectAny(backups.stream().filter(backup -> !backup.isRunning()))
                         .ifPresent(backup -> expireBackup(backup.id()));
@@ -71,7 +73,7 @@ final class RandomHistory {
                 selectAny(state.restores().values().stream().filter(RestoreEntry::isRunning))
                         .ifPresentOrElse(
                                 restore -> fixture.append(
-                                        new CatalogEvent.RestoreEnded(restore.id(), null, null, Map.of())),
+                                        new RestoreEvents.RestoreEnded(restore.id(), null, null, Map.of())),
                                 () -> selectAny(backups.stream().filter(BackupEntry::isCommitted))
                                         .ifPresent(backup -> fixture.startRestore(backup.id())));
             default -> commitBackup(running.orElseGet(() -> startBackup(TableSelection.ALL)), selectHosts(8));
@@ -85,7 +87,7 @@ final class RandomHistory {
     }
 
     void expireBackup(BackupId id) {
-        fixture.append(new CatalogEvent.BackupsExpired(List.of(id)));
+        fixture.append(new RetentionEvents.BackupsExpired(List.of(id)));
     }
 
     BackupId startBackup(TableSelection selection) {

@@ -5,11 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.catalog.BackupEvents;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.Catalog;
-import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.CatalogFixture;
 import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.RetentionEvents;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -71,7 +72,7 @@ class RetentionPolicyTest {
                     Instant.ofEpochSecond(random.nextInt(8_640_000)),
                     random.nextBoolean() ? ALL : ONE_TABLE,
                     statuses.get(random.nextInt(statuses.size())));
-            fixture.append(new CatalogEvent.HoldChanged(id, random.nextInt(10) == 0));
+            fixture.append(new RetentionEvents.HoldChanged(id, random.nextInt(10) == 0));
         }
         CatalogState before = fixture.getCatalog().read();
         RetentionPolicy policy = new RetentionPolicy(
@@ -91,10 +92,10 @@ class RetentionPolicyTest {
 
     private static BackupId addBackup(
             CatalogFixture fixture, Instant time, TableSelection selection, BackupStatus status) {
-        CatalogEvent.BackupStarted start = fixture.createStart(selection, CatalogFixture.CLUSTER, null);
+        BackupEvents.BackupStarted start = fixture.createStart(selection, CatalogFixture.CLUSTER, null);
         new Catalog(fixture.getStore(), Clock.fixed(time, ZoneOffset.UTC), Runnable::run).append("tester", start);
         if (status == BackupStatus.FAILED) {
-            fixture.append(new CatalogEvent.BackupAborted(start.id(), null, CatalogFixture.REASON, List.of()));
+            fixture.append(new BackupEvents.BackupAborted(start.id(), null, CatalogFixture.REASON, List.of()));
         } else if (status != BackupStatus.RUNNING) {
             fixture.append(CatalogFixture.createCommit(start.id(), status, List.of()));
         }

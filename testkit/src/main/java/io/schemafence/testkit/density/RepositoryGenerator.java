@@ -7,13 +7,14 @@ import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.backup.RootManifests;
+import io.schemafence.repository.catalog.BackupEvents;
 import io.schemafence.repository.catalog.BackupParameters;
 import io.schemafence.repository.catalog.BackupResult;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.Catalog;
-import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.Coverage;
+import io.schemafence.repository.catalog.RetentionEvents;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
@@ -51,7 +52,7 @@ final class RepositoryGenerator {
             BackupId id = ids.get(index);
             catalog.append(
                     ACTOR,
-                    state -> new CatalogEvent.BackupStarted(
+                    state -> new BackupEvents.BackupStarted(
                             id,
                             parameters,
                             new ClusterIdentity("generated", List.of("disk")),
@@ -70,9 +71,9 @@ final class RepositoryGenerator {
                     totalBytes,
                     totalBytes / NodeManifestGenerator.LIVE_UPLOAD_COUNT,
                     0);
-            long position = catalog.append(ACTOR, new CatalogEvent.BackupCommitted(id, ACTOR, result, null, hostIds))
+            long position = catalog.append(ACTOR, new BackupEvents.BackupCommitted(id, ACTOR, result, null, hostIds))
                     .position();
-            catalog.append(ACTOR, new CatalogEvent.CleanupFinished(position, true, 0));
+            catalog.append(ACTOR, new RetentionEvents.CleanupFinished(position, true, 0));
         }
         return ids;
     }

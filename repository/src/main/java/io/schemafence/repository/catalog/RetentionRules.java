@@ -5,44 +5,42 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
-/** Validates and applies the records about backups that have ended: holds, damage, expiry and cleanup. */
-final class MaintenanceRules {
-    private final Transition next;
+/** Validates and applies the records of holds, expiry and cleanup. */
+final class RetentionRules {
+    private RetentionRules() {}
 
-    MaintenanceRules(Transition next) {
-        this.next = next;
+    static void validateHold(CatalogState state, RetentionEvents.HoldChanged event) {
+        state.getBackup(event.id());
     }
 
-    void changeHold(CatalogEvent.HoldChanged event) {
-        BackupId id = next.before.getBackup(event.id()).id();
+    static void applyHold(Transition next, RetentionEvents.HoldChanged event) {
         if (event.held()) {
-            next.holds.add(id);
+            next.holds.add(event.id());
         } else {
-            next.holds.remove(id);
+            next.holds.remove(event.id());
         }
     }
 
-    void addDamage(CatalogEvent.DamageFound event) {
-        BackupEntry backup = next.before.getBackup(event.id());
-        backup.requireResult();
-        Damage known = backup.damage();
-        next.backups.put(backup.id(), backup.withDamage(known == null ? event.damage() : known.merge(event.damage())));
-        event.damage().keys().forEach(key -> next.damagedKeys.put(key, next.header.position()));
+    static void validateExpiry(CatalogState state, RetentionEvents.BackupsExpired event) {
+        event.ids().forEach(state::checkExpirable);
     }
 
-    void expireBackup(BackupId id) {
-        BackupEntry backup = next.before.getBackup(id);
-        next.before.checkExpirable(id);
-        next.backups.remove(id);
-        next.expiredBackups.put(id, backup);
-        next.scheduleCleanup(id);
+    static void applyExpiry(Transition next, RetentionEvents.BackupsExpired event) {
+        for (BackupId id : event.ids()) {
+            next.backups.remove(id);
+            next.expiredBackups.put(id, next.before.getBackup(id));
+            next.scheduleCleanup(id);
+        }
     }
 
-    void finishCleanup(CatalogEvent.CleanupFinished event) {
-        if (event.position() > next.before.position()) {
+    static void validateCleanup(CatalogState state, RetentionEvents.CleanupFinished event) {
+        if (event.position() > state.position()) {
             throw new CatalogRefusalException(
                     Refusal.INVALID_REFERENCE, "Catalog position " + event.position() + " does not exist");
         }
+    }
+
+    static void applyCleanup(Transition next, RetentionEvents.CleanupFinished event) {
         next.pendingBackups.values().removeIf(position -> position <= event.position());
         if (event.full()) {
             next.endedSinceFullCleanup = 0;
@@ -53,9 +51,10 @@ final class MaintenanceRules {
         removable.removeAll(next.before.reuse().getProtectedUploads().keySet());
         for (BackupId id : removable) {
             next.expiredBackups.remove(id);
-            next.graph = next.graph.removeBackup(id);
+            next.graph = next.graph.removeWriter(id);
             next.removedBackups.add(id);
         }
+        SessionRules.removeCleanedSessions(next, event.position());
         int excessCount = next.removedBackups.size() - CleanupState.MAX_REMOVED_BACKUP_COUNT;
         next.removedBackups.subList(0, Math.max(0, excessCount)).clear();
         // Only a backup that started before the damage was recorded can offer a damaged object for reuse.

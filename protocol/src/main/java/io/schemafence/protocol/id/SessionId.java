@@ -1,0 +1,24 @@
+package io.schemafence.protocol.id;
+
+import java.time.Instant;
+import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
+
+/** Identifies an upload session: a writer that is not a backup. The timestamp in it is for people. */
+public record SessionId(String value) implements WriterId {
+    static final String PREFIX = "session-";
+    private static final Pattern PATTERN = Pattern.compile(PREFIX + IdText.TIMESTAMPED_PATTERN);
+
+    public SessionId {
+        IdText.requireMatch(PATTERN, value, "a session ID such as session-20270108T020000Z-7f3a9c");
+    }
+
+    public static SessionId generate(Instant time, RandomGenerator random) {
+        return new SessionId(PREFIX + IdText.generateTimestamped(time, random));
+    }
+
+    @Override
+    public String toString() {
+        return value;
+    }
+}

@@ -1,0 +1,9 @@
+package io.schemafence.repository.catalog;
+
+/** The events that decide which cluster owns the repository. {@link OwnershipRules} gives their meaning, and {@link OwnershipFormat} their stored form. */
+public final class OwnershipEvents {
+    private OwnershipEvents() {}
+
+    /** Gives the repository to {@code cluster}, fails the running backups and holds the newest restorable one. */
+    public record RepositoryAdopted(ClusterIdentity cluster) implements CatalogEvent {}
+}

@@ -1,0 +1,43 @@
+package io.schemafence.repository.catalog;
+
+import static io.schemafence.repository.catalog.CommonFormat.PINS;
+import static io.schemafence.repository.catalog.CommonFormat.SESSION_ID;
+import static io.schemafence.repository.catalog.StoredType.LONG;
+import static io.schemafence.repository.catalog.StoredType.listOf;
+import static io.schemafence.repository.catalog.StoredType.mapOf;
+
+import java.util.List;
+
+/** The stored form of upload sessions and their events. */
+final class SessionFormat {
+    static final StoredType<SessionState> STATE = StoredType.ofObject(
+            (state, fields) -> fields.put("open", mapOf(SESSION_ID, PINS), state.open())
+                    .put("closed", mapOf(SESSION_ID, LONG), state.closed())
+                    .put("removed", listOf(SESSION_ID), state.removed()),
+            fields -> new SessionState(
+                    fields.get("open", mapOf(SESSION_ID, PINS)),
+                    fields.get("closed", mapOf(SESSION_ID, LONG)),
+                    fields.get("removed", listOf(SESSION_ID))));
+
+    static final List<EventType<?>> EVENT_TYPES = List.of(
+            new EventType<>(
+                    "session_opened",
+                    SessionEvents.SessionOpened.class,
+                    StoredType.ofObject(
+                            (event, fields) ->
+                                    fields.put("id", SESSION_ID, event.id()).put("pins", PINS, event.pins()),
+                            fields -> new SessionEvents.SessionOpened(
+                                    fields.get("id", SESSION_ID), fields.get("pins", PINS))),
+                    SessionRules::validateOpen,
+                    SessionRules::applyOpen),
+            new EventType<>(
+                    "session_closed",
+                    SessionEvents.SessionClosed.class,
+                    StoredType.ofObject(
+                            (event, fields) -> fields.put("id", SESSION_ID, event.id()),
+                            fields -> new SessionEvents.SessionClosed(fields.get("id", SESSION_ID))),
+                    SessionRules::validateClose,
+                    SessionRules::applyClose));
+
+    private SessionFormat() {}
+}
