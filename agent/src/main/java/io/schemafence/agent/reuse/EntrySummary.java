@@ -19,6 +19,7 @@ public record EntrySummary(
         TableHeader tableHeader,
         long size,
         int fileCount,
+        boolean validated,
         List<PackUsage> packs) {
 
     /** An extent's share of the pack index, which is not waste. */
@@ -61,6 +62,7 @@ public record EntrySummary(
                 TableHeader.of(entry),
                 DataEntries.getSize(entry),
                 entry.getFilesCount(),
+                entry.getValidated(),
                 List.copyOf(packs.values()));
     }
 }

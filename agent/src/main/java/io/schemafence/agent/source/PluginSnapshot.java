@@ -1,6 +1,7 @@
 package io.schemafence.agent.source;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.Empty;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.TableId;
@@ -70,13 +71,12 @@ public final class PluginSnapshot implements SnapshotSource {
                     .setFirstToken(entry.getFirstToken())
                     .setLastToken(entry.getLastToken())
                     .setHeader(entry.getHeader());
-            entries.add(
-                    switch (entry.getContentCase()) {
-                        case SSTABLE -> describeSstable(entry.getHandle(), description, entry.getSstable());
-                        case MEMTABLE_IMAGE -> describeImage(entry.getHandle(), description, entry.getMemtableImage());
-                        case CONTENT_NOT_SET ->
-                            throw new IOException("the plugin described an entry of an unknown kind");
-                    });
+            SourceEntry source = switch (entry.getContentCase()) {
+                case SSTABLE -> describeSstable(entry.getHandle(), description, entry.getSstable());
+                case MEMTABLE_IMAGE -> describeImage(entry, description);
+                case CONTENT_NOT_SET -> throw new IOException("the plugin described an entry of an unknown kind");
+            };
+            entries.add(entry.hasExpectedContent() ? source.withExpectedContent(entry.getExpectedContent()) : source);
         }
         return entries;
     }
@@ -89,6 +89,11 @@ public final class PluginSnapshot implements SnapshotSource {
         } catch (PluginException e) {
             LOG.debug("Cannot release {} entries of attempt {}", handles.size(), attemptId, e);
         }
+    }
+
+    @Override
+    public void discardImages() {
+        plugin.call(PluginMethods.DISCARD_IMAGES, Empty.getDefaultInstance());
     }
 
     private SnapshotEntriesRequest createRequest(List<Long> handles) {
@@ -126,12 +131,15 @@ public final class PluginSnapshot implements SnapshotSource {
         return new SourceEntry(handle, description, files);
     }
 
-    private static SourceEntry describeImage(long handle, DataEntry.Builder builder, PinnedMemtableImage image) {
+    private static SourceEntry describeImage(PinnedEntry entry, DataEntry.Builder builder) {
+        PinnedMemtableImage image = entry.getMemtableImage();
         String name = "memtable-" + HexFormat.of().formatHex(image.getSha256().toByteArray(), 0, IMAGE_NAME_BYTES);
         DataEntry description =
                 builder.setKind(DataEntry.Kind.MEMTABLE_IMAGE).setName(name).build();
+        // With the CRC-32, no extent is reused that was stored without one.
         Fingerprint fingerprint = Fingerprint.compute(hasher -> hasher.putLong(Fingerprint.hashName(description))
-                .putBytes(image.getSha256().toByteArray()));
+                .putBytes(image.getSha256().toByteArray())
+                .putInt(entry.getExpectedContent().getImageCrc32()));
         SourceFile file = new SourceFile(
                 name + ".image",
                 Path.of(image.getPath()),
@@ -139,6 +147,6 @@ public final class PluginSnapshot implements SnapshotSource {
                 image.getLength(),
                 fingerprint,
                 Optional.empty());
-        return new SourceEntry(handle, description, List.of(file));
+        return new SourceEntry(entry.getHandle(), description, List.of(file));
     }
 }

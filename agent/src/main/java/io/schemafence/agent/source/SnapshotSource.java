@@ -21,4 +21,7 @@ public interface SnapshotSource {
 
     /** Lets the node delete the files of {@code handles}. */
     void releaseEntries(List<Long> handles);
+
+    /** Keeps later snapshots from reusing this one's memtable images, if the source has any. */
+    default void discardImages() {}
 }

@@ -11,6 +11,7 @@ import io.schemafence.agent.reuse.StoredEntry;
 import io.schemafence.agent.source.Fingerprint;
 import io.schemafence.agent.source.SnapshotSource;
 import io.schemafence.agent.source.SourceEntry;
+import io.schemafence.agent.validation.EntryValidator;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.repository.manifest.NumberedKey;
 import java.io.IOException;
@@ -37,7 +38,9 @@ final class ChangeDetector {
     private final Map<Long, Fingerprint> knownHandles;
     private final Map<Long, StoredEntry> storedEntries = new HashMap<>();
     private final Map<Long, SourceEntry> describedEntries = new HashMap<>();
+    private final List<Long> revalidatedHandles = new ArrayList<>();
     private long changedBytes;
+    private long revalidatedBytes;
 
     /** {@code knownHandles} holds the fingerprints that earlier snapshots found, and receives the new ones. */
     ChangeDetector(SnapshotSource snapshot, ReuseIndex reuseIndex, Map<Long, Fingerprint> knownHandles) {
@@ -55,6 +58,10 @@ final class ChangeDetector {
         Set<NumberedKey> sparsePacks = RepackPolicy.selectPacks(measurePacks(), scope::computeAge, scope.retention());
         markChanged(sparsePacks);
 
+        for (Long handle : revalidatedHandles) {
+            StoredEntry stored = storedEntries.remove(handle);
+            changedBytes += stored == null ? 0 : stored.getSummary().size();
+        }
         snapshot.releaseEntries(List.copyOf(storedEntries.keySet()));
         List<Long> changedHandles = snapshot.listHandles().stream()
                 .filter(handle -> !storedEntries.containsKey(handle))
@@ -82,6 +89,12 @@ final class ChangeDetector {
     private void matchEntry(SourceEntry entry) {
         Fingerprint fingerprint = entry.computeFingerprint();
         Optional<StoredEntry> stored = reuseIndex.findEntry(fingerprint);
+        if (stored.isPresent()
+                && !stored.get().getSummary().validated()
+                && entry.expectedContent().isPresent()) {
+            matchUnvalidatedEntry(entry, stored.get());
+            return;
+        }
         knownHandles.put(
                 entry.handle(),
                 stored.map(found -> found.getSummary().fingerprint()).orElse(fingerprint));
@@ -93,6 +106,18 @@ final class ChangeDetector {
         if (describedEntries.size() < MAX_DESCRIBED_ENTRIES) {
             describedEntries.put(entry.handle(), entry);
         }
+    }
+
+    /**
+     * Within a budget, treats an entry that was stored without validation as changed, so that it is validated and its
+     * extents are reused. Its handle stays unknown, so the next snapshot considers it again.
+     */
+    private void matchUnvalidatedEntry(SourceEntry entry, StoredEntry stored) {
+        if (revalidatedBytes < EntryValidator.MAX_REREAD_BYTES) {
+            revalidatedBytes += entry.getSize();
+            revalidatedHandles.add(entry.handle());
+        }
+        storedEntries.put(entry.handle(), stored);
     }
 
     private void markChanged(Set<NumberedKey> unusablePacks) {

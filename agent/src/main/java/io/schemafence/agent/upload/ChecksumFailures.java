@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * The SSTables that failed their digest since the agent started, so that a large one is not uploaded again by every backup.
- * One failure can be a transient read error, so it takes two with the same checksum. Thread-safe.
+ * The SSTables that failed validation since the agent started, so that a large one is not uploaded again by every backup.
+ * One failure can be a transient read error, so it takes two equal ones. Thread-safe.
  */
 final class ChecksumFailures {
     private final Map<Fingerprint, TableFinding> suspected = new HashMap<>();

@@ -4,6 +4,8 @@ import io.schemafence.agent.rate.Throttle;
 import io.schemafence.agent.reuse.ReuseScope;
 import io.schemafence.agent.source.SourceEntry;
 import io.schemafence.agent.source.SourceFile;
+import io.schemafence.agent.source.SourceReader;
+import io.schemafence.agent.validation.CorruptFileException;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.Extent;
 import io.schemafence.protocol.format.TableFinding;
@@ -27,6 +29,7 @@ final class EntryUploader {
     private final WorkerGroup workers;
     private final PackWriter packWriter;
     private final UploadCounters counters;
+    private final Throttle throttle;
     private final Listener listener;
     private final BlockingQueue<Long> releasedHandles = new LinkedBlockingQueue<>();
     private final List<FileRange> batch = new ArrayList<>();
@@ -36,7 +39,7 @@ final class EntryUploader {
     interface Listener {
         void acceptEntry(DataEntry entry);
 
-        /** Data.db does not match Cassandra's digest. */
+        /** A file on which a restore depends is corrupt. */
         void rejectEntry(SourceEntry entry, TableFinding finding);
 
         /** A file changed while it was read. The entry stays pinned, and {@code completedFiles} holds its other files. */
@@ -55,6 +58,7 @@ final class EntryUploader {
             Listener listener) {
         this.workers = workers;
         this.counters = counters;
+        this.throttle = throttle;
         this.listener = listener;
         this.packWriter = new PackWriter(
                 resources, new KeySeries(scope, PackIndexes.PACK_KIND), throttle, counters, this::releasePins);
@@ -79,7 +83,9 @@ final class EntryUploader {
                 offset += range.length();
             }
         }
-        finishRead(entry);
+        if (entry.finishRead()) {
+            workers.submitTask(reader -> completeEntry(entry, reader));
+        }
     }
 
     /** Waits until the listener has received the outcome of every dispatched entry. */
@@ -101,7 +107,7 @@ final class EntryUploader {
             submitBatch();
             workers.submitTask(reader -> {
                 packWriter.writeDedicatedPack(range, reader);
-                finishRead(range.entry());
+                finishRead(range.entry(), reader);
             });
             return;
         }
@@ -122,29 +128,33 @@ final class EntryUploader {
         workers.submitTask(reader -> {
             packWriter.appendToSharedPack(ranges, reader);
             for (FileRange range : ranges) {
-                finishRead(range.entry());
+                finishRead(range.entry(), reader);
             }
         });
     }
 
-    private void finishRead(PendingEntry pending) throws IOException {
-        if (!pending.finishRead()) {
-            return;
+    private void finishRead(PendingEntry pending, SourceReader reader) throws IOException, InterruptedException {
+        if (pending.finishRead()) {
+            completeEntry(pending, reader);
         }
+    }
+
+    private void completeEntry(PendingEntry pending, SourceReader reader) throws IOException, InterruptedException {
         DataEntry entry = pending.buildEntry();
         if (entry.getFilesCount() < pending.getSource().files().size()) {
             listener.retryEntry(pending.getSource().handle(), entry);
             return;
         }
-        pending.findChecksumMismatch()
-                .ifPresentOrElse(
-                        detail -> listener.rejectEntry(
-                                pending.getSource(),
-                                TableFinding.newBuilder()
-                                        .setTableId(entry.getTableId())
-                                        .setDetail(detail)
-                                        .build()),
-                        () -> listener.acceptEntry(entry));
+        try {
+            listener.acceptEntry(pending.getValidator().validateEntry(entry, reader, throttle));
+        } catch (CorruptFileException e) {
+            listener.rejectEntry(
+                    pending.getSource(),
+                    TableFinding.newBuilder()
+                            .setTableId(entry.getTableId())
+                            .setDetail(e.getMessage())
+                            .build());
+        }
         pending.getPin().removeReference(releasedHandles);
     }
 

@@ -61,7 +61,7 @@ final class ExtentEncoder {
                 int length = Math.min(SourceReader.MAX_READ_BYTES, range.length() - position);
                 throttle.acquireRead(length);
                 ByteBuffer content = reader.readBlock(file, range.offset() + position, length, throttle.isSlow());
-                digest.addBytes(sink.apply(content));
+                digest.addBytes(content.duplicate(), sink.apply(content));
             }
             return file.isUnchanged() ? Optional.of(digest.buildExtent()) : Optional.empty();
         } catch (NoSuchFileException | EOFException e) {

@@ -1,31 +1,25 @@
 package io.schemafence.agent.upload;
 
-import com.google.common.collect.Iterables;
-import com.google.common.primitives.Longs;
 import io.schemafence.agent.source.SourceEntry;
 import io.schemafence.agent.source.SourceFile;
+import io.schemafence.agent.validation.EntryValidator;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.Extent;
 import io.schemafence.protocol.format.StoredFile;
 import io.schemafence.repository.pack.Extents;
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** A changed entry whose extents are being collected. Thread-safe. */
 final class PendingEntry {
-    private static final int MAX_DIGEST_BYTES = 64;
 
     private final SourceEntry source;
     private final boolean repacked;
     private final Pin pin;
+    private final EntryValidator validator;
     private final List<Map<Long, Extent>> extentsByFile;
 
     /** Starts at one, for the dispatcher, so that the entry cannot complete while reads are still being added. */
@@ -36,6 +30,7 @@ final class PendingEntry {
         this.source = source;
         this.repacked = repacked;
         this.pin = new Pin(source.handle());
+        this.validator = new EntryValidator(source);
         this.extentsByFile = source.files().stream()
                 .<Map<Long, Extent>>map(file -> new TreeMap<>())
                 .toList();
@@ -64,6 +59,10 @@ final class PendingEntry {
 
     SourceEntry getSource() {
         return source;
+    }
+
+    EntryValidator getValidator() {
+        return validator;
     }
 
     Pin getPin() {
@@ -106,28 +105,5 @@ final class PendingEntry {
             }
         }
         return entry.build();
-    }
-
-    /** Compares the CRC-32 of the bytes that were read from Data.db with Cassandra's digest, if the SSTable has one. */
-    synchronized Optional<String> findChecksumMismatch() throws IOException {
-        int dataIndex = Iterables.indexOf(source.files(), SourceFile::isDataComponent);
-        int digestIndex = Iterables.indexOf(source.files(), file -> file.name().endsWith("-Digest.crc32"));
-        if (dataIndex < 0 || digestIndex < 0) {
-            return Optional.empty();
-        }
-        int crc = 0;
-        for (Extent extent : extentsByFile.get(dataIndex).values()) {
-            crc = Crc32Combiner.combineChecksums(crc, extent.getCrc32(), Extents.getContentLength(extent));
-        }
-        try (InputStream digest =
-                Files.newInputStream(source.files().get(digestIndex).path())) {
-            Long expected =
-                    Longs.tryParse(new String(digest.readNBytes(MAX_DIGEST_BYTES), StandardCharsets.US_ASCII).strip());
-            return expected != null && expected == Integer.toUnsignedLong(crc)
-                    ? Optional.empty()
-                    : Optional.of(
-                            source.files().get(dataIndex).path() + " has the CRC-32 " + Integer.toUnsignedString(crc)
-                                    + ", but its Digest.crc32 holds " + (expected == null ? "no number" : expected));
-        }
     }
 }

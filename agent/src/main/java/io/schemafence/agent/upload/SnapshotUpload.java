@@ -177,7 +177,11 @@ final class SnapshotUpload implements EntryUploader.Listener {
     @Override
     public void rejectEntry(SourceEntry entry, TableFinding finding) {
         LOG.error("Backup {}: {}", scope.backupId(), finding.getDetail());
-        resources.checksumFailures().recordFailure(entry, finding);
+        if (entry.description().getKind() == DataEntry.Kind.MEMTABLE_IMAGE) {
+            snapshot.discardImages();
+        } else {
+            resources.checksumFailures().recordFailure(entry, finding);
+        }
         corruptSstables.add(finding);
     }
 

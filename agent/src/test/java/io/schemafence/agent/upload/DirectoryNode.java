@@ -11,6 +11,7 @@ import io.schemafence.agent.source.SourceEntry;
 import io.schemafence.agent.source.SourceFile;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.plugin.ExpectedContent;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -20,6 +21,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -33,6 +35,9 @@ import java.util.zip.CRC32;
 
 /** Generated SSTables in a directory. A released entry may not be described again, as with the plugin. */
 final class DirectoryNode {
+    /** What the node reports about each entry. */
+    Optional<ExpectedContent> expectedContent = Optional.empty();
+
     private final Path directory;
     private final Random random;
     private final Map<String, Long> handlesByName = new TreeMap<>();
@@ -152,7 +157,7 @@ final class DirectoryNode {
                 for (Path file : listFiles(name)) {
                     files.add(SourceFile.readComponent(Fingerprint.hashName(description), file));
                 }
-                entries.add(new SourceEntry(handle, description, files));
+                entries.add(new SourceEntry(handle, description, files, expectedContent));
             }
             if (describedCount.getAndAdd(requested.size()) == 0) {
                 try {

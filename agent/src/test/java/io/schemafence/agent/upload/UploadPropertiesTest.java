@@ -3,6 +3,7 @@ package io.schemafence.agent.upload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
+import io.schemafence.agent.validation.Crc32Combiner;
 import io.schemafence.repository.store.StoreException;
 import io.schemafence.repository.store.StoredObject;
 import java.io.IOException;

@@ -1,11 +1,14 @@
 package io.schemafence.plugin.memtable;
 
+import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.schemafence.plugin.spool.SpoolRegion;
 import io.schemafence.plugin.spool.SpoolWriter;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.security.SecureRandom;
 import java.util.Optional;
 import org.apache.cassandra.db.DeletionTime;
@@ -30,13 +33,14 @@ final class ImageWriter {
     private static final long HASH_SEED = new SecureRandom().nextLong();
 
     private static final int ROWS_PER_YIELD = 256;
+    private static final HashFunction SHA256_AND_CRC32 = Hashing.concatenating(Hashing.sha256(), Hashing.crc32());
 
     private final SpoolWriter output;
     private final SpoolWriter hashOutput;
     private final RowHashes previousHashes;
     private final MemtableGuard guard;
     private final SerializationHelper helper;
-    private final Hasher sha256 = Hashing.sha256().newHasher();
+    private final Hasher checksums = SHA256_AND_CRC32.newHasher();
     private final long headerHash;
     private long firstToken = Long.MAX_VALUE;
     private long lastToken = Long.MIN_VALUE;
@@ -62,7 +66,7 @@ final class ImageWriter {
             headerHash = HASH_SEED
                     ^ Hashing.murmur3_128().hashBytes(headerBytes.toByteArray()).asLong();
         }
-        output.startRegion(guard, sha256);
+        output.startRegion(guard, checksums);
         new MemtableImageHeader(VERSION, component, partitionCountEstimate).write(output);
     }
 
@@ -110,11 +114,13 @@ final class ImageWriter {
             region.release();
             return Optional.empty();
         }
+        ByteBuffer hashes = ByteBuffer.wrap(checksums.hash().asBytes()).order(ByteOrder.LITTLE_ENDIAN);
         return Optional.of(new MemtableImage(
                 handle,
                 memtableId,
                 region,
-                ByteString.copyFrom(sha256.hash().asBytes()),
+                ByteString.copyFrom(hashes, hashes.remaining() - Integer.BYTES),
+                hashes.getInt(),
                 firstToken,
                 lastToken,
                 helper.header));

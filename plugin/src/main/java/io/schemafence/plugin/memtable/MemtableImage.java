@@ -11,6 +11,7 @@ public record MemtableImage(
         long memtableId,
         SpoolRegion region,
         ByteString sha256,
+        int crc32,
         long firstToken,
         long lastToken,
         SerializationHeader header) {

@@ -3,6 +3,7 @@ package io.schemafence.plugin.snapshot;
 import io.schemafence.plugin.memtable.MemtableImage;
 import io.schemafence.plugin.schema.HeaderConverter;
 import io.schemafence.plugin.schema.SchemaConverter;
+import io.schemafence.protocol.plugin.ExpectedContent;
 import io.schemafence.protocol.plugin.PinnedEntry;
 import io.schemafence.protocol.plugin.PinnedMemtableImage;
 import org.apache.cassandra.schema.TableId;
@@ -22,6 +23,7 @@ record ImagePin(TableId tableId, MemtableImage image) implements Pin {
                 .setFirstToken(image.firstToken())
                 .setLastToken(image.lastToken())
                 .setHeader(HeaderConverter.convertHeader(image.header()))
+                .setExpectedContent(ExpectedContent.newBuilder().setImageCrc32(image.crc32()))
                 .setMemtableImage(PinnedMemtableImage.newBuilder()
                         .setPath(image.region().getPath().toString())
                         .setOffset(image.region().getOffset())

@@ -25,13 +25,14 @@ public final class SnapshotHandlers implements AutoCloseable {
     private final SnapshotProcedure procedure;
     private final RawSchemaDump rawSchema;
     private final Snapshots snapshots;
+    private final CaptureWorkers workers;
 
     public SnapshotHandlers(String instanceId, Path spoolDirectory, SchemaConverter converter) {
         this.instanceId = instanceId;
         this.converter = converter;
         LongSupplier handles = new AtomicLong()::incrementAndGet;
         SstablePinner sstables = new SstablePinner(handles);
-        CaptureWorkers workers = new CaptureWorkers(new MemtableCapture(new Spool(spoolDirectory), handles), sstables);
+        workers = new CaptureWorkers(new MemtableCapture(new Spool(spoolDirectory), handles), sstables);
         procedure = new SnapshotProcedure(workers, converter);
         rawSchema = new RawSchemaDump(sstables, converter, spoolDirectory);
         snapshots = Snapshots.start(workers);
@@ -47,6 +48,10 @@ public final class SnapshotHandlers implements AutoCloseable {
         methods.register(PluginMethods.RELEASE_ENTRIES, request -> {
             request.getHandlesList()
                     .forEach(snapshots.renewSnapshot(new AttemptId(request.getAttemptId()))::releaseEntry);
+            return Empty.getDefaultInstance();
+        });
+        methods.register(PluginMethods.DISCARD_IMAGES, request -> {
+            workers.invalidateImages();
             return Empty.getDefaultInstance();
         });
         methods.register(PluginMethods.RENEW_SNAPSHOT, request -> {

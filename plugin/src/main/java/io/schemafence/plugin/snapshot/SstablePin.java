@@ -2,12 +2,15 @@ package io.schemafence.plugin.snapshot;
 
 import io.schemafence.plugin.schema.HeaderConverter;
 import io.schemafence.plugin.schema.SchemaConverter;
+import io.schemafence.protocol.plugin.ExpectedContent;
 import io.schemafence.protocol.plugin.PinnedEntry;
 import io.schemafence.protocol.plugin.PinnedSstable;
 import java.nio.file.Path;
 import org.apache.cassandra.dht.Murmur3Partitioner;
+import org.apache.cassandra.io.compress.CompressionMetadata;
 import org.apache.cassandra.io.sstable.Component;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
+import org.apache.cassandra.io.sstable.format.Version;
 import org.apache.cassandra.schema.TableId;
 import org.apache.cassandra.utils.concurrent.Ref;
 
@@ -24,6 +27,7 @@ record SstablePin(long handle, TableId tableId, String indexName, Ref<SSTableRea
                 .setFirstToken(hasRingTokens ? sstable.getFirst().getToken().getLongValue() : Long.MIN_VALUE)
                 .setLastToken(hasRingTokens ? sstable.getLast().getToken().getLongValue() : Long.MAX_VALUE)
                 .setHeader(HeaderConverter.convertHeader(sstable.header))
+                .setExpectedContent(describeContent(sstable))
                 .setSstable(PinnedSstable.newBuilder()
                         .setDirectory(String.valueOf(basePath.getParent()))
                         .setName(basePath.getFileName().toString())
@@ -33,6 +37,28 @@ record SstablePin(long handle, TableId tableId, String indexName, Ref<SSTableRea
                                 .toList())
                         .setIndexName(indexName))
                 .build();
+    }
+
+    /** Reads no file, so a corrupt one cannot trigger the node's disk failure policy. */
+    private static ExpectedContent describeContent(SSTableReader sstable) {
+        Version version = sstable.descriptor.version;
+        ExpectedContent.Builder content =
+                ExpectedContent.newBuilder().setStatisticsHaveChecksums(version.hasMetadataChecksum());
+        if (sstable.compression) {
+            CompressionMetadata metadata = sstable.getCompressionMetadata();
+            content.getCompressionBuilder()
+                    .setCompressor(metadata.parameters
+                            .getSstableCompressor()
+                            .getClass()
+                            .getSimpleName())
+                    .putAllOptions(metadata.parameters.getOtherOptions())
+                    .setChunkLength(metadata.chunkLength())
+                    .setDataLength(metadata.dataLength);
+            if (version.hasMaxCompressedLength()) {
+                content.getCompressionBuilder().setMaxCompressedLength(metadata.maxCompressedLength());
+            }
+        }
+        return content.build();
     }
 
     @Override

@@ -60,5 +60,9 @@ public final class PluginMethods {
     public static final PluginMethod<Empty, ClientLatencySample> SAMPLE_CLIENT_LATENCY =
             new PluginMethod<>("SampleClientLatency", Empty.parser(), ClientLatencySample.parser());
 
+    /** Makes the next snapshot capture every memtable anew. Pinned images stay until they are released. */
+    public static final PluginMethod<Empty, Empty> DISCARD_IMAGES =
+            new PluginMethod<>("DiscardImages", Empty.parser(), Empty.parser());
+
     private PluginMethods() {}
 }

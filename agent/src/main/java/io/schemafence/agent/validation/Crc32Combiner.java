@@ -1,7 +1,7 @@
-package io.schemafence.agent.upload;
+package io.schemafence.agent.validation;
 
 /** Derives the CRC-32 of a concatenation from those of its parts, so that parts can be read in any order, once. */
-final class Crc32Combiner {
+public final class Crc32Combiner {
     /** Polynomials are bit-reversed: the highest bit is the coefficient of x^0. */
     private static final int GENERATOR = 0xedb88320;
 
@@ -9,7 +9,7 @@ final class Crc32Combiner {
 
     private Crc32Combiner() {}
 
-    static int combineChecksums(int firstCrc, int secondCrc, long secondLength) {
+    public static int combineChecksums(int firstCrc, int secondCrc, long secondLength) {
         int shifted = firstCrc;
         int power = X_TO_THE_8;
         for (long exponent = secondLength; exponent != 0 && shifted != 0; exponent >>>= 1) {
