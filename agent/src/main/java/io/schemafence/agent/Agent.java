@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
+import io.grpc.BindableService;
 import io.grpc.Server;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.schemafence.agent.attach.AttachSettings;
@@ -22,6 +23,7 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -97,18 +99,28 @@ public final class Agent implements AutoCloseable {
         NodeRestoreService restoreService = new NodeRestoreService(store, plugin, pluginSocket);
         resources.register(restoreService);
 
-        InetSocketAddress address =
-                new InetSocketAddress(settings.listenAddress().orElse(null), settings.port());
+        List<BindableService> services = List.of(
+                backupService, restoreService, new NodeSchemaService(plugin), new NodeReplicaFillService(plugin));
+        Server server = startServer(
+                new InetSocketAddress(settings.listenAddress().orElse(null), settings.port()), tls, services);
+        resources.register(server::shutdownNow);
+        if (settings.listenAddress().isPresent()) {
+            BroadcastListener listener = BroadcastListener.start(
+                    plugin,
+                    settings.listenAddress().get(),
+                    address -> startServer(new InetSocketAddress(address, settings.port()), tls, services));
+            resources.register(listener::close);
+        }
+        backupService.startWarmUp(store, settings.stateDirectory().resolve("warm-up"));
+    }
+
+    private static Server startServer(InetSocketAddress address, MutualTls tls, List<BindableService> services) {
         Server server = NettyServerBuilder.forAddress(address, tls.createServerCredentials())
                 .maxInboundMessageSize(MAX_REQUEST_BYTES)
                 .permitKeepAliveTime(1, TimeUnit.SECONDS)
                 .permitKeepAliveWithoutCalls(true)
-                .addService(backupService)
-                .addService(restoreService)
-                .addService(new NodeSchemaService(plugin))
-                .addService(new NodeReplicaFillService(plugin))
+                .addServices(services.stream().map(BindableService::bindService).toList())
                 .build();
-        resources.register(server::shutdownNow);
         try {
             server.start();
         } catch (IOException e) {
@@ -118,6 +130,6 @@ public final class Agent implements AutoCloseable {
                     e);
         }
         LOG.info("Agent listening on {}", address);
-        backupService.startWarmUp(store, settings.stateDirectory().resolve("warm-up"));
+        return server;
     }
 }

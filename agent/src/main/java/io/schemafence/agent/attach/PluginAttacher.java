@@ -1,10 +1,8 @@
 package io.schemafence.agent.attach;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.Empty;
-import com.sun.tools.attach.AgentInitializationException;
-import com.sun.tools.attach.AgentLoadException;
-import com.sun.tools.attach.VirtualMachine;
 import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.PluginBuild;
 import io.schemafence.protocol.plugin.PluginClient;
@@ -14,12 +12,15 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +30,11 @@ public final class PluginAttacher implements AutoCloseable {
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
 
+    private static final int MIN_JAVA_VERSION = 17;
+
+    /** Each failed load prints a stack trace in the node's log, and its cause, such as a full disk, may pass. */
+    private static final Duration LOAD_RETRY_DELAY = Duration.ofMinutes(10);
+
     private final AttachSettings settings;
     private final String buildId;
     private final ScheduledExecutorService executor =
@@ -37,6 +43,9 @@ public final class PluginAttacher implements AutoCloseable {
                     .setNameFormat("plugin-attacher")
                     .build());
     private volatile Optional<String> problem = Optional.empty();
+
+    private @Nullable NodeJvm node;
+    private @Nullable Stopwatch sinceFailedLoad;
 
     private PluginAttacher(AttachSettings settings) {
         this.settings = settings;
@@ -87,24 +96,51 @@ public final class PluginAttacher implements AutoCloseable {
 
     private void attachPlugin() throws Exception {
         long processId = findNodeProcess();
+        NodeJvm jvm = node;
+        if (jvm == null || jvm.getProcessId() != processId) {
+            jvm = new NodeJvm(processId);
+            node = jvm;
+            sinceFailedLoad = null;
+        }
         if (!computeInstalledBuildId().equals(buildId)) {
             throw new IOException("the jars in " + settings.pluginDirectory() + " have changed; restart the agent");
         }
         Path directory = settings.pluginDirectory().toAbsolutePath();
-        VirtualMachine node = VirtualMachine.attach(Long.toString(processId));
-        try {
-            node.loadAgent(
-                    directory.resolve("schemafence-plugin.jar").toString(),
-                    settings.socketPath().toAbsolutePath() + "\n" + directory);
-        } catch (AgentLoadException | AgentInitializationException e) {
+        Path jar = directory.resolve("schemafence-plugin.jar");
+        Path socket = settings.socketPath().toAbsolutePath();
+        checkMounts(jvm, jar, socket.resolveSibling(""));
+        int javaVersion = jvm.readJavaVersion();
+        if (javaVersion < MIN_JAVA_VERSION) {
+            throw new IOException("Cassandra process %d runs on Java %d; start it on Java %d or later"
+                    .formatted(processId, javaVersion, MIN_JAVA_VERSION));
+        }
+        if (sinceFailedLoad == null || sinceFailedLoad.elapsed().compareTo(LOAD_RETRY_DELAY) > 0) {
+            sinceFailedLoad = jvm.loadAgent(jar, socket + "\n" + directory) && isCurrentPluginLoaded()
+                    ? null
+                    : Stopwatch.createStarted();
+        }
+        if (sinceFailedLoad != null) {
             throw new IOException(
-                    "process %d refused it (%s); Cassandra's user must be able to read %s and to create %s"
-                            .formatted(processId, e.getMessage(), directory, settings.socketPath()),
-                    e);
-        } finally {
-            node.detach();
+                    "process %d did not start it; correct the cause in Cassandra's standard error, check that its user can read %s and create %s, and restart the agent"
+                            .formatted(processId, directory, socket));
         }
         LOG.info("Loaded plugin build {} into Cassandra process {}", buildId, processId);
+    }
+
+    private static void checkMounts(NodeJvm jvm, Path jar, Path socketDirectory) throws IOException {
+        if (!Files.isReadable(jvm.resolvePath(jar))) {
+            throw new IOException(
+                    "%s is not in the mount namespace of process %d; add BindReadOnlyPaths=%s to Cassandra's systemd unit"
+                            .formatted(jar, jvm.getProcessId(), jar.getParent()));
+        }
+        Files.createDirectories(
+                socketDirectory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        Path nodeDirectory = jvm.resolvePath(socketDirectory);
+        if (!Files.isWritable(nodeDirectory) || !Files.isSameFile(nodeDirectory, socketDirectory)) {
+            throw new IOException(
+                    "%s is read-only or absent in the mount namespace of process %d; add ReadWritePaths=%s to Cassandra's systemd unit, or set agent.state_directory to a directory that both can write"
+                            .formatted(socketDirectory, jvm.getProcessId(), socketDirectory));
+        }
     }
 
     private long findNodeProcess() throws IOException {
@@ -116,8 +152,8 @@ public final class PluginAttacher implements AutoCloseable {
         long processId = NodeProcesses.findListener(
                         new InetSocketAddress(settings.nodeAddress(), settings.storagePort()))
                 .orElseThrow(() -> new IOException(
-                        "no process of user %s listens on %s; start Cassandra, and run the agent as Cassandra's user"
-                                .formatted(System.getProperty("user.name"), endpoint)));
+                        "no process of user %s listens on %s; start Cassandra, and run the agent as Cassandra's user and group. If Cassandra has capabilities, %s"
+                                .formatted(System.getProperty("user.name"), endpoint, NodeJvm.JAVA_AGENT_REMEDY)));
         if (!NodeProcesses.isCassandra(processId)) {
             throw new IOException(
                     "process %d listens on %s but is not Cassandra; correct the node's address and storage port"

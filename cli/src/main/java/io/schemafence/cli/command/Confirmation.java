@@ -8,17 +8,22 @@ import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import picocli.CommandLine.Option;
 
-/** The {@code --yes} option of a command that destroys data. */
+/** The {@code --yes} option of a command that destroys data or shuts out a cluster. */
 public final class Confirmation {
     @Option(
             names = {"-y", "--yes"},
-            description = "Do not ask for confirmation. Required without a terminal.")
+            description = "Do not ask for confirmation. Required to destroy data without a terminal.")
     boolean confirmed;
+
+    /** Returns whether a command that scripts may run without {@code --yes} must {@link #askUser}. */
+    public boolean needsOptionalPrompt() {
+        // bin/schemafence sets the property if stdin and stderr are terminals; stdout may be a pipe.
+        return !confirmed && Boolean.getBoolean("schemafence.interactive");
+    }
 
     /** Returns whether the caller must {@link #askUser}. Refuses {@code action} if that is needed and impossible. */
     public boolean needsPrompt(String action) {
-        // bin/schemafence sets the property if stdin and stderr are terminals; stdout may be a pipe.
-        if (!confirmed && !Boolean.getBoolean("schemafence.interactive")) {
+        if (!confirmed && !needsOptionalPrompt()) {
             throw new ApiException(
                     400, "confirmation_required", action + " destroys data: run it on a terminal, or add --yes");
         }

@@ -59,8 +59,12 @@ record ConfigValues(Path file, int line, Map<String, ParsedValue> entries, List<
             // A configured value is not quoted: it could be the secret itself, pasted in place of its path.
             String problem =
                     ApiException.describeIoFailure(e).replace(find(key).isPresent() ? secretFile + ": " : "", "");
-            throw new ConfigurationException(file, findLine(key.path(), ""), key.path() + ": " + problem);
+            throw createError(key, problem);
         }
+    }
+
+    ConfigurationException createError(ConfigKey<?> key, String problem) {
+        return new ConfigurationException(file, findLine(key.path(), ""), key.path() + ": " + problem);
     }
 
     /** Builds a settings record, and reports its constructor's refusal at the line of the key that the message names. */

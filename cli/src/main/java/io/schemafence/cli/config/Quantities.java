@@ -37,9 +37,13 @@ public final class Quantities {
         return Duration.ofMillis(roundUp(milliseconds, text));
     }
 
-    /** Parses a byte count. {@code MB} is decimal; {@code MiB}, {@code Mi} and {@code M} are binary. */
+    /** Parses a byte count. A plain number must be 0 or at least 1024. {@code MB} is decimal; {@code MiB}, {@code Mi} and {@code M} are binary. */
     public static long parseSize(String text) {
-        return parseBytes(text.strip(), text, "a size such as 512MiB or 1.5GB");
+        long size = parseBytes(text.strip(), text, "a size such as 512MiB or 1.5GB");
+        if (size > 0 && size < 1024 && text.strip().matches(NUMBER)) {
+            throw new IllegalArgumentException("'" + text + "' needs a unit, as in " + text.strip() + "GiB");
+        }
+        return size;
     }
 
     /** Parses bytes per second from {@code 50MiB/s}, {@code 50MB} or {@code 400Mbit/s}. {@code unlimited} is 0. */
@@ -56,7 +60,11 @@ public final class Quantities {
         if (size.matches(".*[KMGT]b")) {
             throw new IllegalArgumentException("'" + text + "' can mean bits or bytes: write MB/s or Mbit/s");
         }
-        return parseBytes(size, text, "a rate such as 50MiB/s, 400Mbit/s or unlimited");
+        long bytesPerSecond = parseBytes(size, text, "a rate such as 50MiB/s, 400Mbit/s or unlimited");
+        if (bytesPerSecond > 0 && size.matches(NUMBER)) {
+            throw new IllegalArgumentException("'" + text + "' needs a unit, as in " + size + "MiB/s");
+        }
+        return bytesPerSecond;
     }
 
     private static long parseBytes(String size, String originalText, String expectedForm) {

@@ -132,7 +132,7 @@ public final class ServiceConfiguration {
                 .filter(address -> !address.equals(ANY_ADDRESS) && !address.equals("::"));
     }
 
-    private TlsFiles getTlsFiles(String role) {
+    TlsFiles getTlsFiles(String role) {
         Path directory = configuration.getTlsDirectory();
         return new TlsFiles(
                 directory.resolve(role + ".pem"),

@@ -1,9 +1,13 @@
 package io.schemafence.cli.control;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.cli.client.ApiCall;
+import io.schemafence.cli.command.Confirmation;
+import io.schemafence.cli.command.ExitCode;
+import io.schemafence.cli.command.Subcommand;
 import io.schemafence.cli.output.Formats;
+import java.io.IOException;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 
 @Command(
         name = "repository",
@@ -14,16 +18,26 @@ final class RepositoryCommand {
             name = "adopt",
             description =
                     "Give the repository to this cluster, shut out the old one, and hold its last restorable backup.")
-    static final class AdoptRepository extends SingleCallCommand {
-        @Override
-        ApiCall createCall() {
-            return ApiCall.of("POST", "repository", "adopt");
-        }
+    static final class AdoptRepository extends Subcommand {
+        @Mixin
+        Confirmation confirmation = new Confirmation();
 
         @Override
-        String renderResponse(JsonNode response) {
-            return "The repository now belongs to this cluster.\n"
-                    + Formats.formatLines("Held: ", response.path("held"));
+        public Integer call() throws IOException, InterruptedException {
+            if (confirmation.needsOptionalPrompt()) {
+
+                confirmation.askUser(
+                        getOutput(),
+                        "The cluster that owns the repository now can no longer back up to it afterwards.\n"
+                                + "Give the repository to the cluster of "
+                                + getConfiguration().getManagerUrls() + "?");
+            }
+            getOutput()
+                    .printResult(
+                            getClient().sendRequest(ApiCall.of("POST", "repository", "adopt")),
+                            response -> "The repository now belongs to this cluster.\n"
+                                    + Formats.formatLines("Held: ", response.path("held")));
+            return ExitCode.SUCCESS;
         }
     }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.cli.command.ExitCode;
 import io.schemafence.cli.command.Subcommand;
 import io.schemafence.cli.config.Configuration;
+import io.schemafence.cli.config.ReferencedFiles;
 import io.schemafence.cli.config.ServiceConfiguration;
 import io.schemafence.cli.output.TextTable;
 import java.util.Optional;
@@ -18,7 +19,7 @@ final class ConfigCommand {
     @Command(
             name = "check",
             description =
-                    "Validate the file without contacting a service, and print its values as they were understood.")
+                    "Validate the file and the files that it names without contacting a service, and print its values as they were understood.")
     static final class CheckConfiguration extends Subcommand {
         @Override
         public Integer call() {
@@ -30,6 +31,7 @@ final class ConfigCommand {
             if (Stream.of("manager", "backup", "schedules", "retention").anyMatch(configuration::hasSection)) {
                 services.getManagerSettings();
             }
+            ReferencedFiles.checkFiles(configuration);
             getOutput()
                     .printResult(
                             configuration.toMap(),

@@ -7,6 +7,8 @@ import static org.awaitility.Awaitility.await;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import io.schemafence.acceptance.AcceptanceFixture;
+import io.schemafence.acceptance.TestCluster;
+import io.schemafence.acceptance.repository.Orders;
 import io.schemafence.agent.attach.AttachSettings;
 import io.schemafence.agent.attach.PluginAttacher;
 import io.schemafence.protocol.plugin.PluginBuild;
@@ -21,8 +23,10 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.jar.JarOutputStream;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -78,6 +82,50 @@ class AttachIT {
     }
 
     @Test
+    void replacedPluginsAreUnloaded() throws IOException {
+        try (TestCluster cluster =
+                FIXTURE.startCluster(settings -> settings.nodeCount(1).disableServices())) {
+            CassandraNode node = cluster.getNode(1);
+            PluginProbe plugin = new PluginProbe(node);
+            Orders.createTable(cluster);
+            for (int index = 0; index < 15; index++) {
+                Files.delete(node.getPluginSocket());
+                try (PluginAttacher attacher = startAttacher(node, INSTALLED_JARS)) {
+                    plugin.awaitReady();
+                }
+                cluster.executeDdl("ALTER TABLE shop.orders WITH comment = '" + index + "'");
+                Orders.writeRows(cluster, index, index + 1);
+                plugin.client().call(PluginMethods.READ_BARRIER, Empty.getDefaultInstance());
+                plugin.openSnapshot("*.*").describeEntries();
+            }
+
+            await().atMost(Duration.ofMinutes(1))
+                    .untilAsserted(
+                            () -> assertThat(countPluginClassLoaders(node)).isEqualTo(1));
+        }
+    }
+
+    @Test
+    void signalsOnlyOnceANodeThatDoesNotOpenItsAttachSocket() throws IOException {
+        // Neither the command line nor, with Cassandra's stock PerfDisableSharedMem, hsperfdata shows the option.
+        Path options = Files.writeString(FIXTURE.createDirectory().resolve("options"), "-XX:+DisableAttachMechanism");
+        try (TestCluster cluster = FIXTURE.startCluster(settings -> settings.nodeCount(1)
+                        .disableServices()
+                        .configureNodes(node -> node.pluginEnabled(false)
+                                .addJvmFlags("-XX:+PerfDisableSharedMem", "-XX:VMOptionsFile=" + options)));
+                PluginAttacher attacher = startAttacher(cluster.getNode(1), INSTALLED_JARS)) {
+            await().atMost(Polling.TIMEOUT).until(attacher::getProblem, Optional::isPresent);
+
+            await().during(Duration.ofSeconds(8))
+                    .atMost(Duration.ofMinutes(1))
+                    .untilAsserted(
+                            () -> assertThat(cluster.getNode(1).readLog().split("Full thread dump", -1).length - 1)
+                                    .isEqualTo(1));
+            assertThat(attacher.getProblem().orElseThrow()).contains("-javaagent");
+        }
+    }
+
+    @Test
     void namesRemedyWhenAddressSelectsNoNode() throws IOException {
         String address = FIXTURE.reserveSubnet() + ".1";
         int port;
@@ -87,6 +135,18 @@ class AttachIT {
             assertThat(awaitProblem("0.0.0.0", port)).contains("agent.listen_address");
         }
         assertThat(awaitProblem(address, port)).contains("start Cassandra");
+    }
+
+    /** The histogram follows a full garbage collection. */
+    private static int countPluginClassLoaders(CassandraNode node) {
+        Object histogram = node.getJmx()
+                .invoke("com.sun.management:type=DiagnosticCommand", "gcClassHistogram", (Object) new String[0])
+                .orElseThrow();
+        return Pattern.compile("(\\d+) +\\d+ +io.schemafence.plugin.loader.PluginClassLoader")
+                .matcher(histogram.toString())
+                .results()
+                .mapToInt(match -> Integer.parseInt(match.group(1)))
+                .sum();
     }
 
     private static String awaitProblem(String address, int port) {

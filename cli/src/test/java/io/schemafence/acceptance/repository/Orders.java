@@ -11,29 +11,29 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** One table of incompressible rows whose values follow from their IDs. */
-final class Orders {
-    static final int ROW_SIZE = 20_000;
+public final class Orders {
+    public static final int ROW_SIZE = 20_000;
 
     private Orders() {}
 
-    static void createTable(TestCluster cluster) {
+    public static void createTable(TestCluster cluster) {
         cluster.executeDdl(
                 "CREATE KEYSPACE shop WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}",
                 "CREATE TABLE shop.orders (id int PRIMARY KEY, payload blob) WITH compaction = {'class': 'SizeTieredCompactionStrategy', 'enabled': false}");
     }
 
-    static void writeRows(TestCluster cluster, int firstId, int endId) {
+    public static void writeRows(TestCluster cluster, int firstId, int endId) {
         IntStream.range(firstId, endId)
                 .forEach(id -> cluster.executeCql(
                         "INSERT INTO shop.orders (id, payload) VALUES (?, ?)", id, createPayload(id)));
         cluster.getRunningNodes().forEach(node -> node.flushTables("shop"));
     }
 
-    static String takeBackup(TestCluster cluster) {
+    public static String takeBackup(TestCluster cluster) {
         return cluster.runJson("backup").path("id").asText();
     }
 
-    static void checkRows(TestCluster cluster, String table, int rowCount) {
+    public static void checkRows(TestCluster cluster, String table, int rowCount) {
         Map<Integer, ByteBuffer> rows = new HashMap<>();
         cluster.executeCql("SELECT id, payload FROM " + table)
                 .forEach(row -> rows.put(row.getInt(0), row.getByteBuffer(1)));

@@ -10,6 +10,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Chars;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.StringLength;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,8 +48,8 @@ class QuantitiesTest {
         "1.5GiB,1610612736",
         "400Mbit/s,50000000",
         "400Mbps,50000000",
-        "1000,1000",
-        "0.1,1",
+        "1000B/s,1000",
+        "0.1B/s,1",
         "Unlimited,0",
         "0,0"
     })
@@ -57,11 +58,17 @@ class QuantitiesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"100Mb/s", "-1MB", "1,000MB", "fast", "50MB/h", "99999999999PB"})
+    @ValueSource(strings = {"50", "50/s", "0.1", "100Mb/s", "-1MB", "1,000MB", "fast", "50MB/h", "99999999999PB"})
     void refusesRate(String text) {
         assertThatThrownBy(() -> Quantities.parseRate(text))
                 .isInstanceOf(IllegalArgumentException.class)
                 .hasMessageContaining(text);
+    }
+
+    @Test
+    void refusesSmallSizeWithoutUnit() {
+        assertThatThrownBy(() -> Quantities.parseSize("20")).hasMessageContaining("20GiB");
+        assertThat(Quantities.parseSize("21474836480")).isEqualTo(20L << 30);
     }
 
     @Property(seed = "1")

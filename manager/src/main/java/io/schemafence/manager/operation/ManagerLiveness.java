@@ -20,9 +20,9 @@ public final class ManagerLiveness {
     private static final Logger LOGGER = LoggerFactory.getLogger(ManagerLiveness.class);
 
     /** Without running operations, only every this many calls reach the store. */
-    private static final int IDLE_CALL_INTERVAL = 20;
+    private static final int IDLE_CALL_INTERVAL = 5;
 
-    private static final int UNRESPONSIVE_POLL_COUNT = 3 * IDLE_CALL_INTERVAL;
+    private static final int UNRESPONSIVE_POLL_COUNT = 4 * IDLE_CALL_INTERVAL;
     private static final int FORGOTTEN_POLL_COUNT = 3_600;
     private static final char INSTANCE_SEPARATOR = '-';
 

@@ -100,6 +100,22 @@ class OperationRunnerTest {
         assertThat(restarted.liveness.listManagers()).containsExactly(new ManagerLiveness.ManagerStatus("first", true));
     }
 
+    @Test
+    void idleManagerIsListedAsDownWithinThirtyPollsOfItsLastHeartbeat() {
+        TestManager idle = new TestManager("idle");
+        for (int index = 0; index < 100; index++) {
+            idle.liveness.sendHeartbeat(false);
+            holder.runner.pollLeases();
+            assertThat(holder.liveness.listManagers()).contains(new ManagerLiveness.ManagerStatus("idle", true));
+        }
+
+        for (int index = 0; index < 30; index++) {
+            holder.runner.pollLeases();
+        }
+
+        assertThat(holder.liveness.listManagers()).contains(new ManagerLiveness.ManagerStatus("idle", false));
+    }
+
     private final class TestManager {
         final Catalog catalog = new Catalog(store, Clock.systemUTC(), Runnable::run);
         final CountDownLatch stopped = new CountDownLatch(1);

@@ -1,6 +1,7 @@
 package io.schemafence.plugin.ddl;
 
 import java.io.IOException;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.cassandra.db.ConsistencyLevel;
 import org.apache.cassandra.schema.DistributedMetadataLogKeyspace.DistributedTableLogReader;
@@ -9,7 +10,9 @@ import org.apache.cassandra.tcm.Epoch;
 import org.apache.cassandra.tcm.Transformation;
 import org.apache.cassandra.tcm.listeners.LogListener;
 import org.apache.cassandra.tcm.log.Entry;
+import org.apache.cassandra.tcm.log.LocalLog;
 import org.apache.cassandra.tcm.log.LogStorage;
+import org.apache.cassandra.utils.FBUtilities;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +29,6 @@ public final class BulkEntryRecorder implements LogListener, AutoCloseable {
     private static final long ID_PREFIX = 0x5343_4846L;
 
     private volatile Epoch lastEpoch = ClusterMetadataService.instance().metadata().epoch;
-    private volatile boolean closed;
 
     private BulkEntryRecorder() {}
 
@@ -47,7 +49,7 @@ public final class BulkEntryRecorder implements LogListener, AutoCloseable {
         lastEpoch = entry.epoch;
         boolean isBulkEntry = entry.transform.kind() == Transformation.Kind.FORCE_SNAPSHOT
                 && (entry.id.entryId >>> Integer.SIZE) == ID_PREFIX;
-        if (closed || !isBulkEntry || !result.success().metadata.isCMSMember()) {
+        if (!isBulkEntry || !result.success().metadata.isCMSMember()) {
             return;
         }
         try {
@@ -65,9 +67,11 @@ public final class BulkEntryRecorder implements LogListener, AutoCloseable {
         }
     }
 
-    /** Cassandra has no way to remove a log listener. */
+    /** Removes the listener, which would keep the plugin's class loader alive. Cassandra has no method for that. */
     @Override
-    public void close() {
-        closed = true;
+    public void close() throws IllegalAccessException {
+        ((Set<?>) FBUtilities.getProtectedField(LocalLog.class, "listeners")
+                        .get(ClusterMetadataService.instance().log()))
+                .remove(this);
     }
 }

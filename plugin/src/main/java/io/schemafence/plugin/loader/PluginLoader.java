@@ -3,6 +3,7 @@ package io.schemafence.plugin.loader;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,8 +11,12 @@ import org.jspecify.annotations.Nullable;
  * replaces the running plugin with the one in a given directory, and its arguments must stay compatible.
  *
  * <p>The arguments are the socket's path and, optionally after a newline, the directory of the plugin's jars.
+ *
+ * <p>The package is compiled for Java 11, Cassandra's oldest, because a JVM exits if it cannot load a premain class.
  */
 public final class PluginLoader {
+    private static final int MIN_JAVA_VERSION = 17;
+
     private static @Nullable AutoCloseable runningPlugin;
 
     private PluginLoader() {}
@@ -30,7 +35,11 @@ public final class PluginLoader {
         if (arguments == null || arguments.isBlank()) {
             throw new IllegalArgumentException("Expected -javaagent:schemafence-plugin.jar=SOCKET_PATH");
         }
-        List<Path> paths = arguments.lines().map(Path::of).toList();
+        if (Runtime.version().feature() < MIN_JAVA_VERSION) {
+            throw new IllegalStateException(
+                    "It needs Java " + MIN_JAVA_VERSION + " or later, but Cassandra runs on Java " + Runtime.version());
+        }
+        List<Path> paths = arguments.lines().map(Path::of).collect(Collectors.toList());
         Path jarDirectory = paths.size() > 1 ? paths.get(1) : findOwnDirectory();
         Class<?> pluginClass = PluginClassLoader.open(jarDirectory).loadClass("io.schemafence.plugin.Plugin");
         AutoCloseable previousPlugin = runningPlugin;

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 
 /**
  * A background process whose identity is recorded in a directory, so that any JVM can find and signal it.
@@ -26,6 +27,7 @@ public abstract class ManagedProcess {
 
     private final String name;
     private final Path directory;
+    private UnaryOperator<List<String>> commandMapper = UnaryOperator.identity();
 
     protected ManagedProcess(String name, Path directory) {
         this.name = name;
@@ -48,6 +50,11 @@ public abstract class ManagedProcess {
         return Map.of();
     }
 
+    /** Rewrites the command line from the next start by this object, for example to select a JDK or a namespace. */
+    public final synchronized void setCommandMapper(UnaryOperator<List<String>> mapper) {
+        commandMapper = mapper;
+    }
+
     /** Starts the process in its own session unless it is running, and returns without waiting. */
     public final synchronized void launch() {
         if (isRunning()) {
@@ -56,7 +63,7 @@ public abstract class ManagedProcess {
         Unchecked.run(() -> {
             Files.createDirectories(directory);
             List<String> command = new ArrayList<>(List.of("setsid"));
-            command.addAll(prepareCommand());
+            command.addAll(commandMapper.apply(prepareCommand()));
             ProcessBuilder builder = new ProcessBuilder(command)
                     .directory(directory.toFile())
                     .redirectInput(new File("/dev/null"))
