@@ -6,13 +6,20 @@ import com.cronutils.model.time.ExecutionTime;
 import com.cronutils.parser.CronParser;
 import io.schemafence.protocol.selection.TableSelection;
 import java.time.Instant;
+import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
+import java.time.zone.ZoneOffsetTransition;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * A recurring backup. A slot runs from one time that matches {@code cron} until the next.
+ *
+ * <p>A schedule that names hours follows the local clock: a time that a daylight saving change skips is moved to the
+ * change, and a time that occurs twice counts the first time. A schedule that matches every hour follows elapsed time.
  *
  * @param cron five fields as in crontab, or six with the seconds first
  */
@@ -28,16 +35,45 @@ public record BackupSchedule(String name, String cron, ZoneId timeZone, TableSel
 
     /** Returns the start of the slot that contains {@code time}. */
     public Optional<Instant> findSlotStart(Instant time) {
-        ZonedDateTime nextSecond =
-                time.truncatedTo(ChronoUnit.SECONDS).plusSeconds(1).atZone(timeZone);
-        return parseCron(cron).lastExecution(nextSecond).map(ZonedDateTime::toInstant);
+        ExecutionTime times = parseCron(cron);
+        Instant second = time.truncatedTo(ChronoUnit.SECONDS);
+        return matchesEveryHour(times)
+                ? times.lastExecution(second.plusSeconds(1).atZone(timeZone)).map(ZonedDateTime::toInstant)
+                : times.lastExecution(toLocalClock(second).plusSeconds(1)).map(this::fromLocalClock);
     }
 
     /** Returns the start of the first slot after {@code time}. */
     public Optional<Instant> findNextSlotStart(Instant time) {
-        return parseCron(cron)
-                .nextExecution(time.truncatedTo(ChronoUnit.SECONDS).atZone(timeZone))
-                .map(ZonedDateTime::toInstant);
+        ExecutionTime times = parseCron(cron);
+        Instant second = time.truncatedTo(ChronoUnit.SECONDS);
+        return matchesEveryHour(times)
+                ? times.nextExecution(second.atZone(timeZone)).map(ZonedDateTime::toInstant)
+                : times.nextExecution(toLocalClock(second)).map(this::fromLocalClock);
+    }
+
+    /** Returns the highest local time that the clock has shown by {@code time}, in a zone without transitions. */
+    private ZonedDateTime toLocalClock(Instant time) {
+        LocalDateTime local = LocalDateTime.ofInstant(time, timeZone);
+        ZoneOffsetTransition overlap = timeZone.getRules().getTransition(local);
+        if (overlap != null && !time.isBefore(overlap.getInstant())) {
+            local = overlap.getDateTimeBefore().minusSeconds(1);
+        }
+        return local.atZone(ZoneOffset.UTC);
+    }
+
+    /** Returns the first instant at which {@link #toLocalClock} reaches {@code clockTime}. */
+    private Instant fromLocalClock(ZonedDateTime clockTime) {
+        LocalDateTime local = clockTime.toLocalDateTime();
+        ZoneOffsetTransition transition = timeZone.getRules().getTransition(local);
+        return transition != null && transition.isGap()
+                ? transition.getInstant()
+                : local.atZone(timeZone).toInstant();
+    }
+
+    private static boolean matchesEveryHour(ExecutionTime times) {
+        ZonedDateTime match =
+                times.nextExecution(Instant.EPOCH.atZone(ZoneOffset.UTC)).orElseThrow();
+        return IntStream.range(0, 24).allMatch(hour -> times.isMatch(match.withHour(hour)));
     }
 
     private static ExecutionTime parseCron(String cron) {
