@@ -74,6 +74,15 @@ groups:
           summary: "Scheduled backups have been paused for an hour"
           description: "Run 'schemafence schedule resume'."
 
+      - alert: SchemafenceTaskFailing
+        expr: max by (job, process, task) (schemafence_task_consecutive_failures) >= 3
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "Task {{ $labels.task }} of {{ $labels.process }} keeps failing"
+          description: "Run 'schemafence status', or read the process's log, for the error."
+
       - alert: SchemafenceCertificateExpiring
         expr: schemafence_problems{code="certificate_expiring"} > 0
         for: 1h

@@ -14,6 +14,7 @@ import io.schemafence.manager.restore.RestoreService;
 import io.schemafence.manager.schedule.BackupScheduler;
 import io.schemafence.manager.schedule.RepositoryMaintenance;
 import io.schemafence.manager.status.StatusService;
+import io.schemafence.protocol.task.BackgroundTasks;
 import io.schemafence.repository.Repository;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogState;
@@ -22,8 +23,6 @@ import io.schemafence.repository.catalog.OwnershipEvents;
 import io.schemafence.repository.cleanup.Cleanup;
 import java.time.Clock;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -35,9 +34,15 @@ public final class Manager implements AutoCloseable {
     private static final int CLEANUP_THREAD_COUNT = 8;
     private static final Duration CONNECTION_CHECK_INTERVAL = Duration.ofMinutes(1);
 
+    /** Short enough that a lease holder resumes its heartbeats after a store outage before another manager takes over. */
+    private static final Duration MAX_HEARTBEAT_RETRY_DELAY = Duration.ofSeconds(2);
+
+    private static final Duration MAX_POLL_RETRY_DELAY = Duration.ofSeconds(4);
+    private static final Duration MAX_MAINTENANCE_RETRY_DELAY = Duration.ofMinutes(5);
+
     private final ExecutorService storeExecutor = createThreadPool("store-%d", STORE_THREAD_COUNT);
     private final ExecutorService cleanupExecutor = createThreadPool("cleanup-%d", CLEANUP_THREAD_COUNT);
-    private final List<BackgroundTask> backgroundTasks = new ArrayList<>();
+    private final BackgroundTasks backgroundTasks = new BackgroundTasks();
     private final Clock clock = Clock.systemUTC();
     private final ManagerSettings settings;
     private final AgentChannels channels;
@@ -69,7 +74,14 @@ public final class Manager implements AutoCloseable {
         backupService = new BackupService(backupDependencies, runner, clock);
         restoreService = new RestoreService(repository, cluster, channels, backupService, runner, clock);
         statusService = new StatusService(
-                settings, repository, cluster, agents, liveness, restoreService::findAbandonedTables, clock);
+                settings,
+                repository,
+                cluster,
+                agents,
+                liveness,
+                restoreService::findAbandonedTables,
+                backgroundTasks,
+                clock);
     }
 
     /**
@@ -116,7 +128,7 @@ public final class Manager implements AutoCloseable {
     /** Stops the manager. Its operations stay in the catalog, and another manager, or this one restarted, finishes them. */
     @Override
     public void close() {
-        backgroundTasks.forEach(BackgroundTask::close);
+        backgroundTasks.close();
         runner.close();
         liveness.unregisterManager();
         storeExecutor.shutdownNow();
@@ -126,20 +138,20 @@ public final class Manager implements AutoCloseable {
     }
 
     private void startBackgroundTasks() {
-        backgroundTasks.add(BackgroundTask.start("heartbeats", this::updateHeartbeat));
-        backgroundTasks.add(BackgroundTask.start("leases", () -> {
+        backgroundTasks.startTask("heartbeats", MAX_HEARTBEAT_RETRY_DELAY, this::updateHeartbeat);
+        backgroundTasks.startTask("leases", MAX_POLL_RETRY_DELAY, () -> {
             runner.pollLeases();
             return OperationRunner.POLL_INTERVAL;
-        }));
+        });
         AtomicBoolean warmedUp = new AtomicBoolean();
         // Keeps TLS handshakes and dead connections out of a backup's time.
-        backgroundTasks.add(BackgroundTask.start("connections", () -> {
+        backgroundTasks.startTask("connections", MAX_POLL_RETRY_DELAY, () -> {
             cluster.discoverNodes();
             if (!warmedUp.getAndSet(true)) {
                 BackupWarmUp.runWarmUp(backupDependencies, clock);
             }
             return CONNECTION_CHECK_INTERVAL;
-        }));
+        });
         if (!settings.schedules().isEmpty()) {
             Catalog catalog = repository.getCatalog();
             BackupScheduler scheduler = new BackupScheduler(settings.schedules(), catalog, backupService, clock);
@@ -149,8 +161,8 @@ public final class Manager implements AutoCloseable {
                     cluster,
                     Optional.ofNullable(settings.retention()),
                     runner.getManagerId());
-            backgroundTasks.add(BackgroundTask.start("schedules", scheduler::startDueBackups));
-            backgroundTasks.add(BackgroundTask.start("maintenance", maintenance::runDueMaintenance));
+            backgroundTasks.startTask("schedules", MAX_POLL_RETRY_DELAY, scheduler::startDueBackups);
+            backgroundTasks.startTask("maintenance", MAX_MAINTENANCE_RETRY_DELAY, maintenance::runDueMaintenance);
         }
     }
 

@@ -35,6 +35,7 @@ import io.schemafence.protocol.plugin.PluginException;
 import io.schemafence.protocol.plugin.PluginMethod;
 import io.schemafence.protocol.plugin.PluginMethods;
 import io.schemafence.protocol.plugin.ReadBarrierResult;
+import io.schemafence.protocol.task.BackgroundTasks;
 import io.schemafence.repository.store.MeteredObjectStore;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
@@ -46,7 +47,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -57,6 +57,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeBackupService.class);
     private static final Duration SUPERVISION_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration MAX_TASK_RETRY_DELAY = Duration.ofSeconds(4);
     private static final Duration DEFAULT_CALL_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
     private static final String UNUSED_PREFIX = ObjectKeys.NODES_PREFIX + "warm-up/";
@@ -65,8 +66,7 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
     private final Supplier<Optional<String>> attachProblem;
     private final RateGovernor governor;
     private final ExecutorService executor = Executors.newCachedThreadPool(createThreadFactory("backup-%d"));
-    private final ScheduledExecutorService timer =
-            Executors.newScheduledThreadPool(2, createThreadFactory("backup-timer-%d"));
+    private final BackgroundTasks backgroundTasks = new BackgroundTasks();
     private final Uploader uploader;
     private final AttemptRegistry attempts;
     private final AttemptFinisher finisher;
@@ -93,8 +93,8 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
                 new AttemptContext(snapshots, uploader, governor, executor, meteredStore::getRequestCount),
                 Ticker.systemTicker());
         finisher = new AttemptFinisher(meteredStore, snapshots);
-        scheduleTask(attempts::superviseAttempts, SUPERVISION_INTERVAL);
-        scheduleTask(governor::sampleIfDue, RateGovernor.UPLOAD_SAMPLE_INTERVAL);
+        scheduleTask("attempt-supervision", attempts::superviseAttempts, SUPERVISION_INTERVAL);
+        scheduleTask("rate-control", governor::sampleIfDue, RateGovernor.UPLOAD_SAMPLE_INTERVAL);
     }
 
     /** Runs the upload's code in the background. It only reads from {@code store}, and deletes {@code directory}. */
@@ -119,7 +119,11 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
 
     @Override
     public void getNodeState(NodeStateRequest request, StreamObserver<NodeState> observer) {
-        forwardCall(PluginMethods.GET_NODE_STATE, request, observer);
+        CallErrors.answerCall(
+                observer,
+                () -> callPlugin(PluginMethods.GET_NODE_STATE, request).toBuilder()
+                        .addAllAgentTasks(backgroundTasks.listStates())
+                        .build());
     }
 
     @Override
@@ -177,7 +181,7 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
     /** Stops the uploads and releases their pins. */
     @Override
     public void close() {
-        timer.shutdownNow();
+        backgroundTasks.close();
         attempts.listAttempts()
                 .forEach(attempt -> attempt.end(Status.UNAVAILABLE
                         .withDescription("the agent is stopping")
@@ -185,34 +189,32 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
         MoreExecutors.shutdownAndAwaitTermination(executor, CLOSE_TIMEOUT);
     }
 
-    /** The plugin's call ends with the deadline of the manager's. */
     private <Q extends MessageLite, R extends MessageLite> void forwardCall(
             PluginMethod<Q, R> method, Q request, StreamObserver<R> observer) {
+        CallErrors.answerCall(observer, () -> callPlugin(method, request));
+    }
+
+    /** The plugin's call ends with the deadline of the manager's. */
+    private <Q extends MessageLite, R extends MessageLite> R callPlugin(PluginMethod<Q, R> method, Q request) {
         Deadline deadline = Context.current().getDeadline();
         Duration timeout = deadline == null
                 ? DEFAULT_CALL_TIMEOUT
                 : Duration.ofMillis(Math.max(1, deadline.timeRemaining(TimeUnit.MILLISECONDS)));
-        CallErrors.answerCall(observer, () -> {
-            try {
-                return plugin.call(method, request, timeout);
-            } catch (PluginException e) {
-                throw attachProblem
-                        .get()
-                        .map(problem -> new PluginException(e.getCode(), problem, e))
-                        .orElse(e);
-            }
-        });
+        try {
+            return plugin.call(method, request, timeout);
+        } catch (PluginException e) {
+            throw attachProblem
+                    .get()
+                    .map(problem -> new PluginException(e.getCode(), problem, e))
+                    .orElse(e);
+        }
     }
 
-    private void scheduleTask(Runnable task, Duration interval) {
-        Runnable guardedTask = () -> {
-            try {
-                task.run();
-            } catch (RuntimeException e) { // The executor would otherwise cancel every later run.
-                LOG.error("A periodic task failed", e);
-            }
-        };
-        var unused = timer.scheduleWithFixedDelay(guardedTask, 0, interval.toMillis(), TimeUnit.MILLISECONDS);
+    private void scheduleTask(String name, Runnable task, Duration interval) {
+        backgroundTasks.startTask(name, MAX_TASK_RETRY_DELAY, () -> {
+            task.run();
+            return interval;
+        });
     }
 
     private static ThreadFactory createThreadFactory(String nameFormat) {

@@ -48,6 +48,12 @@ public final class ManagerMetrics {
         updateBackupGauges(state);
         updateLastBackupGauges(state);
         updateNodeGauges(status.nodes());
+        setGauges(
+                "task_consecutive_failures",
+                "Failures of a background task since its last success",
+                status.tasks(),
+                task -> Tags.of("process", task.process(), "task", task.name()),
+                SystemStatus.TaskStatus::consecutiveFailureCount);
         setGauge(
                 "repository_reachable",
                 "1 if the catalog could be read",

@@ -48,7 +48,6 @@ public final class RepositoryMaintenance {
         CatalogState state = catalog.getCachedState();
         duePollCount = isDue(state) ? duePollCount + 1 : 0;
         if (duePollCount > (hasEndedNewestBackup(state) ? 0 : STANDBY_POLL_COUNT)) {
-            duePollCount = 0;
             // A cluster that only restores from the repository must not apply its own policy to it.
             if (state.acceptsCluster(cluster.identifyCluster(cluster.readMembers(), state.owner()))) {
                 List<BackupId> expired = retention
@@ -57,6 +56,8 @@ public final class RepositoryMaintenance {
                 CleanupReport report = cleanup.run(managerId, CleanupOptions.DEFAULT);
                 LOGGER.info("Expired backups {}; {}", expired, report);
             }
+            // A failure skips this, so that the next call repeats the work and the failures are consecutive.
+            duePollCount = 0;
         }
         return POLL_INTERVAL;
     }

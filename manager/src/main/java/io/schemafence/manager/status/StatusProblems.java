@@ -19,6 +19,7 @@ import java.util.Optional;
 /** Decides which facts need an operator's attention, and names the remedy for each. */
 final class StatusProblems {
     private static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(30);
+    private static final int REPORTED_FAILURE_COUNT = 3;
 
     private final List<Problem> problems = new ArrayList<>();
     private final Instant now;
@@ -101,6 +102,16 @@ final class StatusProblems {
                         "manager_down",
                         "Manager " + manager.name() + " sends no heartbeat",
                         "Start it; a manager that was removed is forgotten after an hour"));
+    }
+
+    void checkTasks(List<SystemStatus.TaskStatus> tasks) {
+        tasks.stream()
+                .filter(task -> task.consecutiveFailureCount() >= REPORTED_FAILURE_COUNT)
+                .forEach(task -> addProblem(
+                        "task_failing",
+                        "Task " + task.name() + " of " + task.process() + " has failed "
+                                + task.consecutiveFailureCount() + " times in a row: " + task.lastError(),
+                        "Correct the cause; the task is retried at intervals of at most 5 minutes"));
     }
 
     void checkCertificate(String holder, Instant expiry) {

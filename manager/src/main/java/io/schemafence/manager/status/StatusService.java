@@ -1,5 +1,6 @@
 package io.schemafence.manager.status;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import io.schemafence.manager.ManagerSettings;
 import io.schemafence.manager.certificate.CertificateAuthority;
@@ -17,7 +18,9 @@ import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.OperationId;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.NodeState;
+import io.schemafence.protocol.plugin.TaskState;
 import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.protocol.task.BackgroundTasks;
 import io.schemafence.repository.Repository;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.CatalogState;
@@ -30,6 +33,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Collects the facts behind {@code schemafence status}. A part that cannot be reached becomes a problem, not an error. */
 public final class StatusService {
@@ -48,6 +52,7 @@ public final class StatusService {
     private final GrpcAgentClient agents;
     private final ManagerLiveness liveness;
     private final AbandonedTableFinder abandonedTables;
+    private final BackgroundTasks backgroundTasks;
     private final Clock clock;
 
     public StatusService(
@@ -57,6 +62,7 @@ public final class StatusService {
             GrpcAgentClient agents,
             ManagerLiveness liveness,
             AbandonedTableFinder abandonedTables,
+            BackgroundTasks backgroundTasks,
             Clock clock) {
         this.settings = settings;
         this.repository = repository;
@@ -64,6 +70,7 @@ public final class StatusService {
         this.agents = agents;
         this.liveness = liveness;
         this.abandonedTables = abandonedTables;
+        this.backgroundTasks = backgroundTasks;
         this.clock = clock;
     }
 
@@ -90,6 +97,9 @@ public final class StatusService {
         CmsStatus cms = describeCms(nodes);
         problems.checkNodes(nodes, cms);
         problems.checkManagers(managers);
+        List<SystemStatus.TaskStatus> tasks =
+                describeTasks(view.map(ClusterView::getStates).orElse(List.of()));
+        problems.checkTasks(tasks);
         problems.checkCertificate(
                 "this manager", readCertificateExpiry(settings.agents().tls().certificate()));
         state.ifPresent(current -> problems.checkBackups(
@@ -103,7 +113,8 @@ public final class StatusService {
                 cms,
                 managers,
                 describeRepository(state.isPresent(), knownState, now),
-                describeSchedules(knownState, now));
+                describeSchedules(knownState, now),
+                tasks);
     }
 
     private void checkWritable(StatusProblems problems) {
@@ -165,6 +176,21 @@ public final class StatusService {
                 .filter(backup -> !backup.requireResult().getMissingHostIds().contains(hostId))
                 .findFirst()
                 .map(backup -> backup.start().time());
+    }
+
+    private List<SystemStatus.TaskStatus> describeTasks(List<NodeState> nodes) {
+        return Stream.concat(
+                        backgroundTasks.listStates().stream()
+                                .map(task -> describeTask("manager " + settings.name(), task)),
+                        nodes.stream()
+                                .flatMap(node -> node.getAgentTasksList().stream()
+                                        .map(task -> describeTask("agent " + node.getAddress(), task))))
+                .toList();
+    }
+
+    private static SystemStatus.TaskStatus describeTask(String process, TaskState task) {
+        return new SystemStatus.TaskStatus(
+                process, task.getName(), task.getConsecutiveFailureCount(), Strings.emptyToNull(task.getLastError()));
     }
 
     private static CmsStatus describeCms(List<NodeStatus> nodes) {

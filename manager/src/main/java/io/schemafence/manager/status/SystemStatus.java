@@ -19,7 +19,8 @@ public record SystemStatus(
         CmsStatus cms,
         List<ManagerLiveness.ManagerStatus> managers,
         RepositoryStatus repository,
-        List<ScheduleStatus> schedules) {
+        List<ScheduleStatus> schedules,
+        List<TaskStatus> tasks) {
 
     /** Something that needs an operator's attention. {@code code} is stable. */
     public record Problem(String code, String message, String remedy) {}
@@ -65,4 +66,11 @@ public record SystemStatus(
             String timeZone,
             boolean paused,
             @Nullable Instant nextRunAt) {}
+
+    /** One background task of the manager that answers, or of an agent. {@code lastError} is null after a success. */
+    public record TaskStatus(
+            String process,
+            String name,
+            int consecutiveFailureCount,
+            @Nullable String lastError) {}
 }

@@ -491,6 +491,14 @@ components:
         managers: {type: array, items: {$ref: "#/components/schemas/ManagerStatus"}}
         repository: {$ref: "#/components/schemas/RepositoryStatus"}
         schedules: {type: array, items: {$ref: "#/components/schemas/ScheduleStatus"}}
+        tasks: {type: array, items: {$ref: "#/components/schemas/TaskStatus"}}
+    TaskStatus:
+      type: object
+      properties:
+        process: {type: string}
+        name: {type: string}
+        consecutive_failure_count: {type: integer, format: int64}
+        last_error: {type: [string, "null"]}
     Problem:
       type: object
       properties:
