@@ -13,6 +13,7 @@ import io.schemafence.protocol.agent.StartAttemptRequest;
 import io.schemafence.protocol.agent.StartAttemptResponse;
 import io.schemafence.protocol.agent.UploadProgress;
 import io.schemafence.protocol.format.ClusterSchema;
+import io.schemafence.protocol.format.DataGapReport;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.SchemaLayer;
 import io.schemafence.protocol.plugin.CaptureSchemaRequest;
@@ -44,6 +45,7 @@ final class EmptyNodeAgent extends NodeBackupGrpc.NodeBackupImplBase {
                         .setHostId(hostId)
                         .setNodeFingerprint(hostId)
                         .setReady(true)
+                        .setDataGaps(DataGapReport.newBuilder().setEpoch(metadata.getEpoch()))
                         .setEpoch(GeneratedRing.EPOCH)
                         .addAllMembers(request.getIncludeMembers() ? metadata.getMembersList() : List.of())
                         .build());

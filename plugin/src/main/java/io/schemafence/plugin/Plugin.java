@@ -13,6 +13,8 @@ import io.schemafence.plugin.node.NodeStateReader;
 import io.schemafence.plugin.node.NodeSupport;
 import io.schemafence.plugin.node.PluginDirectory;
 import io.schemafence.plugin.node.PluginThreads;
+import io.schemafence.plugin.replica.PeerRoleReader;
+import io.schemafence.plugin.replica.ReplicaMonitor;
 import io.schemafence.plugin.restore.StagingHandlers;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.plugin.snapshot.SnapshotHandlers;
@@ -81,6 +83,7 @@ public final class Plugin implements AutoCloseable {
         try {
             PluginDirectory directory = PluginDirectory.open();
             registerHandlers(
+                    directory.getPath(),
                     directory.loadFingerprint(),
                     directory.resetSpoolDirectory(instanceId),
                     FillRecords.open(directory.getPath()));
@@ -92,10 +95,12 @@ public final class Plugin implements AutoCloseable {
         return true;
     }
 
-    private void registerHandlers(ByteString fingerprint, Path spoolDirectory, FillRecords fillRecords) {
+    private void registerHandlers(Path path, ByteString fingerprint, Path spoolDirectory, FillRecords fillRecords) {
         SchemaConverter converter = new SchemaConverter();
         PlacementLog placements = PlacementLog.start();
         resources.push(placements);
+        ReplicaMonitor replica = ReplicaMonitor.start(path, placements::getLastChangeEpoch);
+        resources.push(replica);
         SnapshotHandlers snapshots = new SnapshotHandlers(instanceId, spoolDirectory, converter);
         resources.push(snapshots);
 
@@ -105,7 +110,9 @@ public final class Plugin implements AutoCloseable {
         fills.register(methods);
         SchemaHandlers.register(methods, converter);
         snapshots.register(methods);
-        methods.register(PluginMethods.GET_NODE_STATE, new NodeStateReader(fingerprint)::readState);
+        methods.register(
+                PluginMethods.GET_NODE_STATE, new NodeStateReader(fingerprint, replica::readReport)::readState);
+        methods.register(PluginMethods.READ_ROLES, PeerRoleReader::readRoles);
         methods.register(PluginMethods.READ_BARRIER, request -> SchemaBarrier.readBarrier());
         methods.register(PluginMethods.CAPTURE_SCHEMA, new SchemaCapture(converter, placements)::captureSchema);
         methods.register(PluginMethods.SAMPLE_CLIENT_LATENCY, request -> ClientLatency.readSample());

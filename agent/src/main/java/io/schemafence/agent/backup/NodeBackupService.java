@@ -35,6 +35,8 @@ import io.schemafence.protocol.plugin.PluginException;
 import io.schemafence.protocol.plugin.PluginMethod;
 import io.schemafence.protocol.plugin.PluginMethods;
 import io.schemafence.protocol.plugin.ReadBarrierResult;
+import io.schemafence.protocol.plugin.ReadRolesRequest;
+import io.schemafence.protocol.plugin.ReadRolesResponse;
 import io.schemafence.protocol.task.BackgroundTasks;
 import io.schemafence.repository.store.MeteredObjectStore;
 import io.schemafence.repository.store.ObjectKeys;
@@ -134,6 +136,11 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
     @Override
     public void captureSchema(CaptureSchemaRequest request, StreamObserver<CaptureSchemaResponse> observer) {
         forwardCall(PluginMethods.CAPTURE_SCHEMA, request, observer);
+    }
+
+    @Override
+    public void readRoles(ReadRolesRequest request, StreamObserver<ReadRolesResponse> observer) {
+        forwardCall(PluginMethods.READ_ROLES, request, observer);
     }
 
     @Override

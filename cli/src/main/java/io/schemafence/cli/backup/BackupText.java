@@ -3,6 +3,7 @@ package io.schemafence.cli.backup;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.cli.output.Formats;
 import io.schemafence.cli.output.TextTable;
+import io.schemafence.repository.cql.SystemKeyspaces;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -44,7 +45,29 @@ final class BackupText {
                     problem.path("table").asText() + ": "
                             + problem.path("detail").asText());
         }
+        addUncountedReplicas(summary, backup);
+        if (lacksRoles(backup)) {
+            summary.addRow("Roles", "incomplete: Cassandra could not read all of system_auth");
+        }
         return summary.toString();
+    }
+
+    private static TextTable addUncountedReplicas(TextTable table, JsonNode backupOrPlan) {
+        for (JsonNode replica : backupOrPlan.path("uncounted_replicas")) {
+            table.addRow(
+                    "Not counted",
+                    replica.path("message").asText() + ". "
+                            + replica.path("remedy").asText());
+        }
+        return table;
+    }
+
+    private static boolean lacksRoles(JsonNode backup) {
+        return backup.path("keyspace_coverage")
+                .valueStream()
+                .filter(coverage -> coverage.path("coverage").asText().equals("insufficient"))
+                .flatMap(coverage -> coverage.path("keyspaces").valueStream())
+                .anyMatch(keyspace -> keyspace.asText().equals(SystemKeyspaces.AUTH));
     }
 
     static String renderDetails(JsonNode backup) {
@@ -105,11 +128,13 @@ final class BackupText {
 
     static String renderPlan(JsonNode plan) {
         return Formats.formatLines("", plan.path("tables")) + "\n"
-                + new TextTable()
-                        .addRow("Tables", plan.path("tables").size())
-                        .addRow("Nodes", plan.path("nodes").size())
-                        .addRowIfPresent("Missing nodes", plan.path("missing_nodes"))
-                        .addRow("Coverage", plan.path("coverage"))
+                + addUncountedReplicas(
+                        new TextTable()
+                                .addRow("Tables", plan.path("tables").size())
+                                .addRow("Nodes", plan.path("nodes").size())
+                                .addRowIfPresent("Missing nodes", plan.path("missing_nodes"))
+                                .addRow("Coverage", plan.path("coverage")),
+                        plan)
                 + "Dry run: no backup was started.";
     }
 

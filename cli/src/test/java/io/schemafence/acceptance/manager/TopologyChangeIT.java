@@ -8,6 +8,8 @@ import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.process.Polling;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Changes the topology while backups run back to back, and restores what they call restorable into another cluster. */
+/** Changes the topology while backups run back to back, and restores them into another cluster. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class TopologyChangeIT {
     @RegisterExtension
@@ -77,10 +79,13 @@ class TopologyChangeIT {
                 () -> cluster.getRunningNodes().stream()
                         .noneMatch(peer -> peer.getLiveAddresses()
                                 .contains(cluster.getNode(4).getAddress())));
-        assertThat(backUpDuring(node::start).path("nodes").findValuesAsText("host_id"))
-                .hasSize(4)
-                .contains(node.getHostId());
+        JsonNode backup = backUpDuring(node::start);
+        assertThat(backup.path("nodes").findValuesAsText("host_id")).hasSize(4).contains(node.getHostId());
         cluster.getAgent(4).kill();
+
+        GapChecks checks = new GapChecks(cluster);
+        assertThat(checks.getCauses(backup, 5)).containsOnly("replaced_node");
+        checks.runNodetool(5, "repair", "--full", "moving");
     }
 
     @Test
@@ -138,22 +143,27 @@ class TopologyChangeIT {
         return Backups.awaitEnd(cluster, id);
     }
 
-    /** Restores one restorable backup for each epoch that {@code change} passes, and returns a backup from after it. */
+    /**
+     * Requires every backup during {@code change} to be restorable, restores one for each epoch that they saw, and
+     * returns a backup from after the change.
+     */
     private static JsonNode backUpDuring(Runnable change) {
         CompletableFuture<Void> finishedChange = CompletableFuture.runAsync(change, task -> new Thread(task).start());
-        Map<Long, Sample> samplesByEpoch = new TreeMap<>();
-        while (!finishedChange.isDone()) {
-            Sample sample = takeBackup();
-            if (sample.backup().path("status").asText().equals("restorable")) {
-                samplesByEpoch.putIfAbsent(sample.backup().path("schema_epoch").asLong(), sample);
-            }
-        }
+        List<Sample> samples = new ArrayList<>();
+        do {
+            samples.add(takeBackup());
+        } while (!finishedChange.isDone());
         finishedChange.join();
         cluster.awaitSchemaAgreement();
         cluster.awaitAllNodesLive();
         Sample last = takeBackup();
-        assertStatus(last.backup(), "restorable");
-        samplesByEpoch.putIfAbsent(last.backup().path("schema_epoch").asLong(), last);
+        samples.add(last);
+
+        Map<Long, Sample> samplesByEpoch = new TreeMap<>();
+        for (Sample sample : samples) {
+            assertStatus(sample.backup(), "restorable");
+            samplesByEpoch.putIfAbsent(sample.backup().path("schema_epoch").asLong(), sample);
+        }
         samplesByEpoch
                 .values()
                 .forEach(sample -> table.assertRestoresRows(target, sample.backup(), sample.expectedRowCount()));

@@ -119,7 +119,7 @@ final class BackupProcedure {
                     nodes.awaitManifests(fenced.snapshots(), fenced.createFinishArguments(saveNodeSchemas));
 
             BackupOutcome outcome = BackupOutcome.decideOutcome(
-                    assembler.assembleManifest(stored, nodes.explainMissingNodes()),
+                    assembler.assembleManifest(stored, nodes.explainMissingNodes(), List.of()),
                     requireAllReplicas,
                     fenced.barrierFailure());
             if (outcome.status() == BackupStatus.RESTORABLE && !stored.isEmpty()) {
@@ -134,6 +134,11 @@ final class BackupProcedure {
             if (outcome.status() == BackupStatus.DATA_ONLY && !saveNodeSchemas) {
                 saveNodeSchemas = true;
                 continue;
+            }
+            if (outcome.lacksCoverage(false)
+                    && nodes.repeatProvisionalSnapshots(
+                            fenced.metadata().response().getPlacementHistory())) {
+                return Optional.empty();
             }
             if ((stored.isEmpty() || outcome.lacksCoverage(requireAllReplicas))
                     && nodes.awaitStraggler(stored.size())) {

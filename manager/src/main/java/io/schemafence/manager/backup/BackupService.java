@@ -3,10 +3,11 @@ package io.schemafence.manager.backup;
 import io.schemafence.manager.cluster.ClusterUnavailableException;
 import io.schemafence.manager.cluster.ClusterView;
 import io.schemafence.manager.coverage.CoverageCheck;
+import io.schemafence.manager.coverage.SavedReplica;
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.manager.operation.Operation;
 import io.schemafence.manager.operation.OperationRunner;
-import io.schemafence.protocol.format.KeyspaceCoverage;
+import io.schemafence.protocol.format.CoverageLevel;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
@@ -14,6 +15,7 @@ import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.OperationId;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.NodeState;
+import io.schemafence.protocol.plugin.PlacementHistory;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.backup.BackupView;
 import io.schemafence.repository.backup.BackupViews;
@@ -21,6 +23,7 @@ import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.Refusal;
+import io.schemafence.repository.coverage.UncountedReplica;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.Comparator;
@@ -89,17 +92,20 @@ public final class BackupService {
         CapturedMetadata metadata = captureMetadata(view);
         metadata.checkSelection(selection);
         List<TableDefinition> tables = metadata.streamTables(selection).toList();
-        List<KeyspaceCoverage> coverage = new CoverageCheck(metadata.response().getPlacementHistory())
+        PlacementHistory history = metadata.response().getPlacementHistory();
+        List<NodeState> readyNodes =
+                view.getStates().stream().filter(NodeState::getReady).toList();
+        CoverageLevel coverage = CoverageCheck.getLowestLevel(new CoverageCheck(history)
                 .computeCoverage(
                         tables.stream()
                                 .map(TableDefinition::getKeyspace)
                                 .distinct()
                                 .toList(),
-                        view.getStates().stream()
-                                .filter(NodeState::getReady)
+                        readyNodes.stream()
                                 .collect(Collectors.toMap(
                                         state -> HostId.fromBytes(state.getHostId()),
-                                        state -> new Epoch(state.getEpoch()))));
+                                        state -> new SavedReplica(
+                                                new Epoch(state.getEpoch()), SavedReplica.findGaps(state, history))))));
         Predicate<ClusterView.Node> isReady =
                 node -> node.state() != null && node.state().getReady();
         return new BackupPlan(
@@ -114,7 +120,13 @@ public final class BackupService {
                         .filter(isReady.negate())
                         .map(node -> node.member().getAddress())
                         .toList(),
-                BackupViews.toCoverage(CoverageCheck.getLowestLevel(coverage)));
+                BackupViews.toCoverage(coverage),
+                readyNodes.stream()
+                        .flatMap(state -> SavedReplica.findGaps(state, history).stream()
+                                .filter(gap -> UncountedReplica.isRelevant(gap, coverage))
+                                .map(gap -> UncountedReplica.describeGap(
+                                        HostId.fromBytes(state.getHostId()), state.getAddress(), gap)))
+                        .toList());
     }
 
     private CapturedMetadata captureMetadata(ClusterView view) throws InterruptedException {

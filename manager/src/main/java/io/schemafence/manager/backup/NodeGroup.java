@@ -2,11 +2,14 @@ package io.schemafence.manager.backup;
 
 import io.schemafence.manager.backup.NodeDriver.Phase;
 import io.schemafence.manager.cluster.ClusterView;
+import io.schemafence.manager.coverage.SavedReplica;
 import io.schemafence.protocol.agent.FinishAttemptRequest;
 import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.plugin.ClusterMember;
+import io.schemafence.protocol.plugin.PlacementHistory;
 import io.schemafence.repository.backup.BackupView;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -21,8 +24,13 @@ import java.util.stream.Stream;
 
 /** All nodes of one backup, and the rules for how long each step waits for them. Runs on the event loop. */
 final class NodeGroup {
+    private static final Duration PROVISIONAL_POLL_INTERVAL = Duration.ofMillis(500);
+    /** Exceeds the time for which a restarted node waits for its witnesses. */
+    private static final int MAX_PROVISIONAL_POLL_COUNT = 40;
+
     private final SortedMap<HostId, NodeDriver> drivers = new TreeMap<>();
     private final BackupContext context;
+    private int provisionalPollCount;
 
     NodeGroup(BackupContext context) {
         this.context = context;
@@ -81,6 +89,34 @@ final class NodeGroup {
         drivers.values().stream()
                 .filter(driver -> hasReached(driver, Phase.SNAPSHOTTING))
                 .forEach(NodeDriver::startAttempt);
+    }
+
+    /**
+     * Waits for the nodes that had not finished checking their data gaps before their snapshots, and has those that
+     * finish take new ones, which may count. Returns false if there is no such node.
+     */
+    boolean repeatProvisionalSnapshots(PlacementHistory history) throws InterruptedException {
+        List<NodeSnapshot> provisional = getSnapshots().stream()
+                .filter(snapshot -> SavedReplica.isProvisional(snapshot.stateBefore(), history))
+                .toList();
+        Predicate<NodeDriver> hasFinished = driver -> driver.getStateAfter()
+                .filter(state -> !SavedReplica.isProvisional(state, history))
+                .isPresent();
+        if (provisional.isEmpty() || provisionalPollCount >= MAX_PROVISIONAL_POLL_COUNT) {
+            return false;
+        }
+        while (provisionalPollCount++ < MAX_PROVISIONAL_POLL_COUNT
+                && !streamDrivers(provisional).allMatch(hasFinished)) {
+            streamDrivers(provisional)
+                    .filter(driver -> driver.getStateAfter().isPresent() && !hasFinished.test(driver))
+                    .forEach(NodeDriver::requestStateAfter);
+            Duration startTime = context.loop.getTime();
+            context.loop.runUntil(() -> context.loop.hasElapsed(PROVISIONAL_POLL_INTERVAL, startTime));
+        }
+        List<NodeDriver> finished =
+                streamDrivers(provisional).filter(hasFinished).toList();
+        finished.forEach(NodeDriver::startAttempt);
+        return !finished.isEmpty();
     }
 
     /** Asks the nodes of {@code snapshots} for their truncation records. */

@@ -2,11 +2,13 @@ package io.schemafence.manager.backup;
 
 import com.google.protobuf.ByteString;
 import io.schemafence.manager.coverage.CoverageCheck;
+import io.schemafence.manager.coverage.SavedReplica;
 import io.schemafence.protocol.format.CoverageLevel;
 import io.schemafence.protocol.format.KeyspaceCoverage;
 import io.schemafence.protocol.format.MissingNode;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.RingNode;
+import io.schemafence.protocol.format.RoleCopy;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.SavedNode;
 import io.schemafence.protocol.format.StandaloneTable;
@@ -19,6 +21,7 @@ import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.backup.RootManifests;
+import io.schemafence.repository.cql.SystemKeyspaces;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -61,15 +64,18 @@ final class RootManifestAssembler {
      * Returns the root manifest that names {@code nodes}.
      *
      * @param missingReasons why the other members were not saved
+     * @param roleCopies the stored roles of some of those members
      * @throws BackupFailedException if a node manifest is not covered by the barrier and the schema
      */
-    RootManifest assembleManifest(List<StoredNode> nodes, Map<HostId, String> missingReasons) {
+    RootManifest assembleManifest(
+            List<StoredNode> nodes, Map<HostId, String> missingReasons, List<RoleCopy> roleCopies) {
         NodeState anyNode = fenced.snapshots().get(0).stateBefore();
         RootManifest.Builder root = RootManifest.newBuilder()
                 .setFormatVersion(RootManifests.FORMAT_VERSION)
                 .setBackupId(id.value())
                 .setClusterName(anyNode.getClusterName())
                 .setPartitioner(anyNode.getPartitioner())
+                .addAllRoleCopies(roleCopies)
                 .addAllIncludes(selection.includes())
                 .addAllExcludes(selection.excludes());
         fenced.proof().ifPresent(proof -> root.setBarrier(proof.barrier()).setSchema(proof.schema()));
@@ -103,6 +109,8 @@ final class RootManifestAssembler {
             root.addNodes(SavedNode.newBuilder()
                     .setNode(member == null ? describeFormerMember(state) : describeMember(member))
                     .setManifest(node.reference())
+                    .addAllDataGaps(SavedReplica.findGaps(
+                            state, fenced.metadata().response().getPlacementHistory()))
                     .setCassandraVersion(manifest.getCassandraVersion())
                     .setAttemptId(manifest.getAttemptId())
                     .setStartEpoch(manifest.getStartEpoch())
@@ -138,11 +146,13 @@ final class RootManifestAssembler {
 
     /** {@code allKeyspaces} adds those that were dropped during the backup, which do not decide its coverage. */
     private void addCoverage(RootManifest.Builder root, List<StoredNode> nodes, List<String> allKeyspaces) {
-        Map<HostId, Epoch> snapshotEpochs = nodes.stream()
-                .filter(node -> node.manifest().getNodeReady())
-                .collect(Collectors.toMap(
-                        StoredNode::getHostId, node -> new Epoch(node.manifest().getSnapshotEpoch())));
-        root.addAllKeyspaceCoverage(coverageCheck.computeCoverage(keyspaces, snapshotEpochs));
+        Map<HostId, SavedReplica> saved = new HashMap<>();
+        root.getNodesList()
+                .forEach(node -> saved.put(
+                        HostId.fromBytes(node.getNode().getHostId()),
+                        new SavedReplica(new Epoch(node.getSnapshotEpoch()), node.getDataGapsList())));
+        nodes.stream().filter(node -> !node.manifest().getNodeReady()).forEach(node -> saved.remove(node.getHostId()));
+        addLiveKeyspaces(root, saved);
         Set<CoverageLevel> levels = EnumSet.of(
                 fenced.metadata().response().getPlacementHistory().getComplete()
                         ? CoverageCheck.getLowestLevel(root.getKeyspaceCoverageList())
@@ -151,7 +161,7 @@ final class RootManifestAssembler {
                 .filter(problem -> problem.getKind() == TableProblem.Kind.CORRUPT_SOURCE_FILE)
                 .collect(Collectors.groupingBy(TableProblem.Builder::getTableId))
                 .forEach((tableId, problems) -> {
-                    Map<HostId, Epoch> intactNodes = new HashMap<>(snapshotEpochs);
+                    Map<HostId, SavedReplica> intactNodes = new HashMap<>(saved);
                     problems.forEach(problem -> intactNodes.remove(HostId.fromBytes(problem.getHostId())));
                     List<KeyspaceCoverage> coverage = coverageCheck.computeCoverage(
                             List.of(problems.get(0).getKeyspace()), intactNodes);
@@ -163,8 +173,21 @@ final class RootManifestAssembler {
                 });
         root.setCoverage(Collections.min(levels))
                 .addAllKeyspaceCoverage(coverageCheck.computeCoverage(
-                        allKeyspaces.subList(keyspaces.size(), allKeyspaces.size()), snapshotEpochs))
+                        allKeyspaces.subList(keyspaces.size(), allKeyspaces.size()), saved))
                 .addAllOwnership(coverageCheck.computeOwnership(allKeyspaces));
+    }
+
+    /** A node whose roles were copied is saved for system_auth only, and its gaps are unknown. */
+    private void addLiveKeyspaces(RootManifest.Builder root, Map<HostId, SavedReplica> saved) {
+        Map<HostId, SavedReplica> savedWithCopies = new HashMap<>(saved);
+        SavedReplica copied =
+                new SavedReplica(new Epoch(fenced.metadata().response().getEpoch()), List.of(SavedReplica.UNCHECKED));
+        root.getRoleCopiesList().forEach(copy -> savedWithCopies.put(HostId.fromBytes(copy.getHostId()), copied));
+        keyspaces.stream()
+                .collect(Collectors.partitioningBy(
+                        name -> root.getRoleCopiesCount() > 0 && name.equals(SystemKeyspaces.AUTH)))
+                .forEach((hasCopies, names) -> root.addAllKeyspaceCoverage(
+                        coverageCheck.computeCoverage(names, hasCopies ? savedWithCopies : saved)));
     }
 
     private static RingNode.Builder describeMember(ClusterMember member) {

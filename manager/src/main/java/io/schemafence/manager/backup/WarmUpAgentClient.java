@@ -15,6 +15,8 @@ import io.schemafence.protocol.plugin.CaptureSchemaResponse;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.NodeStateRequest;
 import io.schemafence.protocol.plugin.ReadBarrierResult;
+import io.schemafence.protocol.plugin.ReadRolesRequest;
+import io.schemafence.protocol.plugin.ReadRolesResponse;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.store.MemoryObjectStore;
 import io.schemafence.repository.store.ObjectStore;
@@ -48,6 +50,11 @@ final class WarmUpAgentClient implements AgentClient {
     @Override
     public CompletableFuture<CaptureSchemaResponse> captureSchema(String endpoint, CaptureSchemaRequest request) {
         return agents.captureSchema(endpoint, request);
+    }
+
+    @Override
+    public CompletableFuture<ReadRolesResponse> readRoles(String endpoint, ReadRolesRequest request) {
+        return agents.readRoles(endpoint, request);
     }
 
     @Override

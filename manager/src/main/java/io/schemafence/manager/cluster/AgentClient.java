@@ -13,6 +13,8 @@ import io.schemafence.protocol.plugin.CaptureSchemaResponse;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.NodeStateRequest;
 import io.schemafence.protocol.plugin.ReadBarrierResult;
+import io.schemafence.protocol.plugin.ReadRolesRequest;
+import io.schemafence.protocol.plugin.ReadRolesResponse;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -26,6 +28,8 @@ public interface AgentClient {
     CompletableFuture<ReadBarrierResult> readBarrier(String endpoint);
 
     CompletableFuture<CaptureSchemaResponse> captureSchema(String endpoint, CaptureSchemaRequest request);
+
+    CompletableFuture<ReadRolesResponse> readRoles(String endpoint, ReadRolesRequest request);
 
     CompletableFuture<StartAttemptResponse> startAttempt(String endpoint, StartAttemptRequest request);
 

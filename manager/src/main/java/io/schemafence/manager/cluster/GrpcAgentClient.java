@@ -24,6 +24,8 @@ import io.schemafence.protocol.plugin.CaptureSchemaResponse;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.NodeStateRequest;
 import io.schemafence.protocol.plugin.ReadBarrierResult;
+import io.schemafence.protocol.plugin.ReadRolesRequest;
+import io.schemafence.protocol.plugin.ReadRolesResponse;
 import java.io.UncheckedIOException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -73,6 +75,11 @@ public final class GrpcAgentClient implements AgentClient {
                 NodeBackupGrpc.getCaptureSchemaMethod(),
                 request,
                 CALL_TIMEOUT.plusMillis(request.getTimeoutMillis()));
+    }
+
+    @Override
+    public CompletableFuture<ReadRolesResponse> readRoles(String endpoint, ReadRolesRequest request) {
+        return callAgent(endpoint, NodeBackupGrpc.getReadRolesMethod(), request, CALL_TIMEOUT);
     }
 
     @Override

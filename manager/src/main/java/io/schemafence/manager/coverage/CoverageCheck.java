@@ -1,11 +1,13 @@
 package io.schemafence.manager.coverage;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
 import io.schemafence.protocol.format.CoverageLevel;
+import io.schemafence.protocol.format.DataGap;
 import io.schemafence.protocol.format.KeyspaceCoverage;
 import io.schemafence.protocol.format.KeyspaceOwnership;
 import io.schemafence.protocol.format.NodeRanges;
 import io.schemafence.protocol.format.TokenRange;
-import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.plugin.PlacementHistory;
 import io.schemafence.protocol.plugin.RangeReplicas;
@@ -13,31 +15,19 @@ import io.schemafence.protocol.plugin.ReplicaPlacement;
 import io.schemafence.repository.cql.SystemKeyspaces;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
+import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * Counts the saved replicas of every token range in every placement of a history. A saved node counts for a range only
- * if it replicates the range in each placement that can have been in force during its snapshot.
+ * Counts the saved replicas of every token range in every placement of a history. docs/coverage.md has the rules.
  */
 public final class CoverageCheck {
-    /** The key of a replication factor that applies to the whole cluster. */
-    private static final String ALL_DATACENTERS = "";
-
-    private static final TokenRange WHOLE_RING = TokenRange.newBuilder()
-            .setStart(Long.MIN_VALUE)
-            .setEnd(Long.MAX_VALUE)
-            .build();
 
     /** Keyspaces that have had the same placements, given as indexes into the history. */
     private record KeyspaceGroup(List<Integer> placementIndexes, boolean system) {}
@@ -69,19 +59,45 @@ public final class CoverageCheck {
     /**
      * Returns the coverage of {@code keyspaces}.
      *
-     * @param snapshotEpochs the nodes that were ready throughout their snapshot and have finished their upload
+     * @param saved the nodes that were ready throughout their snapshot and have finished their upload
      */
-    public List<KeyspaceCoverage> computeCoverage(Collection<String> keyspaces, Map<HostId, Epoch> snapshotEpochs) {
-        List<Optional<Epoch>> epochsByNodeIndex = history.getNodesList().stream()
-                .map(node -> Optional.ofNullable(snapshotEpochs.get(HostId.fromBytes(node.getHostId()))))
-                .toList();
+    public List<KeyspaceCoverage> computeCoverage(Collection<String> keyspaces, Map<HostId, SavedReplica> saved) {
+        Map<String, Map<HostId, List<DataGap>>> gapsByKeyspace = indexGaps(keyspaces, saved);
         List<KeyspaceCoverage> coverages = new ArrayList<>();
         groupKeyspaces(keyspaces)
-                .forEach((group, names) -> coverages.add(computeRingCoverage(getPlacements(group), epochsByNodeIndex)
-                        .addAllKeyspaces(names)
-                        .setSystem(group.system())
-                        .build()));
+                .forEach((group, groupNames) -> Multimaps.index(
+                                groupNames, name -> gapsByKeyspace.getOrDefault(name, Map.of()))
+                        .asMap()
+                        .forEach((gaps, names) -> coverages.add(new RingCoverage(
+                                        history.getNodesList(),
+                                        getPlacements(group),
+                                        Maps.transformEntries(
+                                                saved,
+                                                (hostId, replica) -> new SavedReplica(
+                                                        Objects.requireNonNull(replica)
+                                                                .snapshotEpoch(),
+                                                        gaps.getOrDefault(hostId, List.of()))))
+                                .computeCoverage()
+                                .addAllKeyspaces(names)
+                                .setSystem(group.system())
+                                .build())));
         return coverages;
+    }
+
+    /** Returns each keyspace's gaps without their lists of keyspaces, so that keyspaces with equal gaps share a ring. */
+    private static Map<String, Map<HostId, List<DataGap>>> indexGaps(
+            Collection<String> keyspaces, Map<HostId, SavedReplica> saved) {
+        Map<String, Map<HostId, List<DataGap>>> gapsByKeyspace = new HashMap<>();
+        saved.forEach((hostId, replica) -> replica.gaps().forEach(gap -> {
+            DataGap anonymous = gap.toBuilder().clearKeyspaces().build();
+            for (String keyspace : gap.getKeyspacesCount() == 0 ? keyspaces : gap.getKeyspacesList()) {
+                gapsByKeyspace
+                        .computeIfAbsent(keyspace, name -> new HashMap<>())
+                        .computeIfAbsent(hostId, id -> new ArrayList<>())
+                        .add(anonymous);
+            }
+        }));
+        return gapsByKeyspace;
     }
 
     /** Returns the ranges that each node replicated in any placement. Keyspaces without a known history are left out. */
@@ -123,94 +139,6 @@ public final class CoverageCheck {
                 .map(history::getPlacements)
                 .sorted(Comparator.comparingLong(ReplicaPlacement::getFirstEpoch))
                 .toList();
-    }
-
-    /** Walks the ring in segments that no placement divides. */
-    private KeyspaceCoverage.Builder computeRingCoverage(
-            List<ReplicaPlacement> placements, List<Optional<Epoch>> snapshotEpochs) {
-        if (placements.isEmpty() || placements.stream().anyMatch(placement -> placement.getRangesCount() == 0)) {
-            return KeyspaceCoverage.newBuilder()
-                    .setLevel(CoverageLevel.COVERAGE_LEVEL_INSUFFICIENT)
-                    .addRangesAtRisk(WHOLE_RING);
-        }
-        Set<CoverageLevel> levels = EnumSet.noneOf(CoverageLevel.class);
-        List<TokenRange> rangesAtRisk = new ArrayList<>();
-        int[] rangeIndexes = new int[placements.size()];
-        long start = Long.MIN_VALUE;
-        while (start < Long.MAX_VALUE) {
-            List<List<Integer>> replicaSets = new ArrayList<>();
-            long end = Long.MAX_VALUE;
-            for (int index = 0; index < placements.size(); index++) {
-                while (placements
-                                .get(index)
-                                .getRanges(rangeIndexes[index])
-                                .getRange()
-                                .getEnd()
-                        <= start) {
-                    rangeIndexes[index]++;
-                }
-                RangeReplicas replicas = placements.get(index).getRanges(rangeIndexes[index]);
-                replicaSets.add(replicas.getNodeIndexesList());
-                end = Math.min(end, replicas.getRange().getEnd());
-            }
-            CoverageLevel level = computeSegmentLevel(placements, replicaSets, snapshotEpochs);
-            levels.add(level);
-            if (level == CoverageLevel.COVERAGE_LEVEL_INSUFFICIENT) {
-                appendRange(
-                        rangesAtRisk,
-                        TokenRange.newBuilder().setStart(start).setEnd(end).build());
-            }
-            start = end;
-        }
-        return KeyspaceCoverage.newBuilder().setLevel(Collections.min(levels)).addAllRangesAtRisk(rangesAtRisk);
-    }
-
-    private CoverageLevel computeSegmentLevel(
-            List<ReplicaPlacement> placements, List<List<Integer>> replicaSets, List<Optional<Epoch>> snapshotEpochs) {
-        Predicate<Integer> counts = nodeIndex -> snapshotEpochs
-                .get(nodeIndex)
-                .filter(epoch -> isReplicaUntil(epoch, nodeIndex, placements, replicaSets))
-                .isPresent();
-        CoverageLevel level = CoverageLevel.COVERAGE_LEVEL_ALL;
-        for (int index = 0; index < placements.size(); index++) {
-            List<Integer> replicas = replicaSets.get(index);
-            if (!replicas.stream().allMatch(counts)) {
-                if (!hasQuorum(placements.get(index), replicas, counts)) {
-                    return CoverageLevel.COVERAGE_LEVEL_INSUFFICIENT;
-                }
-                level = CoverageLevel.COVERAGE_LEVEL_QUORUM;
-            }
-        }
-        return level;
-    }
-
-    /** A node that lags behind the first placement, or whose snapshot precedes the keyspace, is held to that one. */
-    private static boolean isReplicaUntil(
-            Epoch snapshotEpoch, int nodeIndex, List<ReplicaPlacement> placements, List<List<Integer>> replicaSets) {
-        long lastEpoch = Math.max(snapshotEpoch.value(), placements.get(0).getFirstEpoch());
-        for (int index = 0; index < placements.size(); index++) {
-            if (placements.get(index).getFirstEpoch() <= lastEpoch
-                    && !replicaSets.get(index).contains(nodeIndex)) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    /** In each datacenter, the counted replicas must intersect every write quorum. */
-    private boolean hasQuorum(ReplicaPlacement placement, List<Integer> replicas, Predicate<Integer> counts) {
-        return placement.getReplicationFactorsCount() > 0
-                && placement.getReplicationFactorsMap().entrySet().stream().allMatch(entry -> {
-                    List<Integer> localReplicas = replicas.stream()
-                            .filter(nodeIndex -> entry.getKey().equals(ALL_DATACENTERS)
-                                    || entry.getKey()
-                                            .equals(history.getNodes(nodeIndex).getDatacenter()))
-                            .toList();
-                    int replicationFactor = entry.getValue();
-                    int requiredCount = Math.max(localReplicas.size(), replicationFactor) - replicationFactor / 2;
-                    return localReplicas.stream().filter(counts).count()
-                            >= Math.min(requiredCount, localReplicas.size());
-                });
     }
 
     private static void appendRange(List<TokenRange> ranges, TokenRange range) {

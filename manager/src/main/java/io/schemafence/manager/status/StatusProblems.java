@@ -1,11 +1,13 @@
 package io.schemafence.manager.status;
 
 import io.schemafence.manager.cluster.ClusterUnavailableException;
+import io.schemafence.manager.coverage.GapAlerts;
 import io.schemafence.manager.operation.ManagerLiveness;
 import io.schemafence.manager.schedule.BackupSchedule;
 import io.schemafence.manager.status.SystemStatus.CmsStatus;
 import io.schemafence.manager.status.SystemStatus.NodeStatus;
 import io.schemafence.manager.status.SystemStatus.Problem;
+import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ClusterIdentity;
@@ -93,6 +95,11 @@ final class StatusProblems {
                             + " of the recommended 3 members, so one failure can make backups data-only",
                     "Run `nodetool cms reconfigure 3`");
         }
+    }
+
+    void checkReplicas(List<NodeState> states) {
+        GapAlerts.findReplicas(states)
+                .forEach(replica -> addProblem("replica_lacks_data", replica.message(), replica.remedy()));
     }
 
     void checkManagers(List<ManagerLiveness.ManagerStatus> managers) {

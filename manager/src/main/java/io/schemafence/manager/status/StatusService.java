@@ -135,6 +135,7 @@ public final class StatusService {
             return Optional.empty();
         }
         problems.checkOwnership(state, view.getIdentity());
+        problems.checkReplicas(view.getStates());
         for (ClusterView.Node node : view.nodes()) {
             agents.findCertificateExpiry(node.endpoint())
                     .ifPresent(expiry -> problems.checkCertificate("agent " + node.endpoint(), expiry));

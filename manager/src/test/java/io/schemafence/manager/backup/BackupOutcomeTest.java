@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.schemafence.protocol.format.BarrierProof;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.ClusterSchema;
+import io.schemafence.protocol.format.DataGapReport;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.SchemaReference;
 import io.schemafence.protocol.format.StandaloneTable;
@@ -57,7 +58,10 @@ class BackupOutcomeTest {
         for (int index = 0; index < 3; index++) {
             ByteString hostId = new HostId(new UUID(0, index)).toBytes();
             AttemptId attemptId = AttemptId.generate();
-            NodeState state = NodeState.newBuilder().setHostId(hostId).build();
+            NodeState state = NodeState.newBuilder()
+                    .setDataGaps(DataGapReport.newBuilder().setEpoch(1))
+                    .setHostId(hostId)
+                    .build();
             capture.addMembersBuilder().setHostId(hostId);
             history.addNodesBuilder().setHostId(hostId);
             snapshots.add(new NodeSnapshot("node" + index, attemptId, new Epoch(9), state, state));
@@ -136,7 +140,7 @@ class BackupOutcomeTest {
                 .map(manifest -> new StoredNode(BlobReference.getDefaultInstance(), manifest.build()))
                 .toList();
         return BackupOutcome.decideOutcome(
-                new RootManifestAssembler(ID, TableSelection.ALL, fenced).assembleManifest(nodes, Map.of()),
+                new RootManifestAssembler(ID, TableSelection.ALL, fenced).assembleManifest(nodes, Map.of(), List.of()),
                 requireAllReplicas,
                 "");
     }

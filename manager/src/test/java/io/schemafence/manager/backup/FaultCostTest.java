@@ -117,6 +117,36 @@ class FaultCostTest {
     }
 
     @Test
+    void slowNodeIsAwaitedPastTheDeadlineIfAnotherReplicaHasLostData() throws InterruptedException {
+        environment.cluster.rollBackDisk(nodes.get(1));
+        nodes.get(0).packUploadMillis = 2 * DEADLINE_MILLIS;
+
+        assertThat(runBackup().requireResult().coverage()).isEqualTo(Coverage.ALL);
+    }
+
+    @Test
+    void gapCheckIsAwaitedOnlyIfCoverageNeedsIt() throws InterruptedException {
+        nodes.get(1).checkingGaps = true;
+        environment.scheduler.schedule(12_000, () -> nodes.get(1).checkingGaps = false);
+        assertThat(runBackup().requireResult().coverage()).isEqualTo(Coverage.ALL);
+        assertThat(getElapsedMillis()).isLessThan(3_000);
+
+        nodes.get(0).running = false;
+
+        assertRestorableWithout(runBackup(), nodes.get(0));
+        assertThat(getElapsedMillis()).isBetween(12_000L, 15_000L);
+    }
+
+    @Test
+    void gapCheckThatNeverEndsGivesAnIncompleteBackup() throws InterruptedException {
+        nodes.get(0).running = false;
+        nodes.get(1).checkingGaps = true;
+
+        assertThat(runBackup().getStatus()).isEqualTo(BackupStatus.INCOMPLETE);
+        assertThat(getElapsedMillis()).isLessThan(FAULT_BUDGET_MILLIS);
+    }
+
+    @Test
     void twoLostReplicasGiveAnIncompleteBackup() throws InterruptedException {
         nodes.get(0).reachable = false;
         nodes.get(1).reachable = false;

@@ -5,16 +5,22 @@ import static io.schemafence.protocol.format.CoverageLevel.COVERAGE_LEVEL_INSUFF
 import static io.schemafence.protocol.format.CoverageLevel.COVERAGE_LEVEL_QUORUM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.schemafence.protocol.format.CoverageLevel;
+import io.schemafence.protocol.format.DataGap;
 import io.schemafence.protocol.format.KeyspaceCoverage;
+import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.TokenRange;
+import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.PlacementHistory;
 import io.schemafence.protocol.plugin.PlacementNode;
 import io.schemafence.protocol.plugin.RangeReplicas;
 import io.schemafence.protocol.plugin.ReplicaPlacement;
+import io.schemafence.repository.coverage.SavedCoverage;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +28,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -76,6 +83,74 @@ class CoverageCheckTest {
     }
 
     @Test
+    void gapMattersOnlyInItsKeyspaceAndRangesAndWhenAReplicaIsMissing() {
+        List<Integer> replicas = List.of(0, 1, 2);
+        CoverageCheck check =
+                new CoverageCheck(createHistory(createPlacement(1, THREE_REPLICAS, 0, replicas, replicas).toBuilder()
+                        .addKeyspaces("other")
+                        .build()));
+        DataGap gap = DataGap.newBuilder()
+                .setCause(DataGap.Cause.FILES_LOST)
+                .addKeyspaces("shop")
+                .addRanges(TokenRanges.createRange(5, 6))
+                .build();
+
+        List<KeyspaceCoverage> coverages = check.computeCoverage(List.of("shop", "other"), saveNodes(2, 1, gap));
+
+        assertThat(coverages.get(0).getKeyspacesList()).containsExactly("shop");
+        assertThat(coverages.get(0).getRangesAtRiskList()).containsExactly(TokenRanges.createRange(0, Long.MAX_VALUE));
+        assertThat(coverages.get(1).getLevel()).isEqualTo(COVERAGE_LEVEL_QUORUM);
+        assertThat(check.computeCoverage(List.of("shop"), saveNodes(3, 3, gap))
+                        .get(0)
+                        .getLevel())
+                .isEqualTo(COVERAGE_LEVEL_ALL);
+    }
+
+    @Test
+    void quorumNeedsOneReplicaWithTheRepairedData() {
+        List<Integer> replicas = List.of(0, 1, 2);
+        CoverageCheck check =
+                new CoverageCheck(createHistory(createPlacement(1, THREE_REPLICAS, 0, replicas, replicas)));
+        DataGap gap = DataGap.newBuilder()
+                .setCause(DataGap.Cause.REPAIRED_DATA_MISSING)
+                .build();
+
+        assertThat(check.computeCoverage(List.of("shop"), saveNodes(2, 1, gap))
+                        .get(0)
+                        .getLevel())
+                .isEqualTo(COVERAGE_LEVEL_QUORUM);
+        assertThat(check.computeCoverage(List.of("shop"), saveNodes(2, 2, gap))
+                        .get(0)
+                        .getLevel())
+                .isEqualTo(COVERAGE_LEVEL_INSUFFICIENT);
+    }
+
+    @Property(seed = "1")
+    void rootManifestTellsWhichSavedNodeARestoreCanDoWithout(@ForAll long seed, @ForAll boolean recordsQuorums) {
+        Random random = new Random(seed);
+        int replicationFactor = 1 + random.nextInt(5);
+        CoverageCheck check = new CoverageCheck(createHistory(createPlacement(
+                1,
+                Map.of("", replicationFactor),
+                0,
+                pickNodes(random, replicationFactor),
+                pickNodes(random, replicationFactor))));
+        Map<HostId, SavedReplica> saved =
+                saveNodes(NODE_COUNT, recordsQuorums ? random.nextInt(3) : 0, SavedReplica.UNCHECKED);
+        RootManifest.Builder root = RootManifest.newBuilder().addAllOwnership(check.computeOwnership(List.of("shop")));
+        KeyspaceCoverage.Builder coverage = check.computeCoverage(List.of("shop"), saved).get(0).toBuilder();
+        root.addKeyspaceCoverage(recordsQuorums ? coverage : coverage.clearQuorums());
+        saved.keySet().forEach(hostId -> root.addNodesBuilder().getNodeBuilder().setHostId(hostId.toBytes()));
+        HostId excluded = getHostId(random.nextInt(NODE_COUNT));
+
+        assertThat(SavedCoverage.findRangesAtRisk(root.build(), "shop", new TableId(new UUID(0, 1)), Set.of(excluded)))
+                .isEqualTo(check.computeCoverage(
+                                List.of("shop"), Maps.filterKeys(saved, hostId -> !hostId.equals(excluded)))
+                        .get(0)
+                        .getRangesAtRiskList());
+    }
+
+    @Test
     void incompleteHistoryIsInsufficient() {
         List<Integer> replicas = List.of(0, 1, 2);
         PlacementHistory history = createHistory(createPlacement(1, THREE_REPLICAS, 0, replicas, replicas)).toBuilder()
@@ -92,8 +167,18 @@ class CoverageCheckTest {
                         List.of("shop"),
                         savedNodes.stream()
                                 .collect(Collectors.toMap(
-                                        CoverageCheckTest::getHostId, index -> new Epoch(snapshotEpoch))))
+                                        CoverageCheckTest::getHostId,
+                                        index -> new SavedReplica(new Epoch(snapshotEpoch), List.of()))))
                 .get(0);
+    }
+
+    /** Returns the first {@code savedCount} nodes, of which the first {@code gapCount} have {@code gap}. */
+    private static Map<HostId, SavedReplica> saveNodes(int savedCount, int gapCount, DataGap gap) {
+        return IntStream.range(0, savedCount)
+                .boxed()
+                .collect(Collectors.toMap(
+                        CoverageCheckTest::getHostId,
+                        index -> new SavedReplica(new Epoch(1), index < gapCount ? List.of(gap) : List.of())));
     }
 
     private static PlacementHistory createHistory(ReplicaPlacement... placements) {

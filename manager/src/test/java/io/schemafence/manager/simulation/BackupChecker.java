@@ -82,11 +82,17 @@ final class BackupChecker {
 
     private void checkRows(BackupId id, Coverage coverage, BitSet rowIds) {
         verify(rowIds.length() <= cluster.getRows().size(), "%s returns a row that was never written", id);
+        BitSet heldRowIds = cluster.getHeldRowIds();
         for (int rowId = 0; rowId < rowCountsAtRequest.get(id); rowId++) {
             boolean isPromised = coverage == Coverage.ALL
                     || (coverage == Coverage.QUORUM
                             && cluster.getRows().get(rowId).isOnQuorum());
-            verify(!isPromised || rowIds.get(rowId), "%s has coverage %s, but lacks row %s", id, coverage, rowId);
+            verify(
+                    !isPromised || !heldRowIds.get(rowId) || rowIds.get(rowId),
+                    "%s has coverage %s, but lacks row %s",
+                    id,
+                    coverage,
+                    rowId);
         }
     }
 

@@ -13,6 +13,12 @@ public enum PlantedBug {
     RETRY_WITHOUT_VALIDATION,
     /** The barrier answers with the epoch from before the coordinator's snapshot. */
     BARRIER_BEFORE_SNAPSHOT,
+    /** A node that has lost rows reports no data gap. */
+    DISK_LOSS_UNREPORTED,
+    /** A node that streams a range from a replica with a data gap reports none. */
+    GAP_NOT_INHERITED,
+    /** The report of a node that has not seen the last replication change is accepted. */
+    LAGGING_GAP_REPORT_ACCEPTED,
     /** The placement history holds only the last placement. */
     COVERAGE_FROM_ONE_PLACEMENT
 }

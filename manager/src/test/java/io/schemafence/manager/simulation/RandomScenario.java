@@ -32,18 +32,25 @@ final class RandomScenario {
 
     private final Environment environment;
     private final SplittableRandom random;
+    private final boolean createsDataGaps;
     private final SimulatedManager[] managers = new SimulatedManager[3];
     private int runningOperationCount;
 
-    private RandomScenario(Environment environment) {
+    private RandomScenario(Environment environment, boolean createsDataGaps) {
+        this.createsDataGaps = createsDataGaps;
         this.environment = environment;
         this.random = environment.random;
     }
 
     /** Returns how often each fault and outcome occurred, or throws an error that names the seed and the violation. */
     static Map<String, Long> runSeed(long seed, PlantedBug bug) {
+        return runSeed(seed, bug, false);
+    }
+
+    /** With {@code createsDataGaps}, the replication also changes and disks are rolled back. */
+    static Map<String, Long> runSeed(long seed, PlantedBug bug, boolean createsDataGaps) {
         try (Environment environment = new Environment(seed, bug)) {
-            RandomScenario scenario = new RandomScenario(environment);
+            RandomScenario scenario = new RandomScenario(environment, createsDataGaps);
             scenario.runUnderFaults();
             scenario.checkRecovery();
             Map<String, Long> counts = environment.getCounts();
@@ -65,6 +72,9 @@ final class RandomScenario {
         for (int step = 0; step < STEP_COUNT; step++) {
             environment.scheduler.sleep(random.nextInt(200));
             changeCluster();
+            if (createsDataGaps) {
+                changeReplicas();
+            }
             startRandomOperation();
         }
     }
@@ -89,6 +99,18 @@ final class RandomScenario {
             case 10, 11, 12, 13, 14 -> cluster.moveRange();
             case 15, 16, 17, 18, 19, 20, 21, 22, 23, 24 -> cluster.changeSchema();
             default -> cluster.writeRow();
+        }
+    }
+
+    private void changeReplicas() {
+        SimulatedCluster cluster = environment.cluster;
+        SimulatedNode node = environment.selectAny(cluster.getNodes()).orElseThrow();
+        switch (random.nextInt(100)) {
+            case 0, 1, 2 -> cluster.changeReplication();
+            case 3, 4, 5 -> cluster.rollBackDisk(node);
+            case 6, 7, 8, 9 -> cluster.repairRanges();
+            case 10, 11, 12 -> injectOutage("partition", isHealthy -> node.reachable = isHealthy);
+            default -> {}
         }
     }
 

@@ -6,19 +6,23 @@ import io.schemafence.protocol.format.ColumnKind;
 import io.schemafence.protocol.format.DataType;
 import io.schemafence.protocol.format.KeyspaceDefinition;
 import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.format.TokenRange;
+import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.PlacementHistory;
 import io.schemafence.protocol.plugin.ReplicaPlacement;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A model of Cassandra: a metadata log that nodes follow with lag, and rows in token ranges that move between nodes. */
 public final class SimulatedCluster {
     static final int NODE_COUNT = 5;
-    private static final int REPLICATION_FACTOR = 3;
+
     private static final int TABLE_COUNT = 8;
     private static final String KEYSPACE = "shop";
     private static final List<Long> RANGE_BOUNDS = List.of(Long.MIN_VALUE, 0L, Long.MAX_VALUE);
@@ -71,7 +75,8 @@ public final class SimulatedCluster {
                 node.epoch = getEpoch();
                 node.rowIds.set(rows.size());
             }
-            rows.add(new Row(rangeIndex, recipients.size() > REPLICATION_FACTOR / 2));
+            rows.add(new Row(
+                    rangeIndex, recipients.size() > getReplicas(rangeIndex).size() / 2));
         }
     }
 
@@ -117,9 +122,79 @@ public final class SimulatedCluster {
             target.rowIds.set(rowId);
             source.rowIds.clear(rowId);
         }
+        if (source.gapEpochsByRange.remove(rangeIndex) != null && environment.bug != PlantedBug.GAP_NOT_INHERITED) {
+            target.gapEpochsByRange.put(rangeIndex, getEpoch());
+        }
         source.epoch = getEpoch();
         target.epoch = getEpoch();
         environment.incrementCount("range movement");
+    }
+
+    /** Gives every range between one and four replicas, and streams nothing. No node learns of it yet. */
+    public void changeReplication() {
+        if (!cmsAvailable) {
+            return;
+        }
+        Metadata current = getMetadata(getEpoch());
+        int replicationFactor = 1 + environment.random.nextInt(4);
+        log.add(new Metadata(
+                current.tables(),
+                current.replicas().stream()
+                        .map(replicas -> Stream.concat(
+                                        replicas.stream(),
+                                        IntStream.range(0, NODE_COUNT).boxed())
+                                .distinct()
+                                .limit(replicationFactor)
+                                .toList())
+                        .toList()));
+        for (int rangeIndex = 0; rangeIndex < current.replicas().size(); rangeIndex++) {
+            List<Integer> before = current.replicas().get(rangeIndex);
+            for (SimulatedNode node : nodes) {
+                if (!getReplicas(rangeIndex).contains(node)) {
+                    node.rowIds.andNot(selectRows(rangeIndex));
+                    node.epoch = before.contains(node.index) ? getEpoch() : node.epoch;
+                } else if (!before.contains(node.index) || before.size() > replicationFactor) {
+                    node.gapEpochsByRange.merge(rangeIndex, getEpoch(), Math::min);
+                }
+            }
+        }
+        environment.incrementCount("replication change");
+    }
+
+    /** Restarts a node with a disk that lacks the rows after a random one. */
+    public void rollBackDisk(SimulatedNode node) {
+        node.agent.restart();
+        node.rowIds.clear(environment.random.nextInt(rows.size() + 1), rows.size());
+        if (environment.bug != PlantedBug.DISK_LOSS_UNREPORTED) {
+            IntStream.range(0, RANGE_BOUNDS.size() - 1)
+                    .forEach(rangeIndex -> node.gapEpochsByRange.put(rangeIndex, 0L));
+        }
+        environment.incrementCount("disk rollback");
+    }
+
+    /** Makes the replicas of each range equal, if all of them are running. */
+    public void repairRanges() {
+        for (int rangeIndex = 0; rangeIndex < RANGE_BOUNDS.size() - 1; rangeIndex++) {
+            if (getReplicas(rangeIndex).stream().allMatch(node -> node.running)) {
+                BitSet rowIds = selectRows(rangeIndex);
+                rowIds.and(getHeldRowIds());
+                for (SimulatedNode node : getReplicas(rangeIndex)) {
+                    node.rowIds.or(rowIds);
+                    node.epoch = getEpoch();
+                    node.gapEpochsByRange.remove(rangeIndex);
+                }
+                environment.incrementCount("repair");
+            }
+        }
+    }
+
+    /** Returns the rows that some node still has. */
+    BitSet getHeldRowIds() {
+        return nodes.stream().map(node -> node.rowIds).collect(BitSet::new, BitSet::or, BitSet::or);
+    }
+
+    static TokenRange getRange(int rangeIndex) {
+        return TokenRanges.createRange(RANGE_BOUNDS.get(rangeIndex), RANGE_BOUNDS.get(rangeIndex + 1));
     }
 
     boolean isCmsAvailable() {
@@ -143,7 +218,9 @@ public final class SimulatedCluster {
     }
 
     PlacementHistory getPlacementHistory(long firstEpoch, long lastEpoch) {
-        PlacementHistory.Builder history = PlacementHistory.newBuilder().setComplete(true);
+        PlacementHistory.Builder history = PlacementHistory.newBuilder()
+                .setComplete(true)
+                .setUnchangedSinceEpoch(findLastPlacementChange(firstEpoch));
         nodes.forEach(
                 node -> history.addNodesBuilder().setHostId(node.getHostId().toBytes()));
         for (long epoch = firstEpoch; epoch <= lastEpoch; epoch++) {
@@ -154,7 +231,7 @@ public final class SimulatedCluster {
             ReplicaPlacement.Builder placement = history.addPlacementsBuilder()
                     .setFirstEpoch(epoch)
                     .addKeyspaces(KEYSPACE)
-                    .putReplicationFactors("", REPLICATION_FACTOR);
+                    .putReplicationFactors("", replicas.get(0).size());
             for (int index = 0; index < replicas.size(); index++) {
                 placement
                         .addRangesBuilder()
@@ -165,6 +242,27 @@ public final class SimulatedCluster {
             }
         }
         return history.build();
+    }
+
+    private List<SimulatedNode> getReplicas(int rangeIndex) {
+        return getMetadata(getEpoch()).replicas().get(rangeIndex).stream()
+                .map(nodes::get)
+                .toList();
+    }
+
+    private BitSet selectRows(int rangeIndex) {
+        return IntStream.range(0, rows.size())
+                .filter(rowId -> rows.get(rowId).rangeIndex() == rangeIndex)
+                .collect(BitSet::new, BitSet::set, BitSet::or);
+    }
+
+    private long findLastPlacementChange(long maxEpoch) {
+        long epoch = environment.bug == PlantedBug.LAGGING_GAP_REPORT_ACCEPTED ? 1 : maxEpoch;
+        while (epoch > 1
+                && getMetadata(epoch).replicas().equals(getMetadata(epoch - 1).replicas())) {
+            epoch--;
+        }
+        return epoch;
     }
 
     private Metadata getMetadata(long epoch) {

@@ -14,6 +14,8 @@ import io.schemafence.protocol.plugin.CaptureSchemaResponse;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.NodeStateRequest;
 import io.schemafence.protocol.plugin.ReadBarrierResult;
+import io.schemafence.protocol.plugin.ReadRolesRequest;
+import io.schemafence.protocol.plugin.ReadRolesResponse;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -44,6 +46,11 @@ final class SimulatedNetwork implements AgentClient {
     @Override
     public CompletableFuture<CaptureSchemaResponse> captureSchema(String endpoint, CaptureSchemaRequest request) {
         return sendCall(endpoint, node -> CompletableFuture.completedFuture(node.captureSchema(request)));
+    }
+
+    @Override
+    public CompletableFuture<ReadRolesResponse> readRoles(String endpoint, ReadRolesRequest request) {
+        throw new UnsupportedOperationException("The simulated cluster has no system_auth");
     }
 
     @Override

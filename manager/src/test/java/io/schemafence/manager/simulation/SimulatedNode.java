@@ -1,7 +1,10 @@
 package io.schemafence.manager.simulation;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.schemafence.protocol.error.AgentException;
+import io.schemafence.protocol.format.DataGap;
+import io.schemafence.protocol.format.DataGapReport;
 import io.schemafence.protocol.format.SchemaLayer;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.plugin.CaptureSchemaRequest;
@@ -15,6 +18,8 @@ import io.schemafence.protocol.plugin.TruncationRecord;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 
 /** A model of one Cassandra node with its plugin. Scenario tests script it through its public fields. */
@@ -29,11 +34,17 @@ public final class SimulatedNode {
     /** If true, a running upload reports no progress. */
     public boolean uploadStalled;
 
+    /** If true, the plugin has not finished looking for data gaps. */
+    public boolean checkingGaps;
+
     public long snapshotMillis = 50;
     public long packUploadMillis = 100;
 
     final int index;
     final BitSet rowIds = new BitSet();
+    /** The ranges whose rows the node may lack, with the epoch from which it knows so. */
+    final Map<Integer, Long> gapEpochsByRange = new TreeMap<>();
+
     long epoch = 1;
     long epochBeforeSnapshot;
     private final Environment environment;
@@ -69,6 +80,7 @@ public final class SimulatedNode {
                 .setPartitioner("org.apache.cassandra.dht.Murmur3Partitioner")
                 .setEpoch(epoch)
                 .setReady(true)
+                .setDataGaps(describeGaps())
                 .setClockMillis(environment.scheduler.getTimeMillis())
                 .setNodeFingerprint(getHostId().toBytes())
                 .addAllTruncations(truncations)
@@ -76,6 +88,16 @@ public final class SimulatedNode {
                         truncations.stream().map(TruncationRecord::toByteString).toList()))
                 .addAllMembers(request.getIncludeMembers() ? environment.cluster.getMembers() : List.of())
                 .build();
+    }
+
+    private DataGapReport describeGaps() {
+        DataGapReport.Builder report =
+                DataGapReport.newBuilder().setEpoch(checkingGaps ? 0 : epoch).setChecking(checkingGaps);
+        Maps.filterValues(gapEpochsByRange, gapEpoch -> gapEpoch <= epoch)
+                .forEach((rangeIndex, gapEpoch) -> report.addGapsBuilder()
+                        .setCause(gapEpoch == 0 ? DataGap.Cause.DISK_ROLLED_BACK : DataGap.Cause.REPLICATION_CHANGED)
+                        .addRanges(SimulatedCluster.getRange(rangeIndex)));
+        return report.build();
     }
 
     ReadBarrierResult readBarrier() {

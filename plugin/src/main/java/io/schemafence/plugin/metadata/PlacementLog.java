@@ -121,6 +121,11 @@ public final class PlacementLog implements ChangeListener, AutoCloseable {
         return tableIds;
     }
 
+    /** Returns the first epoch at which the newest placements are known to have been in force. */
+    public synchronized long getLastChangeEpoch() {
+        return states.lastKey();
+    }
+
     /** Returns a response with the placements and Accord tables from {@code fromEpoch} up to {@code metadata}. */
     synchronized CaptureSchemaResponse.Builder describeHistory(long fromEpoch, ClusterMetadata metadata)
             throws IOException {
@@ -138,8 +143,10 @@ public final class PlacementLog implements ChangeListener, AutoCloseable {
                         keyspaces.putAll(placement, names);
                     });
                 });
-        PlacementHistory.Builder history =
-                PlacementHistory.newBuilder().setComplete(firstKey != null).addAllNodes(converter.getNodes());
+        PlacementHistory.Builder history = PlacementHistory.newBuilder()
+                .setComplete(firstKey != null)
+                .setUnchangedSinceEpoch(firstKey == null ? fromEpoch : firstKey)
+                .addAllNodes(converter.getNodes());
         for (Map.Entry<ByteString, Long> placement : firstEpochs.entrySet()) {
             history.addPlacementsBuilder()
                     .mergeFrom(placement.getKey())

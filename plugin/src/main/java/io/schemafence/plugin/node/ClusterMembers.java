@@ -62,7 +62,8 @@ public final class ClusterMembers {
         return endpoint.equals(FBUtilities.getBroadcastAddressAndPort()) || Gossiper.instance.isAlive(endpoint);
     }
 
-    private static Stream<NodeId> streamMemberIds(ClusterMetadata metadata) {
+    /** Returns the nodes that have not left. */
+    public static Stream<NodeId> streamMemberIds(ClusterMetadata metadata) {
         return metadata.directory.peerIds().stream().filter(id -> metadata.directory.peerState(id) != NodeState.LEFT);
     }
 }

@@ -4,6 +4,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.schemafence.plugin.schema.SchemaConverter;
+import io.schemafence.protocol.format.DataGapReport;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.NodeStateRequest;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.db.SystemKeyspace;
 import org.apache.cassandra.schema.KeyspaceMetadata;
@@ -30,7 +32,10 @@ public final class NodeStateReader {
 
     private final ByteString fingerprint;
 
-    public NodeStateReader(ByteString fingerprint) {
+    private final Supplier<DataGapReport> dataGaps;
+
+    public NodeStateReader(ByteString fingerprint, Supplier<DataGapReport> dataGaps) {
+        this.dataGaps = dataGaps;
         this.fingerprint = fingerprint;
     }
 
@@ -46,6 +51,7 @@ public final class NodeStateReader {
     }
 
     public NodeState readState(NodeStateRequest request) {
+        DataGapReport gaps = dataGaps.get();
         ClusterMetadata metadata = ClusterMetadata.current();
         ClusterMember self =
                 ClusterMembers.describeMember(metadata, metadata.myNodeId()).build();
@@ -63,6 +69,7 @@ public final class NodeStateReader {
                 .setPartitioner(metadata.partitioner.getClass().getName())
                 .setEpoch(metadata.epoch.getEpoch())
                 .setReady(isReady())
+                .setDataGaps(gaps)
                 .setClockMillis(System.currentTimeMillis())
                 .setNodeFingerprint(fingerprint)
                 .setTruncationDigest(ByteString.copyFrom(digest.hash().asBytes()));

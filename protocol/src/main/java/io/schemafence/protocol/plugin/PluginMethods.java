@@ -57,6 +57,10 @@ public final class PluginMethods {
     public static final PluginMethod<CaptureSchemaRequest, CaptureSchemaResponse> CAPTURE_SCHEMA =
             new PluginMethod<>("CaptureSchema", CaptureSchemaRequest.parser(), CaptureSchemaResponse.parser());
 
+    /** Fails with {@code UNAVAILABLE} if Cassandra cannot read from the named node. */
+    public static final PluginMethod<ReadRolesRequest, ReadRolesResponse> READ_ROLES =
+            new PluginMethod<>("ReadRoles", ReadRolesRequest.parser(), ReadRolesResponse.parser());
+
     public static final PluginMethod<Empty, ClientLatencySample> SAMPLE_CLIENT_LATENCY =
             new PluginMethod<>("SampleClientLatency", Empty.parser(), ClientLatencySample.parser());
 

@@ -3,6 +3,7 @@ package io.schemafence.repository.backup;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.Coverage;
+import io.schemafence.repository.coverage.UncountedReplica;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param schedule the name of the schedule that started the backup
  * @param step what a running backup is waiting for
  * @param droppedTables the {@code keyspace.table} names that were dropped during the backup
+ * @param uncountedReplicas the saved nodes that may have lacked data
  */
 public record BackupView(
         String id,
@@ -39,7 +41,8 @@ public record BackupView(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<NodeView> nodes,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<KeyspaceCoverageView> keyspaceCoverage,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<TableProblemView> tableProblems,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> droppedTables) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> droppedTables,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<UncountedReplica> uncountedReplicas) {
 
     /**
      * One node's part.
@@ -96,6 +99,7 @@ public record BackupView(
                 currentNodes,
                 keyspaceCoverage,
                 tableProblems,
-                droppedTables);
+                droppedTables,
+                uncountedReplicas);
     }
 }

@@ -27,6 +27,7 @@ import io.schemafence.repository.catalog.Reason;
 import io.schemafence.repository.catalog.RecordHeader;
 import io.schemafence.repository.catalog.Refusal;
 import io.schemafence.repository.catalog.ScheduleSlot;
+import io.schemafence.repository.coverage.UncountedReplica;
 import io.schemafence.repository.store.CorruptObjectException;
 import io.schemafence.repository.store.ObjectNotFoundException;
 import io.schemafence.repository.store.ObjectStore;
@@ -130,7 +131,8 @@ public final class BackupViews {
                 describeAll(
                         manifest.map(RootManifest::getDroppedTablesList),
                         dropped -> dropped.getTable().getKeyspace() + "."
-                                + dropped.getTable().getName()));
+                                + dropped.getTable().getName()),
+                manifest.map(UncountedReplica::listReplicas).orElse(null));
     }
 
     private static <T, V> @Nullable List<V> describeAll(Optional<List<T>> elements, Function<T, V> describe) {

@@ -1,6 +1,7 @@
 package io.schemafence.repository.backup;
 
 import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.Extent;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.repository.pack.Blobs;
@@ -40,14 +41,26 @@ public final class RootManifests {
     }
 
     /**
-     * Returns the keys of the schema's layers, which an older backup may have written. The manifest's only other
-     * references are its nodes' manifests.
+     * Returns the keys of the schema's layers, which an older backup may have written, and of the role copies. The
+     * manifest's only other references are its nodes' manifests.
      */
     public static List<String> getReferencedKeys(RootManifest manifest) {
-        return manifest.getSchema().getLayersList().stream()
-                .flatMap(layer -> Stream.of(
-                        layer.getDefinitions().getKey(), layer.getCql().getKey()))
+        return Stream.concat(
+                        manifest.getSchema().getLayersList().stream()
+                                .flatMap(layer -> Stream.of(layer.getDefinitions(), layer.getCql())),
+                        listRoleBlobs(manifest).stream())
+                .map(BlobReference::getKey)
                 .distinct()
+                .toList();
+    }
+
+    /** Returns the objects that hold the role copies. */
+    public static List<BlobReference> listRoleBlobs(RootManifest manifest) {
+        return manifest.getRoleCopiesList().stream()
+                .flatMap(copy -> copy.getEntriesList().stream())
+                .flatMap(entry -> entry.getFilesList().stream())
+                .flatMap(file -> file.getExtentsList().stream())
+                .map(Extent::getBlob)
                 .toList();
     }
 }

@@ -1,0 +1,182 @@
+package io.schemafence.acceptance.manager;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.schemafence.acceptance.AcceptanceFixture;
+import io.schemafence.acceptance.TestCluster;
+import io.schemafence.testkit.cluster.CassandraNode;
+import io.schemafence.testkit.process.CommandResult;
+import io.schemafence.testkit.process.Directories;
+import io.schemafence.testkit.process.Polling;
+import io.schemafence.testkit.process.Unchecked;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Restarts node 2 with less data than it had acknowledged. Node 1 misses writes, and node 3's agent is down. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class DiskLossIT {
+    @RegisterExtension
+    static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
+
+    private static TestCluster cluster;
+    private static GapChecks checks;
+    private static CassandraNode node;
+
+    @BeforeAll
+    static void startCluster() {
+        // The agents attach the plugin, so a node runs without it while its agent is down.
+        cluster = FIXTURE.startCluster(
+                settings -> GapChecks.configureCluster(settings).configureNodes(each -> each.pluginEnabled(false)));
+        checks = new GapChecks(cluster);
+        node = cluster.getNode(2);
+    }
+
+    @Test
+    @Order(1)
+    void restartsAndUnobservedCompactionsLeaveReplicasCounted() {
+        SequenceTable table = new SequenceTable(cluster, "healthy", 3);
+        SequenceTable truncated = new SequenceTable(cluster, "emptied", 3);
+        for (SequenceTable each : List.of(table, table, truncated)) {
+            each.appendRows(50, 8);
+            each.flushMemtables();
+        }
+        int rowCount = table.appendRows(50, 8);
+        awaitWitnesses();
+        cluster.getAgent(2).kill();
+        Directories.deleteRecursively(cluster.getAgent(2).getStateDirectory());
+        node.kill();
+        cluster.getNode(1).stop();
+        cluster.getNodes().forEach(CassandraNode::launch);
+        cluster.getNodes().forEach(CassandraNode::awaitReady);
+        cluster.awaitConnectivity();
+        node.compactTables("healthy");
+        cluster.executeCql("TRUNCATE " + truncated.getName());
+        cluster.getAgent(2).start();
+        checks.awaitNodes();
+
+        JsonNode backup = checks.backUpWithoutAgent(3, table, truncated);
+
+        GapChecks.assertQuorum(backup);
+        assertThat(backup.path("uncounted_replicas")).isEmpty();
+        table.assertRestoresRows(cluster, backup, rowCount);
+    }
+
+    @Test
+    @Order(2)
+    void nodeThatLostFilesCountsAgainAfterARepair() {
+        SequenceTable intact = createTable("intact");
+        SequenceTable lostAll = createTable("lost_all");
+        SequenceTable lostOne = createTable("lost_one");
+        SequenceTable lostLog = createTable("lost_log");
+        List.of("intact", "lost_all").forEach(node::flushTables);
+        awaitWitnesses();
+        List<Path> olderFiles = listFiles(node.getDataDirectory().resolve("lost_one"));
+        node.flushTables("lost_one");
+        node.kill();
+        Directories.deleteRecursively(node.getDataDirectory().resolve("lost_all"));
+        listFiles(node.getDataDirectory().resolve("lost_one")).stream()
+                .filter(file -> !olderFiles.contains(file))
+                .forEach(file -> Unchecked.run(() -> Files.delete(file)));
+        Directories.deleteRecursively(node.getStorageDirectory().resolve("commitlog"));
+        node.start();
+        checks.awaitNodes();
+
+        JsonNode backup = checks.backUpWithoutAgent(3, intact, lostAll, lostOne, lostLog);
+        checks.assertUncounted(backup, 2, "files_lost");
+        assertThat(backup.path("reason").asText())
+                .contains("lost_all", "lost_one", "lost_log")
+                .doesNotContain("intact");
+        GapChecks.assertQuorum(checks.backUpWithoutAgent(2, lostAll));
+
+        checks.runNodetool(2, "repair", "lost_all");
+        JsonNode repaired = checks.backUpWithoutAgent(3, lostAll);
+        GapChecks.assertQuorum(repaired);
+        lostAll.assertRestoresRows(cluster, repaired, 200);
+    }
+
+    @Test
+    @Order(3)
+    void rolledBackDiskIsDetectedByANodeWhoseAgentIsDown() {
+        SequenceTable table = new SequenceTable(cluster, "rolled_back", 3);
+        table.appendRows(100, 8);
+        table.flushMemtables();
+        cluster.getNode(1).stop();
+        cluster.getAgent(3).kill();
+        Path image = FIXTURE.createDirectory().resolve("image");
+        node.pause();
+        copyDirectory(node.getStorageDirectory(), image);
+        node.resume();
+        int rowCount = table.appendRows(100, 8);
+        awaitWitnesses();
+        node.kill();
+        Directories.deleteRecursively(node.getStorageDirectory());
+        copyDirectory(image, node.getStorageDirectory());
+        cluster.start();
+        checks.awaitNodes();
+
+        checks.assertUncounted(checks.backUpWithoutAgent(3, table), 2, "disk_rolled_back");
+
+        node.kill();
+        node.start();
+        checks.awaitNodes();
+        assertThat(checks.getCauses(cluster.runJson("backup"), 2)).contains("disk_rolled_back");
+
+        checks.runNodetool(2, "repair", "--full", "rolled_back");
+        JsonNode repaired = checks.backUpWithoutAgent(3, table);
+        GapChecks.assertQuorum(repaired);
+        table.assertRestoresRows(cluster, repaired, rowCount);
+    }
+
+    /** Returns a table with 100 flushed rows on all nodes, and 100 unflushed ones that node 1 has mostly missed. */
+    private static SequenceTable createTable(String keyspace) {
+        SequenceTable table = new SequenceTable(cluster, keyspace, 3);
+        table.appendRows(100, 8);
+        table.flushMemtables();
+        cluster.getNode(1).blockVerbs("MUTATION_REQ");
+        table.appendRows(100, 8);
+        cluster.clearMessageFilters();
+        return table;
+    }
+
+    /** Waits until node 3 has received five more gossip states of node 2, which publishes a disk mark each second. */
+    private static void awaitWitnesses() {
+        Pattern heartbeat = Pattern.compile("(?s)/" + Pattern.quote(node.getAddress()) + "\n.*?heartbeat:(\\d+)");
+        Set<String> versions = new HashSet<>();
+        Polling.waitUntil("node 3 has heard from node 2", () -> {
+            Object states = cluster.getNode(3)
+                    .getJmx()
+                    .getAttribute("org.apache.cassandra.net:type=FailureDetector", "AllEndpointStates");
+            heartbeat.matcher(states.toString()).results().forEach(match -> versions.add(match.group(1)));
+            return versions.size() > 5;
+        });
+    }
+
+    private static List<Path> listFiles(Path directory) {
+        try (Stream<Path> files = Files.walk(directory)) {
+            return files.filter(Files::isRegularFile).toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void copyDirectory(Path source, Path target) {
+        CommandResult.runCommand(
+                        List.of("cp", "--archive", source.toString(), target.toString()), Map.of(), Polling.TIMEOUT)
+                .requireSuccess();
+    }
+}

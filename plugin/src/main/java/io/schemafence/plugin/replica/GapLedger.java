@@ -1,0 +1,121 @@
+package io.schemafence.plugin.replica;
+
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import io.schemafence.protocol.format.DataGap;
+import io.schemafence.protocol.plugin.GapLedgerFile;
+import io.schemafence.protocol.plugin.LogSummary;
+import io.schemafence.protocol.plugin.StoredTableGap;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.apache.cassandra.schema.DistributedSchema;
+import org.apache.cassandra.schema.TableId;
+import org.apache.cassandra.tcm.ClusterMetadata;
+
+/** The node's open gaps, and the summary of the metadata log that they reflect. Thread-safe. */
+final class GapLedger {
+    private final Map<TableId, TableGap> gaps = new HashMap<>();
+    /** Thousands of tables usually have one gap. */
+    private final Interner<TableGap> interner = Interners.newWeakInterner();
+
+    private final Path file;
+    private LogSummary log = LogSummary.getDefaultInstance();
+    private boolean changed;
+
+    private GapLedger(Path file) {
+        this.file = file;
+    }
+
+    /** A corrupt file may have held any gap, so it counts as a loss of every table. */
+    static GapLedger open(Path directory) throws IOException {
+        GapLedger ledger = new GapLedger(directory.resolve("data-gaps"));
+        Optional<GapLedgerFile> content = LedgerFiles.readMessage(ledger.file, GapLedgerFile.parser());
+        if (content.isEmpty()) {
+            ledger.recordDiskLoss(ClusterMetadata.current(), DataGap.Cause.FILES_LOST);
+            return ledger;
+        }
+        ledger.log = content.get().getLog();
+        for (StoredTableGap stored : content.get().getGapsList()) {
+            TableGap gap = TableGap.fromStored(stored);
+            stored.getTableIdsList().forEach(id -> ledger.gaps.put(TableId.fromString(id), gap));
+        }
+        return ledger;
+    }
+
+    synchronized Map<TableId, TableGap> getGaps() {
+        return new HashMap<>(gaps);
+    }
+
+    synchronized Optional<TableGap> findGap(TableId tableId) {
+        return Optional.ofNullable(gaps.get(tableId));
+    }
+
+    synchronized LogSummary getLog() {
+        return log;
+    }
+
+    synchronized boolean hasLostData() {
+        return gaps.values().stream()
+                .anyMatch(gap -> gap.dataLost() && !gap.ranges().isEmpty());
+    }
+
+    /** Durably opens a gap in all of the node's tables. */
+    void recordDiskLoss(ClusterMetadata metadata, DataGap.Cause cause) throws IOException {
+        Function<String, ImmutableRangeSet<Long>> ownedRanges = LocalReplica.indexSharedRanges(metadata);
+        recordLosses(LocalReplica.streamTables(metadata)
+                .collect(Collectors.toMap(
+                        table -> table.id, table -> TableGap.forLoss(cause, ownedRanges.apply(table.keyspace), true))));
+    }
+
+    /** Durably opens gaps. */
+    synchronized void recordLosses(Map<TableId, TableGap> losses) throws IOException {
+        losses.forEach(this::openGap);
+        saveChanges();
+    }
+
+    /** Opens the gaps that the log entries up to {@code summary} have left. Both are saved together. */
+    synchronized void recordLog(LogSummary summary, Map<TableId, TableGap> openedGaps) {
+        log = summary;
+        changed = true;
+        openedGaps.forEach(this::openGap);
+    }
+
+    /** Does nothing if another gap has been opened in the table since {@code expected} was read. */
+    synchronized void replaceGap(TableId tableId, TableGap expected, TableGap remaining) {
+        if (!remaining.equals(expected) && gaps.remove(tableId, expected)) {
+            changed = true;
+            openGap(tableId, remaining);
+        }
+    }
+
+    synchronized void removeDroppedTables() {
+        DistributedSchema schema = ClusterMetadata.current().schema;
+        changed |= gaps.keySet().removeIf(id -> schema.getTableMetadata(id) == null);
+    }
+
+    synchronized void saveChanges() throws IOException {
+        if (changed) {
+            IdentityHashMap<TableGap, StoredTableGap.Builder> groups = new IdentityHashMap<>();
+            gaps.forEach(
+                    (id, gap) -> groups.computeIfAbsent(gap, TableGap::toStored).addTableIds(id.toString()));
+            GapLedgerFile.Builder content = GapLedgerFile.newBuilder().setLog(log);
+            groups.values().forEach(content::addGaps);
+            LedgerFiles.writeMessage(file, content.build());
+            changed = false;
+        }
+    }
+
+    private void openGap(TableId tableId, TableGap gap) {
+        if (!gap.isClosed()) {
+            gaps.compute(tableId, (id, open) -> interner.intern(open == null ? gap : open.addGap(gap)));
+            changed = true;
+        }
+    }
+}

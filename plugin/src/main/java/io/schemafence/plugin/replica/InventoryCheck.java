@@ -1,0 +1,103 @@
+package io.schemafence.plugin.replica;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Streams;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.schemafence.plugin.node.PluginThreads;
+import io.schemafence.protocol.format.DataGap;
+import io.schemafence.protocol.plugin.InventoryChange;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.apache.cassandra.cql3.QueryProcessor;
+import org.apache.cassandra.cql3.UntypedResultSet;
+import org.apache.cassandra.db.ColumnFamilyStore;
+import org.apache.cassandra.db.SystemKeyspace;
+import org.apache.cassandra.db.lifecycle.SSTableSet;
+import org.apache.cassandra.schema.TableId;
+import org.apache.cassandra.tcm.ClusterMetadata;
+import org.apache.cassandra.utils.FBUtilities;
+
+/** Compares the SSTable inventory that the previous plugin instance left with the node's live SSTables. */
+final class InventoryCheck {
+    private static final int PAGE_ROW_COUNT = 1_000;
+
+    private InventoryCheck() {}
+
+    /** Returns a gap for each table that has lost data. */
+    static Map<TableId, TableGap> findLosses(Path file, ClusterMetadata metadata) throws IOException {
+        Function<String, ImmutableRangeSet<Long>> ownedRanges = LocalReplica.indexSharedRanges(metadata);
+        Supplier<ListMultimap<String, TableInventory.Compaction>> compactions =
+                Suppliers.memoize(() -> readCompactions(file.toFile().lastModified()));
+        Map<TableId, TableGap> losses = new HashMap<>();
+        readInventories(file).forEach((id, inventory) -> {
+            ColumnFamilyStore store = ColumnFamilyStore.getIfExists(id);
+            if (store != null
+                    && metadata.schema.getTableMetadata(id) != null
+                    && inventory.hasLostData(
+                            listLiveSstables(store),
+                            SystemKeyspace.getTruncatedAt(id),
+                            store.gcBefore(FBUtilities.nowInSeconds()),
+                            () -> compactions.get().get(store.getKeyspaceName() + "." + store.name))) {
+                losses.put(
+                        id,
+                        TableGap.forLoss(
+                                DataGap.Cause.FILES_LOST,
+                                ownedRanges.apply(store.getKeyspaceName()),
+                                inventory.hasRepairedData()));
+            }
+        });
+        return losses;
+    }
+
+    /** Ignores a last record that a crash or a full disk has cut short. */
+    static Map<TableId, TableInventory> readInventories(Path file) throws IOException {
+        Map<TableId, TableInventory> inventories = new HashMap<>();
+        if (Files.exists(file)) {
+            try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
+                for (InventoryChange change; (change = InventoryChange.parseDelimitedFrom(input)) != null; ) {
+                    inventories
+                            .computeIfAbsent(TableId.fromString(change.getTableId()), id -> new TableInventory())
+                            .applyChange(change);
+                }
+            } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
+                PluginThreads.logFailure("File " + file + " ends with an incomplete record", e);
+            }
+        }
+        return inventories;
+    }
+
+    private static List<TableInventory.LiveSstable> listLiveSstables(ColumnFamilyStore store) {
+        return Streams.stream(store.getSSTables(SSTableSet.CANONICAL))
+                .map(sstable -> new TableInventory.LiveSstable(
+                        SstableInventory.summarizeSstable(sstable), sstable.getSSTableMetadata().commitLogIntervals))
+                .toList();
+    }
+
+    /** Returns, by qualified table name, the compactions that ended after the inventory's last record. */
+    private static ListMultimap<String, TableInventory.Compaction> readCompactions(long lastRecordMillis) {
+        ListMultimap<String, TableInventory.Compaction> compactions =
+                MultimapBuilder.hashKeys().arrayListValues().build();
+        for (UntypedResultSet.Row row : QueryProcessor.executeInternalWithPaging(
+                "SELECT keyspace_name, columnfamily_name, compacted_at, bytes_in, bytes_out FROM system.compaction_history",
+                PAGE_ROW_COUNT)) {
+            if (row.getLong("compacted_at") >= lastRecordMillis) {
+                compactions.put(
+                        row.getString("keyspace_name") + "." + row.getString("columnfamily_name"),
+                        new TableInventory.Compaction(
+                                row.getLong("compacted_at"), row.getLong("bytes_in"), row.getLong("bytes_out")));
+            }
+        }
+        return compactions;
+    }
+}

@@ -1,0 +1,81 @@
+package io.schemafence.plugin.replica;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.schemafence.plugin.node.PluginThreads;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** Runs a task every second and on request, and logs a failure once however often it repeats. Thread-safe. */
+final class PollingThread implements AutoCloseable {
+    private static final Duration INTERVAL = Duration.ofSeconds(1);
+
+    @FunctionalInterface
+    interface Task {
+        void run() throws IOException, InterruptedException;
+    }
+
+    private final Semaphore requests = new Semaphore(0);
+    private final AtomicReference<CountDownLatch> nextRun = new AtomicReference<>(new CountDownLatch(1));
+    private final Thread thread;
+    private volatile boolean closed;
+
+    PollingThread(String purpose, Task task) {
+        thread = PluginThreads.createFactory(purpose).newThread(() -> repeatTask(task));
+    }
+
+    void start() {
+        thread.start();
+    }
+
+    /** Returns a latch that opens at the end of a run that starts after this call. */
+    CountDownLatch requestRun() {
+        CountDownLatch run = Objects.requireNonNull(nextRun.get());
+        requests.release();
+        return run;
+    }
+
+    /** A long task calls this between its steps. An interrupt could close a file that Cassandra shares with the task. */
+    void pause(Duration duration) throws InterruptedException {
+        if (closed) {
+            throw new InterruptedException(thread.getName() + " is closed");
+        }
+        Thread.sleep(duration.toMillis());
+    }
+
+    private void repeatTask(Task task) {
+        boolean isFailing = false;
+        while (!closed) {
+            CountDownLatch run = Objects.requireNonNull(nextRun.getAndSet(new CountDownLatch(1)));
+            try {
+                try {
+                    task.run();
+                    isFailing = false;
+                } catch (IOException | RuntimeException | AssertionError e) {
+                    if (!isFailing) {
+                        PluginThreads.logFailure(thread.getName() + " failed, and tries again", e);
+                    }
+                    isFailing = true;
+                }
+                run.countDown();
+                if (requests.tryAcquire(INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
+                    requests.drainPermits();
+                }
+            } catch (InterruptedException e) {
+                return;
+            }
+        }
+    }
+
+    /** Waits for the task, so that it writes no file after another plugin instance has started. */
+    @Override
+    public void close() {
+        closed = true;
+        requests.release();
+        Uninterruptibles.joinUninterruptibly(thread);
+    }
+}

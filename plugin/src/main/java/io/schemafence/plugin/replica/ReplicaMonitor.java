@@ -1,0 +1,177 @@
+package io.schemafence.plugin.replica;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.schemafence.protocol.format.DataGap;
+import io.schemafence.protocol.format.DataGapReport;
+import io.schemafence.protocol.plugin.LogSummary;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import org.apache.cassandra.schema.TableId;
+import org.apache.cassandra.tcm.ClusterMetadata;
+
+/**
+ * Keeps the node's data gaps current. One thread watches the disk and never waits for the network; another follows the
+ * metadata log and the repairs. Thread-safe.
+ */
+public final class ReplicaMonitor implements AutoCloseable {
+    private static final Duration REFRESH_TIMEOUT = Duration.ofMillis(300);
+    /** A check that has not succeeded for this long is reported as a gap, so that the status names it. */
+    private static final Duration UNCHECKED_ALERT_DELAY = Duration.ofMinutes(1);
+
+    private static final Duration LOG_PAGE_DELAY = Duration.ofMillis(5);
+    /** After a restart, at most this many entries are read again. */
+    private static final long MAX_UNSAVED_ENTRY_COUNT = 10_000;
+
+    private final PollingThread diskThread = new PollingThread("disk-monitor", this::watchDisk);
+    private final PollingThread gapThread = new PollingThread("gap-monitor", this::updateGaps);
+    private final LongSupplier lastPlacementEpoch;
+    private final Path inventoryFile;
+    private final GapLedger ledger;
+    private final DiskWitness witness;
+    private final SstableInventory inventory;
+    private final CatchUpEvidence evidence;
+
+    private volatile DataGapReport report =
+            DataGapReport.newBuilder().setChecking(true).build();
+    private volatile boolean inventoryChecked;
+    private volatile long lastCheckNanos = System.nanoTime();
+
+    // Only gapThread uses these.
+    private LogSummary log;
+    /** Kept after a failure, so that a long log is not read again from its start. */
+    private Optional<LogAnalysis> runningAnalysis = Optional.empty();
+
+    private boolean needsRepairHistory = true;
+
+    private ReplicaMonitor(Path directory, DiskHistory history, GapLedger ledger, LongSupplier lastPlacementEpoch) {
+        this.lastPlacementEpoch = lastPlacementEpoch;
+        this.ledger = ledger;
+        inventoryFile = directory.resolve("sstable-inventory");
+        witness = new DiskWitness(history, ledger);
+        inventory = new SstableInventory(inventoryFile);
+        evidence = new CatchUpEvidence(ledger);
+        log = ledger.getLog();
+    }
+
+    /**
+     * Starts to watch the node, with the files in {@code directory}.
+     *
+     * @param lastPlacementEpoch the newest epoch at which the replicas of a keyspace may have changed
+     */
+    public static ReplicaMonitor start(Path directory, LongSupplier lastPlacementEpoch) {
+        try {
+            ReplicaMonitor monitor = new ReplicaMonitor(
+                    directory, DiskHistory.open(directory), GapLedger.open(directory), lastPlacementEpoch);
+            monitor.diskThread.start();
+            monitor.gapThread.start();
+            return monitor;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /**
+     * Returns the node's gaps. Whatever they leave out was on the node before this call returned. A healthy node answers
+     * at once; any other first waits briefly for the newest log entries and repairs.
+     */
+    public DataGapReport readReport() {
+        DataGapReport known = report;
+        if (!known.getChecking() && known.getGapsCount() == 0 && known.getEpoch() >= lastPlacementEpoch.getAsLong()) {
+            return known;
+        }
+        boolean isCurrent = Uninterruptibles.awaitUninterruptibly(gapThread.requestRun(), REFRESH_TIMEOUT);
+        DataGapReport.Builder current = report.toBuilder();
+        if (System.nanoTime() - lastCheckNanos > UNCHECKED_ALERT_DELAY.toNanos()) {
+            current.addGapsBuilder().setCause(DataGap.Cause.UNCHECKED);
+        }
+        return current.setChecking(current.getChecking() || !isCurrent).build();
+    }
+
+    /** The losses are durable before the inventory that shows them is replaced. */
+    private void watchDisk() throws IOException {
+        ClusterMetadata metadata = ClusterMetadata.current();
+        witness.witnessPeers(metadata);
+        if (!inventoryChecked) {
+            ledger.recordLosses(InventoryCheck.findLosses(inventoryFile, metadata));
+            inventoryChecked = true;
+        }
+        witness.checkOwnDisk(metadata);
+        inventory.refreshInventory(metadata);
+        witness.publishMark();
+    }
+
+    private void updateGaps() throws IOException, InterruptedException {
+        try {
+            ClusterMetadata metadata = followLog();
+            if (isDiskChecked()) {
+                lastCheckNanos = System.nanoTime();
+            }
+            ledger.removeDroppedTables();
+            evidence.applyRebuilds(metadata);
+            evidence.applyOwnRepairs(metadata);
+            if (needsRepairHistory && ledger.getGaps().values().stream().anyMatch(gap -> !gap.dataLost())) {
+                publishReport(true);
+                evidence.applyRepairHistory(metadata, gapThread);
+            }
+            needsRepairHistory = false;
+        } finally {
+            publishReport(false);
+        }
+        ledger.saveChanges();
+    }
+
+    /** Opens the gaps of the entries that the node has applied, and returns the metadata that results from them. */
+    private ClusterMetadata followLog() throws IOException, InterruptedException {
+        ClusterMetadata current = ClusterMetadata.current();
+        if (log.getEpoch() >= current.epoch.getEpoch()) {
+            return current;
+        }
+        LogAnalysis analysis = runningAnalysis.orElseGet(() -> new LogAnalysis(log, current));
+        runningAnalysis = Optional.of(analysis);
+        long lastEpoch = analysis.getMetadata().epoch.getEpoch();
+        while (analysis.getEpoch() < lastEpoch) {
+            for (MetadataLogReader.LogEntry entry : MetadataLogReader.readPage(analysis.getEpoch() + 1, lastEpoch)) {
+                analysis.applyEntry(entry);
+            }
+            gapThread.pause(analysis.getEpoch() < lastEpoch ? LOG_PAGE_DELAY : Duration.ZERO);
+        }
+        LogSummary summary = analysis.finishAnalysis();
+        Map<TableId, TableGap> gaps = analysis.findGaps(MetadataLogReader::readCommitMillis);
+        if (!gaps.isEmpty()
+                || summary.getEventsCount() > log.getEventsCount()
+                || summary.getEpoch() - ledger.getLog().getEpoch() > MAX_UNSAVED_ENTRY_COUNT) {
+            ledger.recordLog(summary, gaps);
+        }
+        needsRepairHistory |= gaps.values().stream().anyMatch(gap -> gap.cause() == DataGap.Cause.INHERITED);
+        log = summary;
+        runningAnalysis = Optional.empty();
+        return analysis.getMetadata();
+    }
+
+    private boolean isDiskChecked() {
+        return inventoryChecked && witness.isConfirmed();
+    }
+
+    private void publishReport(boolean isReadingRepairs) {
+        // Read before the gaps, which then include those that the checks have found.
+        boolean isDiskChecked = isDiskChecked();
+        report = DataGapReport.newBuilder()
+                .setEpoch(isDiskChecked ? log.getEpoch() : 0)
+                .setChecking(isReadingRepairs || !isDiskChecked)
+                .addAllGaps(GapDescriptions.describeGaps(ledger.getGaps(), ClusterMetadata.current()))
+                .build();
+    }
+
+    @Override
+    public void close() {
+        gapThread.close();
+        diskThread.close();
+        inventory.close();
+        witness.close();
+    }
+}

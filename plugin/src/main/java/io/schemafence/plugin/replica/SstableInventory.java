@@ -1,0 +1,222 @@
+package io.schemafence.plugin.replica;
+
+import com.google.common.collect.Streams;
+import com.google.common.hash.Hashing;
+import io.schemafence.plugin.node.PluginThreads;
+import io.schemafence.protocol.plugin.InventoryChange;
+import io.schemafence.protocol.plugin.SstableSummary;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import org.apache.cassandra.db.ColumnFamilyStore;
+import org.apache.cassandra.db.lifecycle.SSTableSet;
+import org.apache.cassandra.db.lifecycle.Tracker;
+import org.apache.cassandra.io.sstable.format.SSTableReader;
+import org.apache.cassandra.io.util.FileUtils;
+import org.apache.cassandra.notifications.INotification;
+import org.apache.cassandra.notifications.INotificationConsumer;
+import org.apache.cassandra.notifications.MemtableRenewedNotification;
+import org.apache.cassandra.notifications.SSTableAddedNotification;
+import org.apache.cassandra.notifications.SSTableListChangedNotification;
+import org.apache.cassandra.notifications.SSTableRepairStatusChanged;
+import org.apache.cassandra.tcm.ClusterMetadata;
+
+/**
+ * Appends each change of the node's SSTables to a file, from which the next plugin instance learns what must exist.
+ * The thread that flushes or compacts writes the record, without a sync, so even the flush at shutdown is recorded.
+ * Only one thread may call {@link #refreshInventory}.
+ */
+final class SstableInventory implements INotificationConsumer, AutoCloseable {
+    private static final long MIN_REWRITE_BYTES = 1 << 20;
+    /** Longer than Cassandra takes to make a write replayable after SIGKILL. */
+    private static final Duration UNFLUSHED_DELAY = Duration.ofSeconds(1);
+
+    private final Map<Tracker, WatchedTable> tables = new ConcurrentHashMap<>();
+    /** The file and, while that is being rewritten, its replacement. */
+    private final List<FileOutputStream> outputs = new ArrayList<>();
+
+    private final Path file;
+    private long bytesUntilRewrite;
+
+    private static final class WatchedTable {
+        final ColumnFamilyStore store;
+        boolean unflushed;
+        OptionalLong dirtySinceNanos = OptionalLong.empty();
+
+        WatchedTable(ColumnFamilyStore store) {
+            this.store = store;
+        }
+    }
+
+    SstableInventory(Path file) {
+        this.file = file;
+    }
+
+    /** Subscribes to new tables, records which tables have unflushed writes, and rewrites a file that has grown. */
+    void refreshInventory(ClusterMetadata metadata) throws IOException {
+        tables.values().removeIf(table -> !table.store.isValid());
+        LocalReplica.streamKeyspaces(metadata)
+                .map(keyspace -> metadata.schema.getKeyspace(keyspace.name))
+                .filter(Objects::nonNull)
+                .flatMap(keyspace -> keyspace.getColumnFamilyStores().stream())
+                .filter(store -> !tables.containsKey(store.getTracker()))
+                .forEach(this::watchTable);
+        tables.values().forEach(this::checkMemtable);
+        if (needsRewrite()) {
+            rewriteFile();
+        }
+    }
+
+    /** A failure here would fail Cassandra's flush or compaction, so it only causes a rewrite. */
+    @Override
+    public synchronized void handleNotification(INotification notification, Object tracker) {
+        WatchedTable table = tables.get(tracker);
+        if (table == null) {
+            return;
+        }
+        try {
+            if (notification instanceof SSTableAddedNotification added) {
+                added.memtable().ifPresent(memtable -> markFlushed(table));
+                appendChange(table, added.added, List.of());
+            } else if (notification instanceof SSTableListChangedNotification changed) {
+                appendChange(table, changed.added, changed.removed);
+            } else if (notification instanceof SSTableRepairStatusChanged repaired) {
+                appendChange(table, repaired.sstables, List.of());
+            } else if (notification instanceof MemtableRenewedNotification) {
+                markFlushed(table);
+                appendChange(table, List.of(), List.of());
+            }
+        } catch (RuntimeException | LinkageError | AssertionError e) {
+            bytesUntilRewrite = 0;
+            PluginThreads.logFailure("Cannot record the SSTables of table " + table.store.name, e);
+        }
+    }
+
+    static SstableSummary summarizeSstable(SSTableReader sstable) {
+        SstableSummary.Builder summary = SstableSummary.newBuilder()
+                .setFingerprint(computeFingerprint(sstable))
+                .setSize(sstable.onDiskLength())
+                .setFirstToken(sstable.getFirst().getToken().getLongValue())
+                .setLastToken(sstable.getLast().getToken().getLongValue())
+                .setMaxLocalDeletionSeconds(sstable.getMaxLocalDeletionTime())
+                .setRepaired(sstable.isRepaired() || sstable.isPendingRepair());
+        // The upper bound itself is also the lower bound of the next flush.
+        sstable.getSSTableMetadata()
+                .commitLogIntervals
+                .upperBound()
+                .ifPresent(bound -> summary.setCommitLogSegment(bound.segmentId)
+                        .setCommitLogOffset(Math.max(0, bound.position - 1)));
+        return summary.build();
+    }
+
+    /** Cassandra uses the ID of a deleted SSTable again after a restart. */
+    private static long computeFingerprint(SSTableReader sstable) {
+        return Hashing.murmur3_128()
+                .newHasher()
+                .putUnencodedChars(sstable.descriptor.id.toString())
+                .putLong(sstable.onDiskLength())
+                .putLong(sstable.getMinTimestamp())
+                .putLong(sstable.getMaxTimestamp())
+                .hash()
+                .asLong();
+    }
+
+    private void watchTable(ColumnFamilyStore store) {
+        WatchedTable table = new WatchedTable(store);
+        tables.put(store.getTracker(), table);
+        store.getTracker().subscribe(this);
+        appendTable(table);
+    }
+
+    private static void markFlushed(WatchedTable table) {
+        table.unflushed = false;
+        table.dirtySinceNanos = OptionalLong.empty();
+    }
+
+    /** Accord replays its own journal, and without a flush. */
+    private synchronized void checkMemtable(WatchedTable table) {
+        if (table.unflushed || table.store.metadata().requiresAccordSupport()) {
+            return;
+        }
+        if (table.store.getCurrentMemtable().isClean()) {
+            table.dirtySinceNanos = OptionalLong.empty();
+        } else if (table.dirtySinceNanos.isEmpty()) {
+            table.dirtySinceNanos = OptionalLong.of(System.nanoTime());
+        } else if (System.nanoTime() - table.dirtySinceNanos.getAsLong() >= UNFLUSHED_DELAY.toNanos()) {
+            table.unflushed = true;
+            appendChange(table, List.of(), List.of());
+        }
+    }
+
+    private synchronized boolean needsRewrite() {
+        return bytesUntilRewrite <= 0;
+    }
+
+    /** Holds the monitor for one table at a time, so that a flush never waits for the whole file or for a sync. */
+    private void rewriteFile() throws IOException {
+        FileOutputStream replacement = LedgerFiles.openReplacement(file);
+        try {
+            synchronized (this) {
+                outputs.add(replacement);
+            }
+            tables.values().forEach(this::appendTable);
+            // If a write has failed, the stream is closed and this throws.
+            LedgerFiles.commitReplacement(file, replacement);
+        } catch (IOException | RuntimeException e) {
+            closeOutputs(replacement::equals);
+            throw e;
+        }
+        long fileBytes = Files.size(file);
+        synchronized (this) {
+            closeOutputs(output -> !output.equals(replacement));
+            bytesUntilRewrite = outputs.isEmpty() ? 0 : Math.max(MIN_REWRITE_BYTES, fileBytes);
+        }
+    }
+
+    private synchronized void appendTable(WatchedTable table) {
+        appendChange(table, table.store.getSSTables(SSTableSet.CANONICAL), List.of());
+    }
+
+    private void appendChange(WatchedTable table, Iterable<SSTableReader> added, Iterable<SSTableReader> removed) {
+        InventoryChange.Builder change = InventoryChange.newBuilder()
+                .setTableId(table.store.metadata.id.toString())
+                .setTimeMillis(System.currentTimeMillis())
+                .setUnflushed(table.unflushed);
+        // The notification of a compaction can overtake that of the flush which wrote its input.
+        Streams.stream(added)
+                .filter(sstable -> !sstable.isMarkedCompacted())
+                .forEach(sstable -> change.addAdded(summarizeSstable(sstable)));
+        removed.forEach(sstable -> change.addRemovedFingerprints(computeFingerprint(sstable)));
+        InventoryChange record = change.build();
+        bytesUntilRewrite -= record.getSerializedSize();
+        for (FileOutputStream output : List.copyOf(outputs)) {
+            try {
+                record.writeDelimitedTo(output);
+            } catch (IOException e) {
+                // The rewrite reports the failure if it lasts.
+                bytesUntilRewrite = 0;
+                closeOutputs(output::equals);
+            }
+        }
+    }
+
+    private synchronized void closeOutputs(Predicate<FileOutputStream> isSelected) {
+        outputs.stream().filter(isSelected).forEach(FileUtils::closeQuietly);
+        outputs.removeIf(isSelected);
+    }
+
+    @Override
+    public void close() {
+        tables.keySet().forEach(tracker -> tracker.unsubscribe(this));
+        closeOutputs(output -> true);
+    }
+}

@@ -1,0 +1,80 @@
+package io.schemafence.plugin.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemafence.protocol.format.DataGap;
+import io.schemafence.protocol.format.TokenRanges;
+import io.schemafence.protocol.plugin.InventoryChange;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.apache.cassandra.schema.TableId;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GapLedgerTest {
+    private static final TableId TABLE = TableId.fromLong(7);
+    private static final TableGap LOSS = TableGap.forLoss(DataGap.Cause.FILES_LOST, TokenRanges.WHOLE_RING, true);
+
+    @Property(seed = "1", tries = 200)
+    void storedGapIsReadBackUnchanged(
+            @ForAll long start,
+            @ForAll long end,
+            @ForAll long eventMillis,
+            @ForAll boolean rebuildSuffices,
+            @ForAll boolean dataLost) {
+        TableGap gap = new TableGap(
+                DataGap.Cause.INHERITED,
+                TokenRanges.toRangeSet(List.of(TokenRanges.createRange(start, end))),
+                TokenRanges.toRangeSet(List.of(TokenRanges.createRange(start, eventMillis))),
+                rebuildSuffices,
+                eventMillis,
+                dataLost);
+
+        assertThat(TableGap.fromStored(gap.toStored().build())).isEqualTo(gap);
+    }
+
+    @Test
+    void incrementalRepairLeavesRepairedDataMissingAcrossRestarts(@TempDir Path directory) throws IOException {
+        GapLedger.open(directory).recordLosses(Map.of(TABLE, LOSS));
+        GapLedger ledger = GapLedger.open(directory);
+        ledger.replaceGap(TABLE, LOSS, LOSS.closeRanges(TokenRanges.WHOLE_RING, false));
+        ledger.saveChanges();
+
+        TableGap remaining = GapLedger.open(directory).findGap(TABLE).orElseThrow();
+
+        assertThat(remaining.ranges().isEmpty()).isTrue();
+        assertThat(remaining.repairedDataRanges()).isEqualTo(TokenRanges.WHOLE_RING);
+    }
+
+    @Test
+    void repairDoesNotCloseAGapThatWasOpenedAfterItWasChecked(@TempDir Path directory) throws IOException {
+        GapLedger ledger = GapLedger.open(directory);
+        ledger.recordLosses(Map.of(TABLE, LOSS));
+        TableGap rollback = TableGap.forLoss(DataGap.Cause.DISK_ROLLED_BACK, TokenRanges.WHOLE_RING, true);
+        ledger.recordLosses(Map.of(TABLE, rollback));
+
+        ledger.replaceGap(TABLE, LOSS, LOSS.closeRanges(TokenRanges.WHOLE_RING, true));
+
+        assertThat(ledger.findGap(TABLE)).contains(rollback);
+    }
+
+    @Test
+    void inventoryThatIsCutShortKeepsItsWholeRecords(@TempDir Path directory) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        InventoryChange.newBuilder().setTableId(TABLE.toString()).build().writeDelimitedTo(bytes);
+        InventoryChange.newBuilder()
+                .setTableId(TableId.fromLong(8).toString())
+                .build()
+                .writeDelimitedTo(bytes);
+        Path file = Files.write(directory.resolve("inventory"), Arrays.copyOf(bytes.toByteArray(), bytes.size() - 1));
+
+        assertThat(InventoryCheck.readInventories(file)).containsOnlyKeys(TABLE);
+    }
+}
