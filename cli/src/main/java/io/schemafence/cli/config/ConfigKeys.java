@@ -28,6 +28,7 @@ final class ConfigKeys {
     static final ConfigKey<String> S3_STORAGE_CLASS = defineString("repository.s3.storage_class");
     static final ConfigKey<String> S3_ENCRYPTION = defineString("repository.s3.server_side_encryption");
     static final ConfigKey<String> S3_KMS_KEY_ID = defineString("repository.s3.kms_key_id");
+    static final ConfigKey<Path> S3_CA_FILE = definePath("repository.s3.ca_file");
 
     static final ConfigKey<Path> TLS_DIRECTORY = definePath("tls.directory");
 

@@ -114,6 +114,7 @@ public final class Configuration {
                 credentials,
                 values.find(ConfigKeys.S3_STORAGE_CLASS).orElse(null),
                 values.find(ConfigKeys.S3_ENCRYPTION).orElse(null),
-                values.find(ConfigKeys.S3_KMS_KEY_ID).orElse(null));
+                values.find(ConfigKeys.S3_KMS_KEY_ID).orElse(null),
+                values.find(ConfigKeys.S3_CA_FILE).orElse(null));
     }
 }

@@ -118,8 +118,7 @@ public final class TrainingRun {
         server.createContext("/", exchange -> sendResponse(exchange, 200, "<DeleteResult/>"));
         server.start();
         URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-        S3Settings settings =
-                new S3Settings(endpoint, "us-east-1", new S3Settings.Credentials("a", "training"), null, null, null);
+        S3Settings settings = S3Settings.forEndpoint(endpoint, "a", "training");
         try (ObjectStore store = new HedgingObjectStore(new S3ObjectStore(URI.create("s3://bucket"), settings))) {
             store.put("pack", new byte[2 << 20]);
             store.createIfAbsent("record", new byte[1]);

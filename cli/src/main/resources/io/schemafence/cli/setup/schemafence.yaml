@@ -18,6 +18,8 @@ repository:
     # AES256, aws:kms or aws:kms:dsse.
     #server_side_encryption: aws:kms
     #kms_key_id: alias/backups
+    # PEM certificates to trust for a server with a private CA.
+    #ca_file: s3-ca.pem
 
 tls:
   # Holds ca.pem, and agent.pem with agent-key.pem or manager.pem with manager-key.pem.

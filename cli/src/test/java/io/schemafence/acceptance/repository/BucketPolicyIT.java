@@ -3,6 +3,7 @@ package io.schemafence.acceptance.repository;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.protocol.id.BackupId;
@@ -15,6 +16,7 @@ import io.schemafence.repository.store.StoreException;
 import io.schemafence.testkit.cluster.ClusterSettings;
 import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Polling;
+import io.schemafence.testkit.s3.MinioServer;
 import io.schemafence.testkit.s3.S3Server;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -50,7 +52,7 @@ class BucketPolicyIT {
         cluster = FIXTURE.startCluster(settings -> configureCluster(settings, "manager"));
         createUser("agent", cluster.getNode(1).getHostId());
         cluster.getAgent(1).kill();
-        getCredentialSettings("agent").forEach(cluster.getAgent(1)::putConfig);
+        getS3Settings("agent").forEach(cluster.getAgent(1)::putConfig);
         cluster.getAgent(1).start();
         Orders.createTable(cluster);
         Orders.writeRows(cluster, 0, 100);
@@ -93,17 +95,28 @@ class BucketPolicyIT {
         }
     }
 
+    @Test
+    void everyObjectIsEncryptedWithTheKmsKey() {
+        assertThat(runClient(List.of("stat", "--recursive", "--json", "test/" + S3Server.BUCKET + "/" + PREFIX + "/"))
+                        .lines())
+                .anyMatch(line -> line.contains("/pack"))
+                .allMatch(line -> line.contains(MinioServer.KMS_KEY_ID));
+    }
+
     private static void assertDenied(Runnable request) {
         assertThatThrownBy(request::run).isInstanceOf(StoreException.class).hasMessageContaining("Access Denied");
     }
 
     private static void configureCluster(ClusterSettings.Builder settings, String role) {
-        getCredentialSettings(role)
-                .forEach(server.configureCluster(settings, PREFIX).nodeCount(1)::putConfig);
+        getS3Settings(role).forEach(server.configureCluster(settings, PREFIX).nodeCount(1)::putConfig);
     }
 
-    private static Map<String, String> getCredentialSettings(String role) {
+    private static Map<String, String> getS3Settings(String role) {
         return Map.of(
+                "repository.s3.server_side_encryption",
+                "aws:kms",
+                "repository.s3.kms_key_id",
+                MinioServer.KMS_KEY_ID,
                 "repository.s3.access_key_id",
                 role,
                 "repository.s3.secret_access_key_file",
@@ -131,12 +144,17 @@ class BucketPolicyIT {
     }
 
     private static void runAdminCommand(String... arguments) {
+        runClient(Lists.asList("admin", arguments));
+    }
+
+    private static String runClient(List<String> arguments) {
         List<String> command = new ArrayList<>(
-                List.of("mc", "--quiet", "--config-dir", directory.resolve("mc").toString(), "admin"));
-        command.addAll(List.of(arguments));
+                List.of("mc", "--quiet", "--config-dir", directory.resolve("mc").toString()));
+        command.addAll(arguments);
         String url = "http://" + S3Server.ACCESS_KEY + ":" + S3Server.SECRET_KEY + "@"
                 + server.getEndpoint().getAuthority();
-        CommandResult.runCommand(command, Map.of("MC_HOST_test", url), Polling.TIMEOUT)
-                .requireSuccess();
+        return CommandResult.runCommand(command, Map.of("MC_HOST_test", url), Polling.TIMEOUT)
+                .requireSuccess()
+                .stdout();
     }
 }

@@ -44,10 +44,7 @@ final class PutRequests {
     private static String computeCrc32c(List<ByteBuffer> buffers) {
         CRC32C checksum = new CRC32C();
         buffers.forEach(checksum::update);
-        return encodeChecksum(checksum);
-    }
 
-    static String encodeChecksum(CRC32C checksum) {
         return Base64.getEncoder()
                 .encodeToString(ByteBuffer.allocate(Integer.BYTES)
                         .putInt((int) checksum.getValue())

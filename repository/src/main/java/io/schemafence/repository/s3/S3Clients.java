@@ -9,32 +9,25 @@ import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
 import software.amazon.awssdk.regions.providers.AwsRegionProviderChain;
 import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
-import software.amazon.awssdk.utils.AttributeMap;
 
 /** Configures the AWS SDK. */
 final class S3Clients {
-    private S3Clients() {}
+    /** A larger body may not fit in the socket's buffer, so a refusal would break the write and its reason be lost. */
+    private static final long EXPECT_CONTINUE_BYTES = 128 * 1024;
 
-    /** The SDK closes an HTTP client only if it has built it. */
-    private static final class HttpClientBuilder implements SdkHttpClient.Builder<HttpClientBuilder> {
-        @Override
-        public SdkHttpClient buildWithDefaults(AttributeMap serviceDefaults) {
-            return new LargeBufferHttpClient();
-        }
-    }
+    private S3Clients() {}
 
     /** Creates a client that never retries: {@link S3Retries} does, and covers response bodies too. */
     static S3Client createClient(S3Settings settings) {
         S3ClientBuilder builder = S3Client.builder()
-                .httpClientBuilder(new HttpClientBuilder())
-                .putAuthScheme(new UnsignedPayloadAuthScheme())
+                .httpClientBuilder(S3Transport.configureClient(settings))
+                .serviceConfiguration(service -> service.expectContinueThresholdInBytes(EXPECT_CONTINUE_BYTES))
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                 .overrideConfiguration(configuration -> configuration.retryStrategy(AwsRetryStrategy.doNotRetry()));
@@ -49,10 +42,11 @@ final class S3Clients {
                     .getRegion());
         }
         S3Settings.Credentials key = settings.credentials();
-        if (key != null) {
-            builder.credentialsProvider(StaticCredentialsProvider.create(
-                    AwsBasicCredentials.create(key.accessKeyId(), key.secretAccessKey())));
-        }
+        builder.credentialsProvider(
+                key == null
+                        ? new CredentialChain()
+                        : StaticCredentialsProvider.create(
+                                AwsBasicCredentials.create(key.accessKeyId(), key.secretAccessKey())));
         try {
             return builder.build();
         } catch (SdkException e) {

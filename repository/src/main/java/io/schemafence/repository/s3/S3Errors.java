@@ -4,6 +4,8 @@ import com.google.common.base.Throwables;
 import io.schemafence.repository.store.StoreErrorKind;
 import io.schemafence.repository.store.StoreException;
 import java.io.IOException;
+import java.security.cert.CertPathBuilderException;
+import java.security.cert.CertPathValidatorException;
 import java.security.cert.CertificateException;
 import java.util.List;
 import java.util.Objects;
@@ -15,6 +17,31 @@ import software.amazon.awssdk.core.exception.ApiCallAttemptTimeoutException;
 /** Maps the failures of the AWS SDK and the error codes of S3 servers to a {@link StoreErrorKind}. */
 final class S3Errors {
     private S3Errors() {}
+
+    /** Returns the exception for the final {@code failure} of a request, with the remedy for an untrusted certificate. */
+    static StoreException createException(String message, Throwable failure) {
+        boolean isUntrusted = Throwables.getCausalChain(failure).stream()
+                .anyMatch(cause ->
+                        cause instanceof CertPathBuilderException || cause instanceof CertPathValidatorException);
+        String errorCode = failure instanceof AwsServiceException response ? getErrorCode(response) : "";
+        return new StoreException(
+                classifyFailure(failure),
+                isUntrusted
+                        ? message
+                                + ", because the server's certificate is not trusted. If a private CA issued it, set repository.s3.ca_file to that CA's PEM certificate"
+                        : message + (errorCode.isEmpty() ? "" : " (" + errorCode + ")"),
+                failure);
+    }
+
+    /** Returns whether the attempt that ended with {@code failure} certainly wrote nothing. */
+    static boolean isRejection(Throwable failure) {
+        if (failure instanceof AwsServiceException response) {
+            return response.statusCode() < 500 || !classifyResponse(response).isRetryable();
+        }
+        return Throwables.getCausalChain(failure).stream()
+                .anyMatch(cause -> cause instanceof CertificateException
+                        || (cause instanceof StoreException && !StoreException.isRetryable(cause)));
+    }
 
     static StoreErrorKind classifyFailure(Throwable failure) {
         List<Throwable> causes = Throwables.getCausalChain(failure);

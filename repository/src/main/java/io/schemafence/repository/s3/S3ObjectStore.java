@@ -1,6 +1,7 @@
 package io.schemafence.repository.s3;
 
 import com.google.common.base.Strings;
+import com.google.common.base.Ticker;
 import com.google.common.collect.Iterables;
 import dev.failsafe.function.CheckedSupplier;
 import io.schemafence.repository.store.ObjectContent;
@@ -12,7 +13,7 @@ import io.schemafence.repository.store.StoreErrorKind;
 import io.schemafence.repository.store.StoreException;
 import io.schemafence.repository.store.StoredObject;
 import io.schemafence.repository.store.UnknownOutcomeException;
-import java.io.IOException;
+import io.schemafence.repository.store.UploadLimiter;
 import java.io.InputStream;
 import java.net.URI;
 import java.util.Arrays;
@@ -27,6 +28,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -42,9 +44,8 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 /** A store under a prefix of an S3 bucket. It never starts a multipart upload. */
 public final class S3ObjectStore implements ObjectStore {
     private static final int MAX_KEYS_PER_DELETE = 1_000;
-    private static final Set<String> TRANSIENT_DELETE_ERRORS =
-            Set.of("InternalError", "SlowDown", "ServiceUnavailable");
 
+    private final UploadLimiter uploadLimiter = new UploadLimiter(Ticker.systemTicker());
     private final S3Client client;
     private final S3Settings settings;
     private final String bucket;
@@ -160,23 +161,40 @@ public final class S3ObjectStore implements ObjectStore {
         RequestBody body =
                 RequestBody.fromContentProvider(content::openStream, content.getLength(), "application/octet-stream");
         AtomicBoolean mayBeWritten = new AtomicBoolean();
-        return S3Retries.execute(
-                () -> {
-                    boolean wasUnknown = mayBeWritten.getAndSet(true);
-                    try {
-                        client.putObject(request, body);
-                        return true;
-                    } catch (S3Exception e) {
-                        if (e.statusCode() == 412) {
-                            return false;
-                        }
-                        mayBeWritten.set(wasUnknown || e.statusCode() >= 500);
-                        throw e;
-                    }
-                },
-                cause -> mayBeWritten.get()
-                        ? new UnknownOutcomeException(key, cause)
-                        : createException("write", key, cause));
+        try {
+            return execute("write", key, () -> {
+                boolean wasUnknown = mayBeWritten.getAndSet(true);
+                try {
+                    return sendPut(request, body, content.getLength());
+                } catch (RuntimeException e) {
+                    mayBeWritten.set(wasUnknown || !S3Errors.isRejection(e));
+                    throw e;
+                }
+            });
+        } catch (StoreException e) {
+            throw mayBeWritten.get() ? new UnknownOutcomeException(key, e) : e;
+        }
+    }
+
+    /** Makes one attempt within the concurrency limit, and returns false if its precondition failed. */
+    private boolean sendPut(PutObjectRequest request, RequestBody body, long length) throws InterruptedException {
+        UploadLimiter.Permit permit = uploadLimiter.acquirePermit(length);
+        UploadLimiter.Outcome outcome = UploadLimiter.Outcome.ABORTED;
+        try {
+            client.putObject(request, body);
+            outcome = UploadLimiter.Outcome.STORED;
+            return true;
+        } catch (SdkException e) {
+            if (e instanceof S3Exception response && response.statusCode() == 412) {
+                return false;
+            }
+            if (S3Retries.shouldRetry(e)) {
+                outcome = UploadLimiter.Outcome.OVERLOADED;
+            }
+            throw e;
+        } finally {
+            uploadLimiter.releasePermit(permit, outcome);
+        }
     }
 
     private Optional<ResponseInputStream<GetObjectResponse>> openResponse(
@@ -232,7 +250,7 @@ public final class S3ObjectStore implements ObjectStore {
     }
 
     /** A response with status 200 reports errors per key. The keys that failed stay in {@code remainingKeys}. */
-    private boolean deleteBatch(Set<String> remainingKeys) throws IOException {
+    private boolean deleteBatch(Set<String> remainingKeys) {
         List<ObjectIdentifier> objects = remainingKeys.stream()
                 .map(key -> ObjectIdentifier.builder().key(key).build())
                 .toList();
@@ -247,11 +265,21 @@ public final class S3ObjectStore implements ObjectStore {
             return true;
         }
         remainingKeys.retainAll(errors.stream().map(S3Error::key).collect(Collectors.toSet()));
-        String message = errors.size() + " of " + objects.size() + " deletions failed, the first with " + errors.get(0);
-        if (errors.stream().allMatch(error -> TRANSIENT_DELETE_ERRORS.contains(error.code()))) {
-            throw new IOException(message);
-        }
-        throw SdkException.builder().message(message).build();
+        S3Error decisiveError = errors.stream()
+                .filter(error -> S3Errors.classifyErrorCode(String.valueOf(error.code()))
+                        .filter(StoreErrorKind::isRetryable)
+                        .isEmpty())
+                .findFirst()
+                .orElse(errors.get(0));
+        throw S3Exception.builder()
+                .statusCode(200)
+                .awsErrorDetails(AwsErrorDetails.builder()
+                        .serviceName("S3")
+                        .errorCode(decisiveError.code())
+                        .errorMessage(errors.size() + " of " + objects.size() + " deletions failed, one with "
+                                + decisiveError)
+                        .build())
+                .build();
     }
 
     private <T> T execute(String verb, String key, CheckedSupplier<T> request) {
@@ -259,8 +287,7 @@ public final class S3ObjectStore implements ObjectStore {
     }
 
     private StoreException createException(String verb, String key, Throwable cause) {
-        return new StoreException(
-                S3Errors.classifyFailure(cause), "Cannot " + verb + " s3://" + bucket + "/" + rootPrefix + key, cause);
+        return S3Errors.createException("Cannot " + verb + " s3://" + bucket + "/" + rootPrefix + key, cause);
     }
 
     private String resolveKey(String key) {

@@ -1,38 +1,67 @@
 package io.schemafence.repository.s3;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Throwables;
 import dev.failsafe.Failsafe;
 import dev.failsafe.FailsafeException;
-import dev.failsafe.FailsafeExecutor;
 import dev.failsafe.RetryPolicy;
 import dev.failsafe.function.CheckedSupplier;
 import io.schemafence.repository.store.StoreException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import software.amazon.awssdk.core.exception.SdkException;
 
-/** Retries transient S3 failures with exponential backoff and jitter. */
+/** Retries the failures that {@link S3Errors} classifies as retryable, with exponential backoff and jitter. */
 final class S3Retries {
+    /** The delays between this many attempts add up to about 13 seconds. */
+    private static final int MAX_ATTEMPT_COUNT = 12;
 
-    /** The delays add up to about 13 seconds. No attempt starts after a minute, which bounds the wait for a silent server. */
-    private static final FailsafeExecutor<Object> EXECUTOR = Failsafe.with(RetryPolicy.builder()
-            .handleIf(failure -> !Thread.currentThread().isInterrupted()
-                    && !(failure instanceof StoreException)
-                    && S3Errors.classifyFailure(failure).isRetryable())
-            .withBackoff(Duration.ofMillis(10), Duration.ofSeconds(4))
-            .withJitter(0.5)
-            .withMaxAttempts(12)
-            .withMaxDuration(Duration.ofMinutes(1))
-            .build());
+    /** These start however long the earlier ones took: one attempt on a saturated store can outlast the timeout. */
+    private static final int MIN_ATTEMPT_COUNT = 3;
+
+    /** Bounds the wait for a silent server. */
+    private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(1);
 
     private S3Retries() {}
 
-    /** Runs a request, and converts its final failure with {@code exceptionFactory}. */
+    /**
+     * Runs a request, and converts its final failure with {@code exceptionFactory}. A {@link StoreException} from the
+     * request's content or credentials is thrown as it is, without a retry.
+     */
     static <T> T execute(CheckedSupplier<T> request, Function<Throwable, StoreException> exceptionFactory) {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        AtomicInteger attemptCount = new AtomicInteger();
+        RetryPolicy<T> policy = RetryPolicy.<T>builder()
+                .handleIf(S3Retries::shouldRetry)
+                .abortOn(failure -> attemptCount.get() >= MIN_ATTEMPT_COUNT
+                        && stopwatch.elapsed().compareTo(RETRY_TIMEOUT) > 0)
+                .withBackoff(Duration.ofMillis(10), Duration.ofSeconds(4))
+                .withJitter(0.5)
+                .withMaxAttempts(MAX_ATTEMPT_COUNT)
+                .build();
         try {
-            return EXECUTOR.get(request);
+            return Failsafe.with(policy).get(() -> {
+                attemptCount.incrementAndGet();
+                return request.get();
+            });
         } catch (SdkException | FailsafeException | UncheckedIOException e) {
-            throw exceptionFactory.apply(e);
+            throw findStoreException(e).orElseGet(() -> exceptionFactory.apply(e));
         }
+    }
+
+    static boolean shouldRetry(Throwable failure) {
+        return !Thread.currentThread().isInterrupted()
+                && findStoreException(failure).isEmpty()
+                && S3Errors.classifyFailure(failure).isRetryable();
+    }
+
+    private static Optional<StoreException> findStoreException(Throwable failure) {
+        return Throwables.getCausalChain(failure).stream()
+                .filter(StoreException.class::isInstance)
+                .map(StoreException.class::cast)
+                .findFirst();
     }
 }

@@ -6,8 +6,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.List;
-import java.util.Optional;
 
 /** Reads and writes files in bounded steps, because the JDK keeps a native buffer of the largest step for each thread. */
 final class FileTransfers {
@@ -15,18 +13,13 @@ final class FileTransfers {
 
     private FileTransfers() {}
 
+    /** Writes each read of the content's stream as it arrives, so that paced content stays paced. */
     static void writeContent(ObjectContent content, FileChannel channel) throws IOException {
-        Optional<List<ByteBuffer>> buffers = content.findBuffers();
-        if (buffers.isPresent()) {
-            for (ByteBuffer buffer : buffers.get()) {
-                writeBuffer(buffer, channel);
-            }
-            return;
-        }
+
         try (InputStream input = content.openStream()) {
             byte[] step = new byte[(int) Math.min(STEP_SIZE, content.getLength())];
             int count;
-            while ((count = input.readNBytes(step, 0, step.length)) > 0) {
+            while ((count = input.read(step, 0, step.length)) > 0) {
                 writeBuffer(ByteBuffer.wrap(step, 0, count), channel);
             }
         }

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 
 /**
@@ -13,7 +14,7 @@ import java.util.stream.Stream;
  * idempotent: both copies of a write carry the same content.
  */
 public final class HedgingObjectStore extends ForwardingObjectStore {
-    private static final int LARGE_TRANSFER_SIZE = 1 << 20;
+    private static final int LARGE_READ_BYTES = 1 << 20;
 
     private final ExecutorService executor = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
             .setDaemon(true)
@@ -22,7 +23,9 @@ public final class HedgingObjectStore extends ForwardingObjectStore {
     private final RequestHedger smallReads = new RequestHedger(executor, Duration.ofMillis(200), 8);
     private final RequestHedger smallWrites = new RequestHedger(executor, Duration.ofMillis(300), 4);
     private final RequestHedger listings = new RequestHedger(executor, Duration.ofSeconds(1), 2);
-    private final RequestHedger largeTransfers = new RequestHedger(executor, Duration.ofSeconds(2), 1);
+    private final RequestHedger largeReads = new RequestHedger(executor, Duration.ofSeconds(2), 1);
+    private final RequestHedger largeWrites = new RequestHedger(executor, Duration.ofSeconds(2), 1);
+    private volatile long lastLargeSendNanos;
 
     public HedgingObjectStore(ObjectStore delegate) {
         super(delegate);
@@ -31,11 +34,25 @@ public final class HedgingObjectStore extends ForwardingObjectStore {
     @Override
     public void put(String key, ObjectContent content) {
         try (RevocableContent shared = new RevocableContent(content)) {
-            (content.getLength() < LARGE_TRANSFER_SIZE ? smallWrites : largeTransfers).executeWrite(key, () -> {
-                super.put(key, shared);
-                return true;
-            });
+            if (content.getLength() < UploadLimiter.LARGE_WRITE_BYTES) {
+                smallWrites.executeWrite(key, Executors.callable(() -> super.put(key, shared)));
+            } else {
+                putLargeObject(key, shared);
+            }
         }
+    }
+
+    /** Hedges only after a time in which no large write has sent a byte. A second copy of a slow write only adds load. */
+    private void putLargeObject(String key, ObjectContent content) {
+        AtomicBoolean started = new AtomicBoolean();
+        ObjectContent observed = new ObservedContent(content, byteCount -> {
+            lastLargeSendNanos = System.nanoTime();
+            started.set(true);
+        });
+        largeWrites.executeWrite(
+                key,
+                Executors.callable(() -> super.put(key, observed)),
+                () -> started.get() ? lastLargeSendNanos : System.nanoTime());
     }
 
     @Override
@@ -51,7 +68,7 @@ public final class HedgingObjectStore extends ForwardingObjectStore {
 
     @Override
     public byte[] readAtMost(String key, long offset, int length) {
-        return (length < LARGE_TRANSFER_SIZE ? smallReads : largeTransfers)
+        return (length < LARGE_READ_BYTES ? smallReads : largeReads)
                 .executeRead(key, () -> super.readAtMost(key, offset, length));
     }
 

@@ -14,8 +14,8 @@ public interface ObjectContent {
     InputStream openStream();
 
     /**
-     * Returns independent views of the content if it is in memory. A store then avoids copies, and may send a hedged
-     * request.
+     * Returns independent views of the content if it is in memory, so that a store can compute a checksum in
+     * advance. The bytes that it writes must come from {@link #openStream}, which may be paced.
      */
     default Optional<List<ByteBuffer>> findBuffers() {
         return Optional.empty();

@@ -14,6 +14,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,8 +37,9 @@ final class RequestHedger {
     }
 
     <T> T executeRead(String key, Callable<T> request) {
+        long startNanos = System.nanoTime();
         try {
-            return execute(key, request);
+            return execute(key, request, () -> startNanos);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new StoreException(StoreErrorKind.TRANSIENT, "Interrupted while reading " + key);
@@ -45,24 +47,30 @@ final class RequestHedger {
     }
 
     <T> T executeWrite(String key, Callable<T> request) {
+        long startNanos = System.nanoTime();
+        return executeWrite(key, request, () -> startNanos);
+    }
+
+    /** Measures the delay from {@code lastProgressNanos}, a value of {@link System#nanoTime}. */
+    <T> T executeWrite(String key, Callable<T> request, LongSupplier lastProgressNanos) {
         try {
-            return execute(key, request);
+            return execute(key, request, lastProgressNanos);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new UnknownOutcomeException(key, new InterruptedException("the thread was interrupted"));
         }
     }
 
-    private <T> T execute(String key, Callable<T> request) throws InterruptedException {
+    private <T> T execute(String key, Callable<T> request, LongSupplier lastProgressNanos) throws InterruptedException {
         long startNanos = System.nanoTime();
         CompletionService<T> completions = new ExecutorCompletionService<>(executor);
         List<Future<T>> attempts = new ArrayList<>(List.of(completions.submit(request)));
         try {
             Future<T> first;
-            while ((first = completions.poll(getDelayNanos(), TimeUnit.NANOSECONDS)) == null) {
+            while ((first = completions.poll(minDelayNanos / 4, TimeUnit.NANOSECONDS)) == null) {
                 // The average may have risen during the wait, in which case this request is no outlier.
                 if (attempts.size() == 1
-                        && System.nanoTime() - startNanos >= getDelayNanos()
+                        && System.nanoTime() - lastProgressNanos.getAsLong() >= getDelayNanos()
                         && hedgePermits.tryAcquire()) {
                     LOGGER.info(
                             "Hedging the request for {} after {} ms",

@@ -1,6 +1,7 @@
 package io.schemafence.repository.store;
 
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param storageClass the class of data objects of 128 KiB or more; it must allow immediate reads
  * @param serverSideEncryption {@code AES256}, {@code aws:kms} or {@code aws:kms:dsse}
  * @param kmsKeyId the key for the two KMS modes
+ * @param caFile PEM certificates to trust for the server, in place of the JVM's
  */
 public record S3Settings(
         @Nullable URI endpoint,
@@ -20,8 +22,9 @@ public record S3Settings(
         @Nullable Credentials credentials,
         @Nullable String storageClass,
         @Nullable String serverSideEncryption,
-        @Nullable String kmsKeyId) {
-    public static final S3Settings DEFAULT = new S3Settings(null, null, null, null, null, null);
+        @Nullable String kmsKeyId,
+        @Nullable Path caFile) {
+    public static final S3Settings DEFAULT = new S3Settings(null, null, null, null, null, null, null);
 
     private static final List<String> STORAGE_CLASSES =
             List.of("STANDARD", "STANDARD_IA", "ONEZONE_IA", "INTELLIGENT_TIERING", "GLACIER_IR", "REDUCED_REDUNDANCY");
@@ -48,7 +51,8 @@ public record S3Settings(
 
     /** Returns settings for an S3-compatible server with a static key, independent of the environment. */
     public static S3Settings forEndpoint(URI endpoint, String accessKeyId, String secretAccessKey) {
-        return new S3Settings(endpoint, "us-east-1", new Credentials(accessKeyId, secretAccessKey), null, null, null);
+        return new S3Settings(
+                endpoint, "us-east-1", new Credentials(accessKeyId, secretAccessKey), null, null, null, null);
     }
 
     /** A static access key, whose string form omits the secret. */

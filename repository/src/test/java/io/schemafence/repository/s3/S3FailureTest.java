@@ -9,17 +9,31 @@ import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpHandler;
 import io.schemafence.repository.store.HedgingObjectStore;
 import io.schemafence.repository.store.MeteredObjectStore;
+import io.schemafence.repository.store.ObjectContent;
 import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.ObservedContent;
 import io.schemafence.repository.store.S3Settings;
+import io.schemafence.repository.store.StoreErrorKind;
 import io.schemafence.repository.store.StoreException;
 import io.schemafence.repository.store.UnknownOutcomeException;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class S3FailureTest {
     private static final byte[] TOKEN = "own-token".getBytes(StandardCharsets.UTF_8);
@@ -41,7 +55,8 @@ class S3FailureTest {
                         new S3Settings.Credentials("key", "secret"),
                         "STANDARD_IA",
                         "aws:kms",
-                        "kms-key"));
+                        "kms-key",
+                        null));
     }
 
     @AfterEach
@@ -105,6 +120,71 @@ class S3FailureTest {
                 .hasMessageContainingAll("prefix/second", "AccessDenied");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"SlowDown", "InternalError"})
+    void deleteErrorIsRetriedWhenItIsTheResponsesRootElement(String code) {
+        server.addResponses(createError(200, code), createDeleteError(code), createResponse(200, "<DeleteResult/>"));
+
+        store.delete(List.of("first", "second"));
+
+        assertThat(server.getRequests()).hasSize(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "403, AccessDenied, DENIED",
+        "507, XMinioStorageFull, FULL",
+        "403, QuotaExceeded, FULL",
+        "404, NoSuchBucket, MISCONFIGURED",
+        "501, NotImplemented, MISCONFIGURED",
+        "400, InvalidArgument, INVALID"
+    })
+    void permanentFailureHasItsKindAndIsNotRetried(int statusCode, String code, StoreErrorKind expectedKind) {
+        server.addResponses(createError(statusCode, code));
+
+        assertThatThrownBy(() -> store.put("object", TOKEN))
+                .hasMessageContaining(code)
+                .isInstanceOfSatisfying(
+                        StoreException.class, e -> assertThat(e.getKind()).isEqualTo(expectedKind));
+        assertThat(server.getRequests()).hasSize(1);
+    }
+
+    @Test
+    void refusalBeforeTheBodyOfALargeWriteIsReported() throws Exception {
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"));
+                ObjectStore refused = new S3ObjectStore(
+                        URI.create("s3://bucket/prefix"),
+                        S3Settings.forEndpoint(
+                                URI.create("http://127.0.0.1:" + listener.getLocalPort()), "key", "secret"))) {
+            CompletableFuture<Void> refusal = CompletableFuture.runAsync(() -> refuseAfterHeaders(listener));
+
+            assertThatThrownBy(() -> refused.put("pack", new byte[16 << 20]))
+                    .isExactlyInstanceOf(StoreException.class)
+                    .hasMessageContaining("AccessDenied");
+            refusal.get();
+        }
+    }
+
+    @Test
+    void contentIsReadOnceAndItsFailureIsNotRetried() {
+        server.addResponses(createResponse(200, ""));
+        ObjectContent content = ObjectContent.of(new byte[2 << 20]);
+        AtomicLong readBytes = new AtomicLong();
+        store.put("first", new ObservedContent(content, readBytes::addAndGet));
+        assertThat(readBytes).hasValue(content.getLength());
+
+        AtomicLong failureCount = new AtomicLong();
+        StoreException failure = new StoreException(StoreErrorKind.LOCAL_IO, "Cannot read Data.db", new IOException());
+        assertThatThrownBy(() -> store.put("second", new ObservedContent(content, byteCount -> {
+                    if (byteCount > 0) {
+                        failureCount.incrementAndGet();
+                        throw failure;
+                    }
+                })))
+                .isSameAs(failure);
+        assertThat(failureCount).hasValue(1);
+    }
+
     @Test
     void truncatedListingWithoutATokenIsAnError() {
         server.addResponses(
@@ -158,6 +238,24 @@ class S3FailureTest {
                 .extracting(header -> header.getFirst("x-amz-server-side-encryption-aws-kms-key-id"))
                 .containsOnly("kms-key");
         assertThat(headers).allMatch(header -> header.containsKey("x-amz-checksum-crc32c"));
+    }
+
+    /** Answers one request, and closes {@code listener} so that a retry fails. */
+    private static void refuseAfterHeaders(ServerSocket listener) {
+        try (listener;
+                Socket socket = listener.accept()) {
+            BufferedReader reader =
+                    new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.UTF_8));
+            assertThat(reader.lines().takeWhile(line -> !line.isEmpty()).toList())
+                    .contains("PUT /bucket/prefix/pack HTTP/1.1");
+            String body = "<Error><Code>AccessDenied</Code><Message>Access Denied</Message></Error>";
+            socket.getOutputStream()
+                    .write(("HTTP/1.1 403 Forbidden\r\nConnection: close\r\nContent-Length: " + body.length()
+                                    + "\r\n\r\n" + body)
+                            .getBytes(StandardCharsets.UTF_8));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static HttpHandler createDeleteError(String code) {

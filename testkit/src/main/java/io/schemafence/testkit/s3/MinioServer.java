@@ -4,11 +4,15 @@ import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Polling;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 
 /** MinIO from the PATH. It syncs its files, so benchmarks use it. The fixed credentials are its root user's. */
 public final class MinioServer extends S3Server {
+    /** The name of the server's only key for SSE-KMS. */
+    public static final String KMS_KEY_ID = "backups-key";
+
     public MinioServer(Path directory, String address) {
         super("MinIO", directory, address);
     }
@@ -41,6 +45,8 @@ public final class MinioServer extends S3Server {
                 ACCESS_KEY,
                 "MINIO_ROOT_PASSWORD",
                 SECRET_KEY,
+                "MINIO_KMS_SECRET_KEY",
+                KMS_KEY_ID + ":" + Base64.getEncoder().encodeToString(new byte[32]),
                 "MINIO_UPDATE",
                 "off",
                 "MINIO_BROWSER",
