@@ -61,7 +61,8 @@ final class Attempt {
                         .map(BackupId::parse)
                         .toList(),
                 Set.copyOf(request.getDamagedKeysList()),
-                Duration.ofMillis(request.getRetentionMillis()));
+                Duration.ofMillis(request.getRetentionMillis()),
+                request.getAllowPackCopies());
     }
 
     void start() {
@@ -113,6 +114,7 @@ final class Attempt {
         double rate = context.governor().getThrottle().getRate();
         return progress.setTotalBytes(counters.totalBytes().get())
                 .setUploadedBytes(counters.uploadedBytes().get())
+                .setSentBytes(counters.sentBytes().get())
                 .setPendingBytes(Math.max(0, counters.pendingBytes().get()))
                 .setBytesPerSecond(Double.isInfinite(rate) ? 0 : (long) rate)
                 .build();
@@ -167,6 +169,14 @@ final class Attempt {
                 LOG.debug("Backup {}: the snapshot {} is left to its lease", scope.backupId(), id, e);
             }
         });
+    }
+
+    /** Starts to write the pack copies that the upload planned, if it has succeeded. */
+    void startRepacking() {
+        if (uploaded.isDone() && !uploaded.isCompletedExceptionally()) {
+            var unused = context.uploader()
+                    .startRepacking(uploaded.join(), context.governor().getThrottle());
+        }
     }
 
     private void runToEnd() {

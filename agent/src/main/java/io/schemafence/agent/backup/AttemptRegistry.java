@@ -95,6 +95,9 @@ final class AttemptRegistry {
         if (current != null) {
             current.attempt()
                     .end(Status.ABORTED.withDescription("the backup has ended").asRuntimeException());
+            if (listAttempts().stream().noneMatch(Attempt::isRunning)) {
+                current.attempt().startRepacking();
+            }
         }
     }
 

@@ -4,8 +4,10 @@ import io.schemafence.agent.source.FilePosition;
 import io.schemafence.agent.source.Fingerprint;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.Extent;
+import io.schemafence.protocol.format.PackCopy;
 import io.schemafence.repository.manifest.NumberedKey;
 import io.schemafence.repository.manifest.ObjectListing;
+import io.schemafence.repository.manifest.ReferencedObjects;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -19,13 +21,19 @@ import java.util.Set;
 public final class ReuseIndex {
     private final ObjectListing listing;
     private final ResumableExtents resumableExtents;
+    private final ReferencedObjects copiedPacks = new ReferencedObjects();
     private final Map<Fingerprint, StoredEntry> entriesByFingerprint = new HashMap<>();
     private final Map<Long, StoredEntry> entriesByName = new HashMap<>();
     private final Map<NumberedKey, EntrySummary.PackUsage> packUsages = new HashMap<>();
     private final Set<NumberedKey> vanishedPacks = new HashSet<>();
 
     /** Of two equal entries in {@code baseEntries}, the first is used. */
-    ReuseIndex(List<StoredEntry> baseEntries, ObjectListing listing, ResumableExtents resumableExtents) {
+    ReuseIndex(
+            List<StoredEntry> baseEntries,
+            ObjectListing listing,
+            ResumableExtents resumableExtents,
+            List<PackCopy> storedCopies) {
+        storedCopies.forEach(copy -> copiedPacks.addSeries(copy.getSourcesList()));
         this.listing = listing;
         this.resumableExtents = resumableExtents;
         for (StoredEntry entry : baseEntries) {
@@ -49,6 +57,11 @@ public final class ReuseIndex {
         return Collections.unmodifiableSet(vanishedPacks);
     }
 
+    /** Returns the sparse packs whose live extents {@link #findResumableExtent} finds in a copy. */
+    public ReferencedObjects getCopiedPacks() {
+        return copiedPacks;
+    }
+
     /** Returns what all base entries together use of each pack that entries can share. */
     public Collection<EntrySummary.PackUsage> listPackUsages() {
         return Collections.unmodifiableCollection(packUsages.values());
@@ -64,7 +77,7 @@ public final class ReuseIndex {
         return Optional.ofNullable(entriesByName.get(Fingerprint.hashName(description)));
     }
 
-    /** Returns an extent that an interrupted upload stored, and whose pack exists. */
+    /** Returns an extent that an interrupted upload or repacking stored, and whose pack exists. */
     public Optional<Extent> findResumableExtent(FilePosition position) {
         return resumableExtents.findExtent(position);
     }

@@ -1,6 +1,7 @@
 package io.schemafence.agent.reuse;
 
 import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.protocol.format.PackCopy;
 import io.schemafence.protocol.format.SegmentReference;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.manifest.NumberedKey;
@@ -18,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,12 +57,20 @@ public final class ReuseIndexLoader {
         ObjectListing listing =
                 ObjectListing.read(store, scope.hostId(), bases, resumablePrefixes, scope.damagedKeys(), executor);
 
-        packIndexCache.retainKeys(key -> resumablePrefixes.stream().anyMatch(key::startsWith));
-        List<NumberedKey> packs = resumablePrefixes.stream()
-                .flatMap(prefix -> listing.streamKeys(prefix + PackIndexes.PACK_KIND))
+        List<PackCopy> storedCopies = bases.stream()
+                .flatMap(manifest -> manifest.getPackCopiesList().stream())
+                .filter(copy -> listing.getSize(NumberedKey.parse(copy.getKey())) > 0)
+                .toList();
+        List<String> copyKeys = storedCopies.stream().map(PackCopy::getKey).toList();
+        packIndexCache.retainKeys(
+                key -> resumablePrefixes.stream().anyMatch(key::startsWith) || copyKeys.contains(key));
+        List<NumberedKey> packs = Stream.concat(
+                        copyKeys.stream().map(NumberedKey::parse),
+                        resumablePrefixes.stream()
+                                .flatMap(prefix -> listing.streamKeys(prefix + PackIndexes.PACK_KIND)))
                 .toList();
         ResumableExtents resumableExtents = new ResumableExtents(store, packIndexCache, listing, packs, executor);
-        return new ReuseIndex(baseEntries.join(), listing, resumableExtents);
+        return new ReuseIndex(baseEntries.join(), listing, resumableExtents, storedCopies);
     }
 
     /** Keeps the index of a new pack, so that resuming from it takes no request. */

@@ -3,7 +3,6 @@ package io.schemafence.agent.reuse;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
-import io.schemafence.repository.manifest.NumberedKey;
 import io.schemafence.repository.store.ObjectKeys;
 import java.time.Duration;
 import java.util.List;
@@ -18,6 +17,7 @@ import java.util.stream.Stream;
  * @param resumableBackups the backups whose partial uploads are pinned
  * @param damagedKeys objects that must not be referenced although they may exist
  * @param retention about how long a backup is retained
+ * @param allowsPackCopies whether the manifest may reserve keys for repacking
  */
 public record ReuseScope(
         HostId hostId,
@@ -25,19 +25,11 @@ public record ReuseScope(
         List<BlobReference> baseManifests,
         List<BackupId> resumableBackups,
         Set<String> damagedKeys,
-        Duration retention) {
+        Duration retention,
+        boolean allowsPackCopies) {
     /** Returns the prefix of the backup's own objects. */
     public String getOwnPrefix() {
         return ObjectKeys.getNodePrefix(hostId, backupId);
-    }
-
-    /** Returns the time from the backup that wrote the node's {@code object} until this one. */
-    public Duration computeAge(NumberedKey object) {
-        String writerId = object.prefix()
-                .substring(
-                        ObjectKeys.getNodePrefix(hostId).length(),
-                        object.prefix().lastIndexOf('/'));
-        return Duration.between(BackupId.parse(writerId).parseTime(), backupId.parseTime());
     }
 
     /** Returns the prefixes under which every pack may be referenced. */

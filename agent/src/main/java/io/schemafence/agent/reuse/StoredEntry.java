@@ -1,5 +1,7 @@
 package io.schemafence.agent.reuse;
 
+import com.google.common.collect.Iterables;
+import io.schemafence.repository.manifest.ReferencedObjects;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -9,6 +11,10 @@ import java.util.Map;
 public record StoredEntry(Segment segment, int index) {
     public EntrySummary getSummary() {
         return segment.getEntries().get(index);
+    }
+
+    public boolean referencesAny(ReferencedObjects packs) {
+        return Iterables.any(getSummary().packs(), usage -> packs.contains(usage.getPack()));
     }
 
     /** Returns the indexes of {@code entries} in each of their segments. */

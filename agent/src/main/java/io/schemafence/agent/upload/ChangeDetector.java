@@ -5,7 +5,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.schemafence.agent.reuse.EntrySummary;
 import io.schemafence.agent.reuse.ReuseIndex;
-import io.schemafence.agent.reuse.ReuseScope;
 import io.schemafence.agent.reuse.Segment;
 import io.schemafence.agent.reuse.StoredEntry;
 import io.schemafence.agent.source.Fingerprint;
@@ -49,14 +48,13 @@ final class ChangeDetector {
         this.knownHandles = knownHandles;
     }
 
-    ChangeSet detectChanges(ReuseScope scope) throws IOException {
+    ChangeSet detectChanges() throws IOException {
         for (List<Long> batch : Lists.partition(matchKnownHandles(), DESCRIBE_BATCH_SIZE)) {
             snapshot.describeEntries(batch).forEach(this::matchEntry);
         }
         long newBytes = changedBytes;
         markChanged(reuseIndex.getVanishedPacks());
-        Set<NumberedKey> sparsePacks = RepackPolicy.selectPacks(measurePacks(), scope::computeAge, scope.retention());
-        markChanged(sparsePacks);
+        Map<NumberedKey, Integer> liveBytesByPack = measurePacks();
 
         for (Long handle : revalidatedHandles) {
             StoredEntry stored = storedEntries.remove(handle);
@@ -72,7 +70,7 @@ final class ChangeDetector {
                 changedBytes,
                 newBytes,
                 describedEntries,
-                sparsePacks);
+                liveBytesByPack);
     }
 
     /** Returns the handles that need a description. */
@@ -150,7 +148,7 @@ final class ChangeDetector {
         return deadEntries;
     }
 
-    private List<RepackPolicy.Occupancy<NumberedKey>> measurePacks() {
+    private Map<NumberedKey, Integer> measurePacks() {
         Map<NumberedKey, Integer> liveBytes = new HashMap<>();
         reuseIndex.listPackUsages().forEach(usage -> liveBytes.put(usage.getPack(), usage.byteCount()));
         listDeadEntries()
@@ -158,10 +156,6 @@ final class ChangeDetector {
                         .forEach(usage -> liveBytes.computeIfPresent(
                                 usage.getPack(),
                                 (pack, bytes) -> usage.fillsPack() ? bytes : bytes - usage.byteCount())));
-        return liveBytes.entrySet().stream()
-                .filter(pack -> pack.getValue() > 0)
-                .map(pack -> new RepackPolicy.Occupancy<>(
-                        pack.getKey(), reuseIndex.getListing().getSize(pack.getKey()), pack.getValue()))
-                .toList();
+        return liveBytes;
     }
 }

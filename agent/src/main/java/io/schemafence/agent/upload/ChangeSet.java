@@ -5,7 +5,6 @@ import io.schemafence.agent.source.SourceEntry;
 import io.schemafence.repository.manifest.NumberedKey;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * A snapshot's entries, divided by whether the repository holds them.
@@ -13,9 +12,9 @@ import java.util.Set;
  * @param unchanged the entries that the new manifest references where they are
  * @param changedHandles the other entries, in the snapshot's order
  * @param changedBytes the size of their files, some of which may be stored already
- * @param newBytes the part of {@code changedBytes} that is not due to vanished or sparse packs
+ * @param newBytes the part of {@code changedBytes} that is not due to vanished packs
  * @param describedEntries some of those entries by handle, which saves describing them again
- * @param sparsePacks packs that the new manifest must not reference
+ * @param liveBytesByPack what the unchanged entries, and those of tables that are not selected, use of each shared pack
  */
 record ChangeSet(
         List<StoredEntry> unchanged,
@@ -23,4 +22,4 @@ record ChangeSet(
         long changedBytes,
         long newBytes,
         Map<Long, SourceEntry> describedEntries,
-        Set<NumberedKey> sparsePacks) {}
+        Map<NumberedKey, Integer> liveBytesByPack) {}

@@ -21,7 +21,6 @@ final class PackBuffer {
 
     private int length;
     private int extentOffset;
-    private int repackedBytes;
 
     PackBuffer(String key, PagePool pagePool) {
         this.key = key;
@@ -53,7 +52,6 @@ final class PackBuffer {
         PendingEntry entry = range.entry();
         entry.getPin().addReference();
         pins.add(entry.getPin());
-        repackedBytes += entry.isRepacked() ? length - extentOffset : 0;
         extentOffset = length;
     }
 
@@ -63,11 +61,6 @@ final class PackBuffer {
 
     int getLength() {
         return length;
-    }
-
-    /** Returns the fraction of the extents' bytes that belong to repacked entries. */
-    double getRepackedFraction() {
-        return (double) repackedBytes / length;
     }
 
     /** Returns one pin for each extent. */

@@ -7,6 +7,7 @@ import io.schemafence.protocol.format.Extent;
 import io.schemafence.repository.pack.Blobs;
 import io.schemafence.repository.pack.Extents;
 import io.schemafence.repository.store.ObjectContent;
+import io.schemafence.repository.store.ObservedContent;
 import io.schemafence.repository.store.StoreException;
 import java.io.IOException;
 import java.util.List;
@@ -93,8 +94,7 @@ final class PackWriter {
                     .reuseIndexLoader()
                     .cachePackIndex(key, Blobs.compress(range.serializeIndexEntry(pack.getExtent())));
             range.addToEntry(key, pack.getExtent());
-            (range.entry().isRepacked() ? counters.repackedBytes() : counters.uploadedBytes())
-                    .addAndGet(pack.getLength());
+            counters.uploadedBytes().addAndGet(pack.getLength());
         } catch (StoreException e) {
             if (range.getFile().isUnchanged()) {
                 throw e;
@@ -102,7 +102,7 @@ final class PackWriter {
         }
     }
 
-    /** A request that waited for a slow read would time out, or be hedged. */
+    /** Reads the whole range before it sends it, since a request that waited for a slow read would time out. */
     private void bufferDedicatedPack(FileRange range, SourceReader reader) throws IOException, InterruptedException {
         try (PagePool.Reservation reservation = resources.pagePool().reservePack()) {
             PackBuffer pack = new PackBuffer(keys.createKey(), resources.pagePool());
@@ -153,15 +153,13 @@ final class PackWriter {
         resources.reuseIndexLoader().cachePackIndex(pack.getKey(), indexFrame);
         putPack(pack.getKey(), throttle.paceContent(content));
         pack.releasePages();
-        long repackedBytes = Math.round(pack.getRepackedFraction() * (double) content.getLength());
-        counters.repackedBytes().addAndGet(repackedBytes);
-        counters.uploadedBytes().addAndGet(content.getLength() - repackedBytes);
+        counters.uploadedBytes().addAndGet(content.getLength());
         storedListener.accept(pack.getPins());
     }
 
     private void putPack(String key, ObjectContent content) {
         Stopwatch stopwatch = Stopwatch.createStarted();
-        resources.store().put(key, content);
+        resources.store().put(key, new ObservedContent(content, counters.sentBytes()::addAndGet));
         counters.slowestPutMillis().accumulateAndGet(stopwatch.elapsed().toMillis(), Math::max);
     }
 

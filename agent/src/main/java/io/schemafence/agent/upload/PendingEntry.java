@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class PendingEntry {
 
     private final SourceEntry source;
-    private final boolean repacked;
+
     private final Pin pin;
     private final EntryValidator validator;
     private final List<Map<Long, Extent>> extentsByFile;
@@ -25,10 +25,8 @@ final class PendingEntry {
     /** Starts at one, for the dispatcher, so that the entry cannot complete while reads are still being added. */
     private final AtomicInteger pendingReadCount = new AtomicInteger(1);
 
-    /** {@code repacked} tells that the entry is uploaded only because it is in a sparse pack. */
-    PendingEntry(SourceEntry source, boolean repacked) {
+    PendingEntry(SourceEntry source) {
         this.source = source;
-        this.repacked = repacked;
         this.pin = new Pin(source.handle());
         this.validator = new EntryValidator(source);
         this.extentsByFile = source.files().stream()
@@ -67,10 +65,6 @@ final class PendingEntry {
 
     Pin getPin() {
         return pin;
-    }
-
-    boolean isRepacked() {
-        return repacked;
     }
 
     void startRead() {

@@ -16,24 +16,29 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Rewrites the unchanged entries of segments that are sparse, too many, or no longer in the repository. */
+/** Rewrites the unchanged entries of segments that are sparse, too many, or no longer in the repository, and the entries whose packs were copied. */
 final class SegmentMerger {
-    private static final int BATCH_SIZE = 1024;
+    static final int BATCH_SIZE = 1024;
 
     private SegmentMerger() {}
 
     /** Returns the positions that {@code entries} have afterwards. No file is uploaded again. */
     static List<StoredEntry> mergeSegments(
-            List<StoredEntry> entries, ObjectListing listing, SegmentCache segmentCache, SegmentSink sink) {
+            List<StoredEntry> entries,
+            ObjectListing listing,
+            SegmentCache segmentCache,
+            CopyAdoption adoption,
+            SegmentSink sink) {
         Set<Segment> rewritten = selectSegments(entries, listing);
-        Map<Boolean, List<StoredEntry>> byRewritten =
-                entries.stream().collect(Collectors.partitioningBy(entry -> rewritten.contains(entry.segment())));
+        Map<Boolean, List<StoredEntry>> byRewritten = entries.stream()
+                .collect(Collectors.partitioningBy(
+                        entry -> rewritten.contains(entry.segment()) || adoption.affectsEntry(entry)));
         List<StoredEntry> moved = new ArrayList<>(requireNonNull(byRewritten.get(true)));
         moved.sort(
                 Comparator.comparing(entry -> entry.getSummary().tableHeader().tableId()));
         for (List<StoredEntry> batch : Lists.partition(moved, BATCH_SIZE)) {
             Map<StoredEntry, DataEntry> wholeEntries = segmentCache.readEntries(batch);
-            batch.forEach(entry -> sink.addEntry(requireNonNull(wholeEntries.get(entry))));
+            batch.forEach(entry -> sink.addEntry(adoption.relocateEntry(requireNonNull(wholeEntries.get(entry)))));
         }
         sink.flush();
         List<StoredEntry> positions = new ArrayList<>(requireNonNull(byRewritten.get(false)));

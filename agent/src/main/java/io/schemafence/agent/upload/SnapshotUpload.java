@@ -8,15 +8,11 @@ import io.schemafence.agent.reuse.ReuseIndex;
 import io.schemafence.agent.reuse.ReuseScope;
 import io.schemafence.agent.reuse.StoredEntry;
 import io.schemafence.agent.source.FilePosition;
-import io.schemafence.agent.source.Fingerprint;
 import io.schemafence.agent.source.SnapshotSource;
 import io.schemafence.agent.source.SourceEntry;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.Extent;
-import io.schemafence.protocol.format.StoredFile;
 import io.schemafence.protocol.format.TableFinding;
-import io.schemafence.repository.manifest.NumberedKey;
-import io.schemafence.repository.pack.Extents;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,6 +36,7 @@ final class SnapshotUpload implements EntryUploader.Listener {
     private final SnapshotSource snapshot;
     private final ChangeSet changes;
     private final UploadCounters counters;
+    private final CopyAdoption adoption;
     private final KeySeries segmentKeys;
     private final SegmentSink newEntries;
     private final Queue<TableFinding> corruptSstables = new ConcurrentLinkedQueue<>();
@@ -58,6 +55,7 @@ final class SnapshotUpload implements EntryUploader.Listener {
         this.snapshot = snapshot;
         this.changes = changes;
         this.counters = counters;
+        this.adoption = new CopyAdoption(reuseIndex);
         this.segmentKeys = new KeySeries(scope, "segment");
         this.newEntries = new SegmentSink(resources.segmentCache(), segmentKeys, counters.uploadedBytes());
     }
@@ -73,6 +71,7 @@ final class SnapshotUpload implements EntryUploader.Listener {
                     changes.unchanged(),
                     reuseIndex.getListing(),
                     resources.segmentCache(),
+                    adoption,
                     new SegmentSink(resources.segmentCache(), segmentKeys, counters.repackedBytes())));
             workers.awaitTasks();
             entries.addAll(newEntries.getStoredEntries());
@@ -86,7 +85,8 @@ final class SnapshotUpload implements EntryUploader.Listener {
                     entries,
                     List.copyOf(corruptSstables),
                     counters.uploadedBytes().get(),
-                    counters.repackedBytes().get());
+                    counters.repackedBytes().get() + adoption.getAdoptedBytes(),
+                    RepackPlan.planCopies(scope, reuseIndex, changes.liveBytesByPack(), newEntries.getStoredEntries()));
         }
     }
 
@@ -139,34 +139,24 @@ final class SnapshotUpload implements EntryUploader.Listener {
             }
             Optional<StoredEntry> position = Optional.ofNullable(positions.get(entry.handle()));
             Map<FilePosition, Extent> extents = new HashMap<>();
-            position.map(predecessors::get).ifPresent(predecessor -> collectExtents(predecessor, extents));
+            position.map(predecessors::get)
+                    .map(adoption::relocateEntry)
+                    .map(EntryExtents::indexExtents)
+                    .ifPresent(extents::putAll);
             extents.values().removeIf(extent -> !reuseIndex.getListing().containsBlob(extent.getBlob()));
-            boolean inSparsePack = extents.values()
-                    .removeIf(extent -> changes.sparsePacks()
-                            .contains(NumberedKey.parse(extent.getBlob().getKey())));
+
             DataEntry earlierRound = retriedEntries.remove(entry.handle());
             if (earlierRound != null) {
-                collectExtents(earlierRound, extents);
+                extents.putAll(EntryExtents.indexExtents(earlierRound));
                 counters.pendingBytes().addAndGet(entry.getSize());
             }
-            uploader.dispatchEntry(new PendingEntry(entry, inSparsePack), range -> findStoredExtent(range, extents));
+            uploader.dispatchEntry(new PendingEntry(entry), range -> findStoredExtent(range, extents));
         }
     }
 
     private Optional<Extent> findStoredExtent(FileRange range, Map<FilePosition, Extent> knownExtents) {
         FilePosition position = new FilePosition(range.getFile().fingerprint(), range.offset());
         return Optional.ofNullable(knownExtents.get(position)).or(() -> reuseIndex.findResumableExtent(position));
-    }
-
-    private static void collectExtents(DataEntry entry, Map<FilePosition, Extent> extents) {
-        for (StoredFile file : entry.getFilesList()) {
-            Fingerprint fingerprint = Fingerprint.fromBytes(file.getFingerprint());
-            long offset = 0;
-            for (Extent extent : file.getExtentsList()) {
-                extents.put(new FilePosition(fingerprint, offset), extent);
-                offset += Extents.getContentLength(extent);
-            }
-        }
     }
 
     @Override

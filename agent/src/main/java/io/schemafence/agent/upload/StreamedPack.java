@@ -82,7 +82,9 @@ final class StreamedPack implements ObjectContent, AutoCloseable {
         protected int readBlock(byte[] target, int offset, int maxCount) {
             synchronized (StreamedPack.this) {
                 if (closed) {
-                    throw new StoreException(StoreErrorKind.TRANSIENT, "The write was abandoned");
+                    throw new StoreException(
+                            StoreErrorKind.TRANSIENT,
+                            "The upload of " + range.getFile().path() + " was abandoned");
                 }
                 if (position == getLength()) {
                     return -1;
@@ -122,7 +124,6 @@ final class StreamedPack implements ObjectContent, AutoCloseable {
                 return reader.readBlock(
                         range.getFile(), range.offset() + position, SourceReader.MAX_READ_BYTES, /* paced= */ false);
             } catch (IOException e) {
-                // With an IOException as the cause, the store would retry this like a network failure.
                 throw new StoreException(
                         StoreErrorKind.LOCAL_IO,
                         "Cannot read " + range.getFile().path(),

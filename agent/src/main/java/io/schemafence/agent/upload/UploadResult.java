@@ -5,6 +5,7 @@ import io.schemafence.agent.reuse.EntrySummary;
 import io.schemafence.agent.reuse.StoredEntry;
 import io.schemafence.agent.reuse.TableHeader;
 import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.protocol.format.PackCopy;
 import io.schemafence.protocol.format.SegmentReference;
 import io.schemafence.protocol.format.TableFinding;
 import io.schemafence.protocol.id.TableId;
@@ -14,7 +15,11 @@ import java.util.Set;
 
 /** A snapshot whose files and segments are all stored. */
 public record UploadResult(
-        List<StoredEntry> entries, List<TableFinding> corruptSstables, long uploadedBytes, long repackedBytes) {
+        List<StoredEntry> entries,
+        List<TableFinding> corruptSstables,
+        long uploadedBytes,
+        long repackedBytes,
+        List<PackCopy> packCopies) {
     /** Returns this result without the entries and findings of {@code tableIds}. */
     public UploadResult omitTables(Set<TableId> tableIds) {
         return new UploadResult(
@@ -26,7 +31,8 @@ public record UploadResult(
                         .filter(finding -> !tableIds.contains(TableId.fromBytes(finding.getTableId())))
                         .toList(),
                 uploadedBytes,
-                repackedBytes);
+                repackedBytes,
+                packCopies);
     }
 
     /** Returns the headers that the schema must describe. A legacy index has its own layout, and a restore rebuilds it. */
@@ -60,6 +66,9 @@ public record UploadResult(
             manifest.setTotalBytes(manifest.getTotalBytes() + summary.size())
                     .setFileCount(manifest.getFileCount() + summary.fileCount());
         }
-        return manifest.addAllObjects(objects.toSeries()).build();
+        packCopies.forEach(copy -> objects.add(copy.getKey()));
+        return manifest.addAllPackCopies(packCopies)
+                .addAllObjects(objects.toSeries())
+                .build();
     }
 }

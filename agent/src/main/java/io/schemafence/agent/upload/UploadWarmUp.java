@@ -60,8 +60,8 @@ public final class UploadWarmUp {
             HostId hostId = new HostId(UUID.randomUUID());
             List<BlobReference> baseManifests = List.of();
             for (int run = 1; run <= RUN_COUNT; run++) {
-                ReuseScope scope =
-                        new ReuseScope(hostId, BackupId.generate(), baseManifests, List.of(), Set.of(), Duration.ZERO);
+                ReuseScope scope = new ReuseScope(
+                        hostId, BackupId.generate(), baseManifests, List.of(), Set.of(), Duration.ZERO, false);
                 UploadResult result = uploader.uploadSnapshot(
                         scope,
                         uploader.loadReuseIndex(scope),

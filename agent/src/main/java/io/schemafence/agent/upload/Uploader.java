@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.stream.Stream;
 
@@ -29,6 +30,7 @@ public final class Uploader {
     private static final int ENCODER_COUNT = 6;
 
     private final UploadResources resources;
+    private final Repacker repacker;
     private String handleScope = "";
     private Map<Long, Fingerprint> knownHandles = Map.of();
 
@@ -56,6 +58,7 @@ public final class Uploader {
 
         resources = new UploadResources(
                 store, segmentCache, loader, new PagePool(), new ChecksumFailures(), readers, encoders);
+        repacker = new Repacker(resources, executor);
     }
 
     /** Returns an uploader that shares only the workers' buffers with this one. */
@@ -63,9 +66,15 @@ public final class Uploader {
         return new Uploader(store, cacheDirectory, executor, resources.readers(), resources.encoders());
     }
 
-    /** Reads what the repository holds. This needs no snapshot, so it can run while one is taken. */
+    /** Stops any repacking and reads what the repository holds. This needs no snapshot, so it can run while one is taken. */
     public ReuseIndex loadReuseIndex(ReuseScope scope) {
+        repacker.cancelCopies();
         return resources.reuseIndexLoader().loadIndex(scope);
+    }
+
+    /** Writes the pack copies of an ended {@code backup} in the background, until the next backup starts. Failures are logged. */
+    public Future<Boolean> startRepacking(UploadResult backup, Throttle throttle) {
+        return repacker.startCopies(backup, throttle);
     }
 
     /**
@@ -86,7 +95,7 @@ public final class Uploader {
                         .mapToLong(listing::getSize)
                         .sum());
 
-        ChangeSet changes = new ChangeDetector(snapshot, reuseIndex, retainKnownHandles(snapshot)).detectChanges(scope);
+        ChangeSet changes = new ChangeDetector(snapshot, reuseIndex, retainKnownHandles(snapshot)).detectChanges();
         counters.newBytes().set(changes.newBytes());
         counters.pendingBytes().set(changes.changedBytes());
         counters.totalBytes()

@@ -29,7 +29,7 @@ class StreamedPackTest {
         DirectoryNode.Snapshot snapshot = node.createSnapshot();
         FileRange range = FileRange.startAt(
                 new PendingEntry(
-                        snapshot.describeEntries(snapshot.listHandles()).get(0), false),
+                        snapshot.describeEntries(snapshot.listHandles()).get(0)),
                 0,
                 0);
         file = range.getFile().path();

@@ -36,10 +36,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -67,6 +69,10 @@ final class UploadFixture implements AutoCloseable {
             super.put(key, content);
         }
     });
+    Instant backupIdTime = Instant.EPOCH;
+    Duration retention = Duration.ZERO;
+    boolean repacksAfterBackup = true;
+    private final Random random = new Random(1);
     private volatile String writablePrefix = "";
     private List<BlobReference> baseManifests = List.of();
     private Uploader uploader;
@@ -102,27 +108,35 @@ final class UploadFixture implements AutoCloseable {
     @CanIgnoreReturnValue
     Backup backUp(SnapshotSource snapshot) throws Exception {
         ReuseScope scope = new ReuseScope(
-                hostId, BackupId.generate(), baseManifests, List.copyOf(failedBackups), Set.of(), Duration.ZERO);
+                hostId,
+                BackupId.generate(backupIdTime, random),
+                baseManifests,
+                List.copyOf(failedBackups),
+                Set.of(),
+                retention,
+                true);
         writablePrefix = scope.getOwnPrefix();
         failedBackups.add(scope.backupId());
         Throttle throttle = new Throttle();
         long firstRequest = store.getRequestCount();
         try {
-            NodeManifest manifest = uploader
-                    .uploadSnapshot(scope, uploader.loadReuseIndex(scope), snapshot, throttle, new UploadCounters())
-                    .omitTables(omittedTables)
-                    .toManifest()
-                    .toBuilder()
+            UploadResult result = uploader.uploadSnapshot(
+                    scope, uploader.loadReuseIndex(scope), snapshot, throttle, new UploadCounters());
+            NodeManifest manifest = result.omitTables(omittedTables).toManifest().toBuilder()
                     .setHostId(hostId.toBytes())
                     .setBackupId(scope.backupId().value())
                     .build();
             baseManifests = List.of(NodeManifests.write(store, manifest));
             failedBackups.clear();
-            return new Backup(
+            Backup backup = new Backup(
                     manifest,
                     throttle.getReadBytes(),
                     manifest.getUploadedBytes() + baseManifests.get(0).getLength(),
                     store.getRequestCount() - firstRequest);
+            if (repacksAfterBackup) {
+                uploader.startRepacking(result, throttle).get();
+            }
+            return backup;
         } finally {
             writablePrefix = "none/";
             remainingPutCount.set(Integer.MAX_VALUE);
@@ -137,7 +151,8 @@ final class UploadFixture implements AutoCloseable {
 
     /** Deletes every pack and segment that {@code backup} does not declare, as cleanup would. */
     void cleanUp(Backup backup) {
-        ReferencedObjects referenced = ReferencedObjects.of(backup.manifest());
+        ReferencedObjects referenced = new ReferencedObjects();
+        referenced.addAll(backup.manifest());
         baseManifests.forEach(manifest -> referenced.add(manifest.getKey()));
         rawStore.delete(rawStore.list("")
                 .map(StoredObject::key)

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.hash.HashCode;
 import io.schemafence.agent.upload.UploadFixture.Backup;
 import io.schemafence.protocol.id.TableId;
+import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.store.StoredObject;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -184,7 +187,6 @@ class UploaderTest {
         fixture.assertRestoresNode(backup);
     }
 
-    /** The node has no other SSTable, because one that shares a pack with the rejected bytes may be read for repacking. */
     @Test
     void stopsReadingAnSstableThatFailedItsDigestTwice() throws Exception {
         node.writeSstable("corrupt", 3 * MIB);
@@ -201,12 +203,41 @@ class UploaderTest {
     }
 
     @Test
-    void repacksSparsePacksAndReportsThoseBytesApart() throws Exception {
+    void backupDoesNotNeedItsPlannedCopiesAndTheNextPlansThemAgain() throws Exception {
+        fixture.backupIdTime = Instant.parse("2999-01-01T00:00:00Z");
+        createSparsePacks();
+        fixture.backupIdTime = Instant.EPOCH;
+        fixture.retention = Duration.ofDays(1);
+        fixture.repacksAfterBackup = false;
+
+        for (int i = 0; i < 2; i++) {
+            Backup backup = fixture.backUp();
+            assertThat(backup.manifest().getPackCopiesList())
+                    .isNotEmpty()
+                    .allMatch(copy -> fixture.rawStore.findSize(copy.getKey()).isEmpty());
+            assertThat(ReferencedObjects.of(backup.manifest()).streamKeys())
+                    .allMatch(key -> fixture.rawStore.findSize(key).isPresent());
+            fixture.assertRestoresNode(backup);
+        }
+    }
+
+    private void createSparsePacks() throws Exception {
         writeSstables(100, 100_000);
         fixture.backUp();
         IntStream.range(0, 100).filter(index -> index % 4 != 0).forEach(index -> node.removeSstable("s" + index));
+    }
+
+    @Test
+    void repacksSparsePacksBetweenBackupsAndReportsThoseBytesApart() throws Exception {
+        createSparsePacks();
+        Backup planning = fixture.backUp();
+        fixture.cleanUp(planning);
+        fixture.restartAgent(true);
 
         Backup backup = fixture.backUp();
+        assertThat(planning.readBytes() + backup.readBytes()).isZero();
+        assertThat(planning.uploadedBytes() + planning.manifest().getRepackedBytes())
+                .isLessThan(100_000);
         fixture.cleanUp(backup);
 
         assertThat(backup.uploadedBytes()).isLessThan(100_000);

@@ -43,7 +43,7 @@ public final class Orders {
                         .collect(Collectors.toMap(id -> id, Orders::createPayload)));
     }
 
-    private static ByteBuffer createPayload(int id) {
+    static ByteBuffer createPayload(int id) {
         byte[] payload = new byte[ROW_SIZE];
         new Random(id).nextBytes(payload);
         return ByteBuffer.wrap(payload);

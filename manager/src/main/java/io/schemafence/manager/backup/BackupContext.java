@@ -120,6 +120,7 @@ final class BackupContext {
                         Math.max(1, remainingTime.minus(loop.getTime()).toMillis()))
                 .setMaxBytesPerSecond(getRateLimit())
                 .setBackupIntervalMillis(computeIntervalMillis(sources))
+                .setAllowPackCopies(true)
                 .setRetentionMillis(retention.toMillis())
                 .build();
     }

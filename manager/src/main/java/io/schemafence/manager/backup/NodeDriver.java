@@ -13,6 +13,8 @@ import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.NodeState;
+import io.schemafence.repository.store.StoreErrorKind;
+import io.schemafence.repository.store.StoreException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
@@ -239,8 +241,7 @@ final class NodeDriver {
                     onAnswer.accept(answer);
                 }),
                 failure -> runForAttempt(caller, () -> {
-                    AgentException.Kind kind =
-                            failure instanceof AgentException e ? e.getKind() : AgentException.Kind.FAILED;
+                    AgentException.Kind kind = classifyFailure(failure);
                     String message = Objects.requireNonNullElse(failure.getMessage(), failure.toString());
                     if (kind == AgentException.Kind.NO_ANSWER) {
                         onNoAnswer.accept(message);
@@ -248,6 +249,18 @@ final class NodeDriver {
                         handleFailure(kind, message);
                     }
                 }));
+    }
+
+    /** A store failure here is the manager's, from reading the node's manifest. Only a new attempt replaces a lost one. */
+    private static AgentException.Kind classifyFailure(Throwable failure) {
+        if (failure instanceof AgentException e) {
+            return e.getKind();
+        }
+        boolean isPermanent = failure instanceof StoreException e
+                && !e.getKind().isRetryable()
+                && e.getKind() != StoreErrorKind.NOT_FOUND
+                && e.getKind() != StoreErrorKind.CORRUPT;
+        return isPermanent ? AgentException.Kind.REFUSED : AgentException.Kind.FAILED;
     }
 
     private void handleFailure(AgentException.Kind kind, String message) {

@@ -20,6 +20,7 @@ final class NodeLiveness {
     private Duration lastAnswerTime;
     private Duration lastProgressTime = Duration.ZERO;
     private UploadProgress lastProgress = UploadProgress.getDefaultInstance();
+    private UploadProgress reportedProgress = UploadProgress.getDefaultInstance();
     private boolean markedDown;
     private boolean previouslyMissing;
     private boolean knownDown;
@@ -50,9 +51,16 @@ final class NodeLiveness {
     /** An agent whose node is paused, or that cannot reach the store, still answers, but with the same progress. */
     void recordProgress(UploadProgress progress) {
         boolean advanced = progress.getState() != lastProgress.getState()
+                || progress.getSentBytes() != lastProgress.getSentBytes()
                 || progress.getPendingBytes() != lastProgress.getPendingBytes()
                 || progress.getUploadedBytes() != lastProgress.getUploadedBytes();
         lastProgress = progress;
+        if (progress.getTotalBytes() > 0) {
+            reportedProgress = progress.toBuilder()
+                    .setTotalBytes(Math.max(progress.getTotalBytes(), reportedProgress.getTotalBytes()))
+                    .setUploadedBytes(Math.max(progress.getUploadedBytes(), reportedProgress.getUploadedBytes()))
+                    .build();
+        }
         if (advanced || progress.getState() != UploadProgress.State.UPLOADING) {
             recordAnswer();
         }
@@ -62,8 +70,9 @@ final class NodeLiveness {
         }
     }
 
+    /** Returns the byte counts to show. The totals do not fall when a new attempt starts. */
     UploadProgress getProgress() {
-        return lastProgress;
+        return reportedProgress;
     }
 
     /** Restarts the stall timeout. */

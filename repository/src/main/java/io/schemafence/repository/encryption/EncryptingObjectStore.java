@@ -118,7 +118,8 @@ public final class EncryptingObjectStore extends ForwardingObjectStore {
     @Override
     public Stream<StoredObject> list(String prefix) {
         return super.list(prefix)
-                .map(object -> new StoredObject(object.key(), SegmentCipher.getPlaintextLength(object.size())));
+                .map(object -> new StoredObject(
+                        object.key(), SegmentCipher.getPlaintextLength(object.size()), object.writtenAt()));
     }
 
     private InputStream encryptStream(String key, InputStream plaintext) {

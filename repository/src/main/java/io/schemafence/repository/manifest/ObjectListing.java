@@ -1,5 +1,6 @@
 package io.schemafence.repository.manifest;
 
+import com.google.common.collect.Comparators;
 import com.google.common.primitives.Ints;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.NodeManifest;
@@ -9,6 +10,8 @@ import io.schemafence.repository.pack.Extents;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoredObject;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,6 +39,8 @@ public final class ObjectListing {
 
     /** An absent object has size 0; a stored pack or segment never has. */
     private final Map<String, int[]> sizesByPrefix = new HashMap<>();
+
+    private final Map<String, Instant> firstWritesByPrefix = new HashMap<>();
 
     private ObjectListing() {}
 
@@ -83,6 +88,12 @@ public final class ObjectListing {
         return key.number() < sizes.length ? sizes[key.number()] : 0;
     }
 
+    /** Returns the time between the first write of {@code key}'s series and {@code now}. It is positive with a wrong clock too. */
+    public Duration computeAge(NumberedKey key, Instant now) {
+        return Duration.between(firstWritesByPrefix.getOrDefault(key.prefix(), now), now)
+                .abs();
+    }
+
     /** Returns whether the object of {@code blob} may be reused and is long enough to hold it. */
     public boolean containsBlob(BlobReference blob) {
         return getSize(NumberedKey.parse(blob.getKey())) >= Extents.getEndOffset(blob);
@@ -103,6 +114,7 @@ public final class ObjectListing {
                     sizesByPrefix.getOrDefault(key.prefix(), NO_SIZES), key.number() + 1, key.number() / 2);
             sizes[key.number()] = Ints.saturatedCast(object.size());
             sizesByPrefix.put(key.prefix(), sizes);
+            firstWritesByPrefix.merge(key.prefix(), object.writtenAt(), Comparators::min);
         });
     }
 }

@@ -3,12 +3,12 @@ package io.schemafence.repository.manifest;
 import com.google.protobuf.ByteString;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.ObjectSeries;
+import io.schemafence.protocol.format.PackCopy;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -18,16 +18,30 @@ public final class ReferencedObjects {
     private final Map<String, BitSet> numbersByPrefix = new HashMap<>();
     private final Set<String> otherKeys = new HashSet<>();
 
-    /** Returns the packs and segments that {@code manifest} references. Its own key is not among them. */
+    /** Returns the packs and segments that {@code manifest} needs: neither its own key nor the keys that it reserves. */
     public static ReferencedObjects of(NodeManifest manifest) {
         ReferencedObjects objects = new ReferencedObjects();
         objects.addAll(manifest);
+        manifest.getPackCopiesList().stream()
+                .flatMap(copy -> NumberedKey.tryParse(copy.getKey()).stream())
+                .forEach(key -> objects.getNumbers(key.prefix()).clear(key.number()));
         return objects;
     }
 
-    /** Adds the packs and segments that {@code manifest} references. */
+    /** Returns the sparse packs that {@code copy} replaces. */
+    public static ReferencedObjects ofSources(PackCopy copy) {
+        ReferencedObjects objects = new ReferencedObjects();
+        objects.addSeries(copy.getSourcesList());
+        return objects;
+    }
+
+    /** Adds the packs and segments that {@code manifest} references or reserves. */
     public void addAll(NodeManifest manifest) {
-        for (ObjectSeries series : manifest.getObjectsList()) {
+        addSeries(manifest.getObjectsList());
+    }
+
+    public void addSeries(List<ObjectSeries> seriesList) {
+        for (ObjectSeries series : seriesList) {
             getNumbers(series.getKeyPrefix())
                     .or(BitSet.valueOf(series.getNumbers().toByteArray()));
         }
@@ -42,12 +56,12 @@ public final class ReferencedObjects {
     }
 
     public boolean contains(String key) {
-        Optional<NumberedKey> numbered = NumberedKey.tryParse(key);
-        if (numbered.isEmpty()) {
-            return otherKeys.contains(key);
-        }
-        BitSet numbers = numbersByPrefix.get(numbered.get().prefix());
-        return numbers != null && numbers.get(numbered.get().number());
+        return NumberedKey.tryParse(key).map(this::contains).orElseGet(() -> otherKeys.contains(key));
+    }
+
+    public boolean contains(NumberedKey key) {
+        BitSet numbers = numbersByPrefix.get(key.prefix());
+        return numbers != null && numbers.get(key.number());
     }
 
     public Stream<String> streamKeys() {

@@ -16,6 +16,7 @@ import io.schemafence.repository.store.UnknownOutcomeException;
 import io.schemafence.repository.store.UploadLimiter;
 import java.io.InputStream;
 import java.net.URI;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -120,7 +121,10 @@ public final class S3ObjectStore implements ObjectStore {
     public Stream<StoredObject> list(String prefix) {
         return listPages(prefix, null)
                 .flatMap(page -> page.contents().stream())
-                .map(object -> new StoredObject(object.key().substring(rootPrefix.length()), object.size()))
+                .map(object -> new StoredObject(
+                        object.key().substring(rootPrefix.length()),
+                        object.size(),
+                        Objects.requireNonNullElse(object.lastModified(), Instant.EPOCH)))
                 .filter(object -> ObjectKeys.isValidKey(object.key()));
     }
 

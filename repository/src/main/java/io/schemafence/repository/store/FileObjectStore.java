@@ -99,7 +99,10 @@ public final class FileObjectStore implements ObjectStore {
                 .flatMap(key -> findAttributes(root.resolve(key))
                         .map(attributes -> attributes.isDirectory()
                                 ? list(key + "/")
-                                : Stream.of(new StoredObject(key, attributes.size())))
+                                : Stream.of(new StoredObject(
+                                        key,
+                                        attributes.size(),
+                                        attributes.lastModifiedTime().toInstant())))
                         .orElseGet(Stream::empty));
     }
 

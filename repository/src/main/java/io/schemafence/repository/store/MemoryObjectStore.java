@@ -3,6 +3,7 @@ package io.schemafence.repository.store;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -58,7 +59,7 @@ public final class MemoryObjectStore implements ObjectStore {
     @Override
     public Stream<StoredObject> list(String prefix) {
         return objects.subMap(prefix, prefix + Character.MAX_VALUE).entrySet().stream()
-                .map(entry -> new StoredObject(entry.getKey(), entry.getValue().length));
+                .map(entry -> new StoredObject(entry.getKey(), entry.getValue().length, Instant.EPOCH));
     }
 
     @Override

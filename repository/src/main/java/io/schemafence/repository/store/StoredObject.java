@@ -1,4 +1,10 @@
 package io.schemafence.repository.store;
 
-/** A listing entry. {@code size} counts the bytes that a reader gets, without any encryption overhead. */
-public record StoredObject(String key, long size) {}
+import java.time.Instant;
+
+/**
+ * One entry of a listing.
+ *
+ * @param writtenAt by the store's clock, or {@link Instant#EPOCH} if it keeps none. Use it only for estimates
+ */
+public record StoredObject(String key, long size, Instant writtenAt) {}

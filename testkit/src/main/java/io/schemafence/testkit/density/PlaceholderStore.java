@@ -4,6 +4,7 @@ import io.schemafence.repository.manifest.NumberedKey;
 import io.schemafence.repository.store.ForwardingObjectStore;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoredObject;
+import java.time.Instant;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
@@ -33,8 +34,8 @@ final class PlaceholderStore extends ForwardingObjectStore {
                 super.list(prefix),
                 numbersByPrefix.subMap(prefix, prefix + Character.MAX_VALUE).entrySet().stream()
                         .flatMap(series -> series.getValue().stream()
-                                .mapToObj(number ->
-                                        new StoredObject(series.getKey() + number, NodeManifestGenerator.PACK_SIZE))));
+                                .mapToObj(number -> new StoredObject(
+                                        series.getKey() + number, NodeManifestGenerator.PACK_SIZE, Instant.EPOCH))));
     }
 
     @Override

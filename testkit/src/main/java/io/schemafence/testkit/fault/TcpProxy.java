@@ -1,5 +1,6 @@
 package io.schemafence.testkit.fault;
 
+import com.google.common.util.concurrent.RateLimiter;
 import io.schemafence.testkit.process.Unchecked;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +32,7 @@ public final class TcpProxy implements AutoCloseable {
     private final InetSocketAddress target;
     private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
     private final AtomicLong bufferCount = new AtomicLong();
+    private final RateLimiter uploadLimiter = RateLimiter.create(Double.MAX_VALUE);
     private boolean blocked;
     private volatile Duration delay = Duration.ZERO;
 
@@ -59,6 +62,11 @@ public final class TcpProxy implements AutoCloseable {
         delay = value;
     }
 
+    /** Limits the bytes per second that all connections together send to the target. */
+    public void setUploadRate(double bytesPerSecond) {
+        uploadLimiter.setRate(bytesPerSecond);
+    }
+
     /** Closes the open connections. Bytes that were held are lost. */
     public void closeConnections() {
         sockets.forEach(socket -> Unchecked.run(socket::close));
@@ -86,21 +94,23 @@ public final class TcpProxy implements AutoCloseable {
                 server) {
             awaitUnblocked();
             server.connect(target);
-            Thread requests = startThread(() -> copyBytes(client, server));
-            startThread(() -> copyBytes(server, client)).join();
+            Thread requests = startThread(() -> copyBytes(client, server, uploadLimiter::acquire));
+            startThread(() -> copyBytes(server, client, byteCount -> {})).join();
             requests.join();
         } finally {
             pair.forEach(sockets::remove);
         }
     }
 
-    private void copyBytes(Socket source, Socket destination) throws IOException, InterruptedException {
+    private void copyBytes(Socket source, Socket destination, IntConsumer pacer)
+            throws IOException, InterruptedException {
         try {
             destination.setTcpNoDelay(true);
             byte[] buffer = new byte[64 * 1024];
             InputStream input = source.getInputStream();
             for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
                 bufferCount.incrementAndGet();
+                pacer.accept(count);
                 TimeUnit.NANOSECONDS.sleep(delay.toNanos());
                 awaitUnblocked();
                 destination.getOutputStream().write(buffer, 0, count);

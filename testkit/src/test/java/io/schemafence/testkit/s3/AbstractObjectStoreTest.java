@@ -3,6 +3,7 @@ package io.schemafence.testkit.s3;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.util.concurrent.Futures;
 import io.schemafence.repository.encryption.EncryptingObjectStore;
@@ -127,8 +128,8 @@ abstract class AbstractObjectStoreTest {
         List.of("a/1", "a/b/2", "a/c/d/3", "a-b/4", "ab/5").forEach(key -> store.put(key, new byte[7]));
         store.abortIncompleteUploads("a/");
         assertThat(store.list("a/"))
-                .containsExactlyInAnyOrder(
-                        new StoredObject("a/1", 7), new StoredObject("a/b/2", 7), new StoredObject("a/c/d/3", 7));
+                .extracting(StoredObject::key, StoredObject::size)
+                .containsExactlyInAnyOrder(tuple("a/1", 7L), tuple("a/b/2", 7L), tuple("a/c/d/3", 7L));
         assertThat(store.list("")).hasSize(5);
         assertThat(store.listDirectories("a/")).containsExactlyInAnyOrder("b", "c");
     }
