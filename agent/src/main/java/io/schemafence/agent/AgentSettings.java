@@ -1,6 +1,6 @@
 package io.schemafence.agent;
 
-import static com.google.common.base.Preconditions.checkArgument;
+import static io.schemafence.protocol.input.InvalidInputException.checkInput;
 
 import io.schemafence.protocol.tls.TlsFiles;
 import io.schemafence.repository.RepositorySettings;
@@ -33,8 +33,7 @@ public record AgentSettings(
     public static final int DEFAULT_STORAGE_PORT = 7000;
 
     public AgentSettings {
-        checkArgument(port >= 1 && port <= 65535, "port must be from 1 to 65535, but is %s", port);
-        checkArgument(
-                minFreeBytes.orElse(0) >= 0, "minFreeBytes must not be negative, but is %s", minFreeBytes.orElse(0));
+        checkInput(port >= 1 && port <= 65535, "port must be from 1 to 65535, but is %s", port);
+        checkInput(minFreeBytes.orElse(0) >= 0, "minFreeBytes must not be negative, but is %s", minFreeBytes.orElse(0));
     }
 }

@@ -1,5 +1,6 @@
 package io.schemafence.agent.attach;
 
+import io.schemafence.protocol.input.InvalidInputException;
 import java.nio.file.Path;
 
 /**
@@ -12,10 +13,10 @@ import java.nio.file.Path;
 public record AttachSettings(String nodeAddress, int storagePort, Path socketPath, Path pluginDirectory) {
     public AttachSettings {
         if (nodeAddress.isBlank()) {
-            throw new IllegalArgumentException("nodeAddress must not be blank");
+            throw new InvalidInputException("nodeAddress must not be blank");
         }
         if (storagePort < 1 || storagePort > 65535) {
-            throw new IllegalArgumentException("storagePort must be from 1 to 65535, but is " + storagePort);
+            throw new InvalidInputException("storagePort must be from 1 to 65535, but is " + storagePort);
         }
     }
 }

@@ -5,6 +5,7 @@ import io.schemafence.cli.config.Configuration;
 import io.schemafence.cli.config.ConfigurationException;
 import io.schemafence.cli.output.JsonTrees;
 import io.schemafence.cli.output.Output;
+import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.testkit.bench.BenchmarkEnvironment;
 import io.schemafence.testkit.bench.BenchmarkSettings;
 import io.schemafence.testkit.bench.Report;
@@ -38,7 +39,7 @@ final class BenchmarkRunner {
         try {
             Configuration.parse(Path.of("schemafence.yaml"), JsonTrees.format(document));
         } catch (ConfigurationException e) {
-            throw new IllegalArgumentException("--set: " + e.getProblem(), e);
+            throw new InvalidInputException("--set: " + e.getProblem(), e);
         }
     }
 }

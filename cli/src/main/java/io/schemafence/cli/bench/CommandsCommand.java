@@ -1,6 +1,6 @@
 package io.schemafence.cli.bench;
 
-import static com.google.common.base.Preconditions.checkArgument;
+import static io.schemafence.protocol.input.InvalidInputException.checkInput;
 
 import io.schemafence.testkit.bench.BenchmarkEnvironment;
 import io.schemafence.testkit.bench.Scenario;
@@ -25,7 +25,7 @@ final class CommandsCommand extends ScenarioCommand {
 
     @Override
     public Integer call() throws IOException {
-        checkArgument(backupCount > 0, "--backups must be positive, but is %s", backupCount);
+        checkInput(backupCount > 0, "--backups must be positive, but is %s", backupCount);
         return super.call();
     }
 

@@ -1,6 +1,6 @@
 package io.schemafence.cli.bench;
 
-import static com.google.common.base.Preconditions.checkArgument;
+import static io.schemafence.protocol.input.InvalidInputException.checkInput;
 
 import io.schemafence.cli.command.Subcommand;
 import io.schemafence.testkit.bench.BenchmarkSettings;
@@ -46,7 +46,7 @@ final class HistoryCommand extends Subcommand {
 
     @Override
     public Integer call() throws IOException {
-        checkArgument(
+        checkInput(
                 backupCount > 0 && retainedCount > 0,
                 "--backups and --retained must be positive, but are %s and %s",
                 backupCount,

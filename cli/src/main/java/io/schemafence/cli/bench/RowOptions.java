@@ -1,6 +1,6 @@
 package io.schemafence.cli.bench;
 
-import static com.google.common.base.Preconditions.checkArgument;
+import static io.schemafence.protocol.input.InvalidInputException.checkInput;
 
 import io.schemafence.testkit.dataset.Dataset;
 import io.schemafence.testkit.dataset.StreamPrefix;
@@ -24,7 +24,7 @@ final class RowOptions {
     int shardCount = 1;
 
     List<StreamPrefix> parsePrefixes(Dataset dataset) {
-        checkArgument(
+        checkInput(
                 shardIndex >= 0 && shardIndex < shardCount,
                 "--shard must be from 0 to %s, but is %s",
                 shardCount - 1,

@@ -1,5 +1,6 @@
 package io.schemafence.cli.client;
 
+import io.schemafence.protocol.input.InvalidInputException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -9,7 +10,7 @@ public record ClientSettings(List<URI> managers, Path trustedCertificates, Strin
     public ClientSettings {
         managers = List.copyOf(managers);
         if (!token.matches("\\p{Graph}{1,1024}")) {
-            throw new IllegalArgumentException(
+            throw new InvalidInputException(
                     "the token in token_file or SCHEMAFENCE_TOKEN must be one word of ASCII characters");
         }
     }

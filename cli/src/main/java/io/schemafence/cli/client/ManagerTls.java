@@ -1,6 +1,7 @@
 package io.schemafence.cli.client;
 
 import io.schemafence.manager.api.ApiException;
+import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.protocol.tls.MutualTls;
 import java.io.IOException;
 import java.io.InputStream;
@@ -28,9 +29,9 @@ public final class ManagerTls {
         try (InputStream content = Files.newInputStream(trustedCertificates)) {
             return createContext(CertificateFactory.getInstance("X.509").generateCertificates(content));
         } catch (IOException e) {
-            throw new IllegalArgumentException("tls.directory: " + ApiException.describeIoFailure(e), e);
+            throw new InvalidInputException("tls.directory: " + ApiException.describeIoFailure(e), e);
         } catch (GeneralSecurityException e) {
-            throw new IllegalArgumentException(trustedCertificates + " is not a PEM certificate: " + e.getMessage(), e);
+            throw new InvalidInputException(trustedCertificates + " is not a PEM certificate: " + e.getMessage(), e);
         }
     }
 

@@ -2,6 +2,7 @@ package io.schemafence.cli.config;
 
 import io.schemafence.agent.AgentSettings;
 import io.schemafence.manager.api.ApiException;
+import io.schemafence.protocol.input.InvalidInputException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Inet6Address;
@@ -31,13 +32,13 @@ record CassandraYaml(String listenAddress, int storagePort) {
                     selectAddress(settings),
                     port == null ? AgentSettings.DEFAULT_STORAGE_PORT : Scalars.parsePort(port.toString()));
         } catch (IOException e) {
-            throw new IllegalArgumentException(
+            throw new InvalidInputException(
                     "cassandra_config: " + ApiException.describeIoFailure(e)
                             + ". Correct it, or give the node's address with --listen-address",
                     e);
         } catch (YAMLException e) {
             // The parser's message quotes the file, which holds keystore passwords.
-            throw new IllegalArgumentException("cassandra_config: " + file + " is not a YAML mapping");
+            throw new InvalidInputException("cassandra_config: " + file + " is not a YAML mapping");
         }
     }
 

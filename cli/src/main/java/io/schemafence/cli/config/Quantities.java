@@ -1,5 +1,6 @@
 package io.schemafence.cli.config;
 
+import io.schemafence.protocol.input.InvalidInputException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Duration;
@@ -32,7 +33,7 @@ public final class Quantities {
             end = term.end();
         }
         if (end == 0 || end < terms.length()) {
-            throw new IllegalArgumentException("'" + text + "' is not a duration such as 30s, 10m or 1h30m");
+            throw new InvalidInputException("'" + text + "' is not a duration such as 30s, 10m or 1h30m");
         }
         return Duration.ofMillis(roundUp(milliseconds, text));
     }
@@ -41,7 +42,7 @@ public final class Quantities {
     public static long parseSize(String text) {
         long size = parseBytes(text.strip(), text, "a size such as 512MiB or 1.5GB");
         if (size > 0 && size < 1024 && text.strip().matches(NUMBER)) {
-            throw new IllegalArgumentException("'" + text + "' needs a unit, as in " + text.strip() + "GiB");
+            throw new InvalidInputException("'" + text + "' needs a unit, as in " + text.strip() + "GiB");
         }
         return size;
     }
@@ -58,11 +59,11 @@ public final class Quantities {
         }
         String size = rate.replaceFirst("(?i)\\h*(/\\h*s(ec)?|ps)$", "");
         if (size.matches(".*[KMGT]b")) {
-            throw new IllegalArgumentException("'" + text + "' can mean bits or bytes: write MB/s or Mbit/s");
+            throw new InvalidInputException("'" + text + "' can mean bits or bytes: write MB/s or Mbit/s");
         }
         long bytesPerSecond = parseBytes(size, text, "a rate such as 50MiB/s, 400Mbit/s or unlimited");
         if (bytesPerSecond > 0 && size.matches(NUMBER)) {
-            throw new IllegalArgumentException("'" + text + "' needs a unit, as in " + size + "MiB/s");
+            throw new InvalidInputException("'" + text + "' needs a unit, as in " + size + "MiB/s");
         }
         return bytesPerSecond;
     }
@@ -70,7 +71,7 @@ public final class Quantities {
     private static long parseBytes(String size, String originalText, String expectedForm) {
         Matcher matcher = SIZE.matcher(size);
         if (!matcher.matches()) {
-            throw new IllegalArgumentException("'" + originalText + "' is not " + expectedForm);
+            throw new InvalidInputException("'" + originalText + "' is not " + expectedForm);
         }
         return roundUp(applyPrefix(matcher, "b".equalsIgnoreCase(matcher.group(3)) ? 1000 : 1024), originalText);
     }
@@ -84,7 +85,7 @@ public final class Quantities {
 
     private static Duration parseTimeUnit(String unit, String text) {
         if (unit.equals("M")) {
-            throw new IllegalArgumentException(
+            throw new InvalidInputException(
                     "'" + text + "' can mean minutes or months: write min, or a number of days");
         }
         return switch (unit.toLowerCase(Locale.ROOT)) {
@@ -96,7 +97,7 @@ public final class Quantities {
             case "w", "week", "weeks" -> Duration.ofDays(7);
             case "y", "year", "years" -> Duration.ofDays(365);
             default ->
-                throw new IllegalArgumentException(
+                throw new InvalidInputException(
                         "'" + text + "' has the unknown unit '" + unit + "': use ms, s, m, h, d, w or y");
         };
     }
@@ -106,7 +107,7 @@ public final class Quantities {
         try {
             return value.setScale(0, RoundingMode.CEILING).longValueExact();
         } catch (ArithmeticException e) {
-            throw new IllegalArgumentException("'" + text + "' is too large", e);
+            throw new InvalidInputException("'" + text + "' is too large", e);
         }
     }
 }

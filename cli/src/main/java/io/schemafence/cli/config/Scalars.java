@@ -1,6 +1,7 @@
 package io.schemafence.cli.config;
 
 import io.schemafence.manager.api.ApiSettings;
+import io.schemafence.protocol.input.InvalidInputException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
@@ -18,7 +19,7 @@ final class Scalars {
 
     static int parseCount(String text) {
         if (!text.matches("[0-9]{1,9}")) {
-            throw new IllegalArgumentException("'" + text + "' is not an integer from 0 to 999999999");
+            throw new InvalidInputException("'" + text + "' is not an integer from 0 to 999999999");
         }
         return Integer.parseInt(text);
     }
@@ -26,7 +27,7 @@ final class Scalars {
     static int parsePort(String text) {
         int port = text.matches("[0-9]{1,5}") ? Integer.parseInt(text) : 0;
         if (port < 1 || port > MAX_PORT) {
-            throw new IllegalArgumentException("'" + text + "' is not a port from 1 to " + MAX_PORT);
+            throw new InvalidInputException("'" + text + "' is not a port from 1 to " + MAX_PORT);
         }
         return port;
     }
@@ -35,7 +36,7 @@ final class Scalars {
         return switch (text.toLowerCase(Locale.ROOT)) {
             case "true", "yes", "on" -> true;
             case "false", "no", "off" -> false;
-            default -> throw new IllegalArgumentException("'" + text + "' is not true or false");
+            default -> throw new InvalidInputException("'" + text + "' is not true or false");
         };
     }
 
@@ -43,7 +44,7 @@ final class Scalars {
         try {
             return ZoneId.of(text);
         } catch (DateTimeException e) {
-            throw new IllegalArgumentException("'" + text + "' is not a time zone such as UTC or Europe/Berlin", e);
+            throw new InvalidInputException("'" + text + "' is not a time zone such as UTC or Europe/Berlin", e);
         }
     }
 
@@ -53,7 +54,7 @@ final class Scalars {
                         "(?:[\\w.-]+|\\[[\\p{XDigit}:.]+])(?::([0-9]+))?|(?:\\p{XDigit}*:){2}[\\p{XDigit}:.]*")
                 .matcher(text);
         if (!endpoint.matches()) {
-            throw new IllegalArgumentException(
+            throw new InvalidInputException(
                     "'" + text + "' is not HOST or HOST:PORT; write several as [first, second]");
         }
         if (endpoint.group(1) != null) {
@@ -65,7 +66,7 @@ final class Scalars {
     /** Refuses characters that no table name has, since such a glob would silently match nothing. */
     static String parseGlob(String text) {
         if (!text.matches("[\\w.*?]+")) {
-            throw new IllegalArgumentException(
+            throw new InvalidInputException(
                     "'" + text + "' is not a glob such as shop.*; write several as [first, second]");
         }
         return text;
@@ -88,7 +89,7 @@ final class Scalars {
                 || url.getHost() == null
                 || url.getPath().length() > 1
                 || url.getPort() > MAX_PORT) {
-            throw new IllegalArgumentException("'" + text + "' is not a URL such as https://backup1.example.com:8480");
+            throw new InvalidInputException("'" + text + "' is not a URL such as https://backup1.example.com:8480");
         }
         return URI.create(
                 "https://" + url.getHost() + ":" + (url.getPort() < 0 ? ApiSettings.DEFAULT_PORT : url.getPort()));
@@ -97,12 +98,12 @@ final class Scalars {
     /** Never quotes {@code text} in an error, because a URI can hold a password. */
     static URI parseUri(String text) {
         if (text.matches("(?s)(?!file:)[^/]*//([^/]*|[^/]*:.*)@.*")) {
-            throw new IllegalArgumentException("the URI must not contain credentials");
+            throw new InvalidInputException("the URI must not contain credentials");
         }
         try {
             return new URI(text.replace(" ", "%20"));
         } catch (URISyntaxException e) {
-            throw new IllegalArgumentException("the URI is invalid: " + e.getReason() + " at index " + e.getIndex());
+            throw new InvalidInputException("the URI is invalid: " + e.getReason() + " at index " + e.getIndex());
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.schemafence.cli.local;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.testkit.cluster.ClusterSettings;
 import io.schemafence.testkit.cluster.Documents;
 import io.schemafence.testkit.cluster.LocalCluster;
@@ -99,7 +100,7 @@ final class LocalUpCommand extends ClusterCommand {
         try {
             return value.isBlank() ? null : Documents.YAML.readValue(value, Object.class);
         } catch (JsonProcessingException e) {
-            throw new IllegalArgumentException("--cassandra-yaml " + key + " is not valid YAML: " + value, e);
+            throw new InvalidInputException("--cassandra-yaml " + key + " is not valid YAML: " + value, e);
         }
     }
 }

@@ -5,6 +5,7 @@ import io.schemafence.cli.command.Subcommand;
 import io.schemafence.cli.config.Configuration;
 import io.schemafence.cli.output.Formats;
 import io.schemafence.manager.certificate.CertificateAuthority;
+import io.schemafence.protocol.input.InvalidInputException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -45,7 +46,7 @@ final class CertificateCommand {
         @Override
         public Integer call() throws IOException {
             if (validity.toHours() < 1 || validity.compareTo(MAX_VALIDITY) > 0) {
-                throw new IllegalArgumentException(
+                throw new InvalidInputException(
                         "--validity must be from 1h to 10y, but is " + Formats.formatDuration(validity));
             }
             List<Path> files = issueCertificates(

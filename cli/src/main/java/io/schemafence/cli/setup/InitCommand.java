@@ -11,6 +11,7 @@ import io.schemafence.manager.api.ApiJson;
 import io.schemafence.manager.certificate.CertificateAuthority;
 import io.schemafence.manager.token.Role;
 import io.schemafence.manager.token.TokenFile;
+import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.repository.encryption.Keysets;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -133,7 +134,7 @@ final class InitCommand extends Subcommand {
             configuration.getRepositorySettings();
             return configuration;
         } catch (ConfigurationException e) {
-            throw new IllegalArgumentException(e.getProblem(), e);
+            throw new InvalidInputException(e.getProblem(), e);
         }
     }
 

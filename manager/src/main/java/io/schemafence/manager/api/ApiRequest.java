@@ -1,6 +1,7 @@
 package io.schemafence.manager.api;
 
 import io.javalin.http.Context;
+import io.schemafence.protocol.input.InvalidInputException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -27,7 +28,7 @@ record ApiRequest(Context context, String actor) {
     long getNumber(String name, long defaultValue) {
         Optional<String> text = findParameter(name);
         if (text.isPresent() && !text.get().matches("[0-9]{1,18}")) {
-            throw new IllegalArgumentException(name + " must be a non-negative integer, but is '" + text.get() + "'");
+            throw new InvalidInputException(name + " must be a non-negative integer, but is '" + text.get() + "'");
         }
         return text.map(Long::parseLong).orElse(defaultValue);
     }

@@ -12,6 +12,7 @@ import io.schemafence.manager.Manager;
 import io.schemafence.manager.token.TokenFile;
 import io.schemafence.manager.token.TokenIdentity;
 import io.schemafence.manager.web.WebPage;
+import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.protocol.tls.MutualTls;
 import java.io.IOException;
 import java.time.Duration;
@@ -148,7 +149,7 @@ public final class ApiServer implements AutoCloseable {
         TokenIdentity identity = authorizer.authorizeRequest(context, route.getRequiredRole());
         for (String parameter : context.queryParamMap().keySet()) {
             if (!route.parameters().contains(parameter)) {
-                throw new IllegalArgumentException(
+                throw new InvalidInputException(
                         "Unknown query parameter '" + parameter + "'; accepted are " + route.parameters());
             }
         }

@@ -6,6 +6,7 @@ import io.javalin.http.Context;
 import io.schemafence.manager.token.Role;
 import io.schemafence.manager.token.TokenFile;
 import io.schemafence.manager.token.TokenIdentity;
+import io.schemafence.protocol.input.InvalidInputException;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -28,7 +29,7 @@ final class Authorizer {
                     "API tokens: {}",
                     tokens.listTokens().stream().map(TokenIdentity::name).toList());
         } catch (IOException e) {
-            throw new IllegalArgumentException("manager.tokens_file: " + ApiException.describeIoFailure(e), e);
+            throw new InvalidInputException("manager.tokens_file: " + ApiException.describeIoFailure(e), e);
         }
     }
 

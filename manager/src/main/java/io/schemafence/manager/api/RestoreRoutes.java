@@ -8,6 +8,7 @@ import io.schemafence.manager.restore.RestoreService;
 import io.schemafence.manager.restore.plan.RestoreOption;
 import io.schemafence.manager.restore.plan.RestoreRequest;
 import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.protocol.input.InvalidInputException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -36,7 +37,7 @@ final class RestoreRoutes {
             boolean dryRun) {
         RestoreRequest toRequest() {
             if (backup == null) {
-                throw new IllegalArgumentException("Field 'backup' is required");
+                throw new InvalidInputException("Field 'backup' is required");
             }
             return new RestoreRequest(
                     backup,

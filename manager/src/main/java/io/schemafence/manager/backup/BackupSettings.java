@@ -1,5 +1,6 @@
 package io.schemafence.manager.backup;
 
+import io.schemafence.protocol.input.InvalidInputException;
 import java.time.Duration;
 
 /**
@@ -28,7 +29,7 @@ public record BackupSettings(
 
     private static void requirePositive(String field, Duration value) {
         if (value.isNegative() || value.isZero()) {
-            throw new IllegalArgumentException(field + " must be positive, but is " + value);
+            throw new InvalidInputException(field + " must be positive, but is " + value);
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.schemafence.manager.cluster;
 
 import com.google.common.net.HostAndPort;
+import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.protocol.tls.TlsFiles;
 import java.util.List;
 
@@ -17,11 +18,11 @@ public record AgentConnectionSettings(List<String> seeds, int port, TlsFiles tls
     public AgentConnectionSettings {
         seeds = List.copyOf(seeds);
         if (seeds.isEmpty()) {
-            throw new IllegalArgumentException("seeds must name at least one node");
+            throw new InvalidInputException("seeds must name at least one node");
         }
         seeds.forEach(HostAndPort::fromString);
         if (port < 1 || port > 65_535) {
-            throw new IllegalArgumentException("port must be between 1 and 65535, but is " + port);
+            throw new InvalidInputException("port must be between 1 and 65535, but is " + port);
         }
     }
 }

@@ -4,6 +4,7 @@ import com.cronutils.model.CronType;
 import com.cronutils.model.definition.CronDefinitionBuilder;
 import com.cronutils.model.time.ExecutionTime;
 import com.cronutils.parser.CronParser;
+import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.protocol.selection.TableSelection;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -26,10 +27,10 @@ import java.util.stream.IntStream;
 public record BackupSchedule(String name, String cron, ZoneId timeZone, TableSelection selection) {
     public BackupSchedule {
         if (name.isBlank()) {
-            throw new IllegalArgumentException("name must not be blank");
+            throw new InvalidInputException("name must not be blank");
         }
         if (parseCron(cron).nextExecution(Instant.EPOCH.atZone(timeZone)).isEmpty()) {
-            throw new IllegalArgumentException("cron '" + cron + "' matches no date");
+            throw new InvalidInputException("cron '" + cron + "' matches no date");
         }
     }
 
@@ -81,7 +82,7 @@ public record BackupSchedule(String name, String cron, ZoneId timeZone, TableSel
         try {
             return ExecutionTime.forCron(new CronParser(CronDefinitionBuilder.instanceDefinitionFor(type)).parse(cron));
         } catch (IllegalArgumentException e) {
-            throw new IllegalArgumentException("cron '" + cron + "' is invalid: " + e.getMessage(), e);
+            throw new InvalidInputException("cron '" + cron + "' is invalid: " + e.getMessage(), e);
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.schemafence.manager.token;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import io.schemafence.protocol.input.InvalidInputException;
 import java.util.Locale;
 
 /** What a token permits. The string form is the name that users see. */
@@ -12,7 +13,7 @@ public enum Role {
         return switch (text) {
             case "read-only", "read_only" -> READ_ONLY;
             case "administrator", "admin" -> ADMINISTRATOR;
-            default -> throw new IllegalArgumentException("role must be read-only or administrator");
+            default -> throw new InvalidInputException("role must be read-only or administrator");
         };
     }
 

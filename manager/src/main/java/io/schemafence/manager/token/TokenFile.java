@@ -1,6 +1,7 @@
 package io.schemafence.manager.token;
 
 import com.google.common.hash.Hashing;
+import io.schemafence.protocol.input.InvalidInputException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -38,7 +39,7 @@ public final class TokenFile {
         String secret = "sf_" + HexFormat.of().formatHex(randomBytes);
         updateTokens(tokens -> {
             if (tokens.stream().anyMatch(token -> token.identity().name().equals(name))) {
-                throw new IllegalArgumentException("Token " + name + " already exists in " + file);
+                throw new InvalidInputException("Token " + name + " already exists in " + file);
             }
             return tokens.add(new StoredToken(identity, hashSecret(secret)));
         });
@@ -132,7 +133,7 @@ public final class TokenFile {
         static StoredToken parse(String line) {
             String[] fields = line.split("\\s+");
             if (fields.length != 3 || !fields[2].matches("[0-9a-f]{64}")) {
-                throw new IllegalArgumentException("expected NAME ROLE SHA256");
+                throw new InvalidInputException("expected NAME ROLE SHA256");
             }
             return new StoredToken(new TokenIdentity(fields[0], Role.parse(fields[1])), fields[2]);
         }

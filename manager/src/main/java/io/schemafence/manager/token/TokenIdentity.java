@@ -1,5 +1,6 @@
 package io.schemafence.manager.token;
 
+import io.schemafence.protocol.input.InvalidInputException;
 import java.util.regex.Pattern;
 
 /** The holder of a token. The audit log records {@code name}. */
@@ -8,7 +9,7 @@ public record TokenIdentity(String name, Role role) {
 
     public TokenIdentity {
         if (!NAME.matcher(name).matches()) {
-            throw new IllegalArgumentException(
+            throw new InvalidInputException(
                     "name must be 1 to 64 letters, digits or ._@- and start with a letter or a digit");
         }
     }

@@ -7,6 +7,7 @@ import io.grpc.TlsChannelCredentials;
 import io.grpc.TlsServerCredentials;
 import io.grpc.util.AdvancedTlsX509KeyManager;
 import io.grpc.util.AdvancedTlsX509TrustManager;
+import io.schemafence.protocol.input.InvalidInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,13 +65,13 @@ public final class MutualTls implements AutoCloseable {
     public static MutualTls load(TlsFiles files) {
         for (Path file : List.of(files.certificate(), files.privateKey(), files.trustedCertificates())) {
             if (!Files.isReadable(file)) {
-                throw new IllegalArgumentException("TLS file " + file + " does not exist or is not readable");
+                throw new InvalidInputException("TLS file " + file + " does not exist or is not readable");
             }
         }
         try {
             return new MutualTls(files);
         } catch (IOException | GeneralSecurityException e) {
-            throw new IllegalArgumentException("cannot load " + files + ": " + e.getMessage(), e);
+            throw new InvalidInputException("cannot load " + files + ": " + e.getMessage(), e);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.schemafence.repository.store;
 
+import io.schemafence.protocol.input.InvalidInputException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,18 +35,18 @@ public record S3Settings(
         if (endpoint != null
                 && (endpoint.getHost() == null
                         || !String.valueOf(endpoint.getScheme()).matches("https?"))) {
-            throw new IllegalArgumentException("endpoint must be an http or https URL, but is " + endpoint);
+            throw new InvalidInputException("endpoint must be an http or https URL, but is " + endpoint);
         }
         if (storageClass != null && !STORAGE_CLASSES.contains(storageClass)) {
-            throw new IllegalArgumentException(
+            throw new InvalidInputException(
                     "storage_class must be one of " + STORAGE_CLASSES + ", but is " + storageClass);
         }
         if (serverSideEncryption != null && !ENCRYPTION_MODES.contains(serverSideEncryption)) {
-            throw new IllegalArgumentException(
+            throw new InvalidInputException(
                     "server_side_encryption must be one of " + ENCRYPTION_MODES + ", but is " + serverSideEncryption);
         }
         if (kmsKeyId != null && (serverSideEncryption == null || !serverSideEncryption.startsWith("aws:kms"))) {
-            throw new IllegalArgumentException("kms_key_id requires server_side_encryption aws:kms or aws:kms:dsse");
+            throw new InvalidInputException("kms_key_id requires server_side_encryption aws:kms or aws:kms:dsse");
         }
     }
 

@@ -1,6 +1,6 @@
 package io.schemafence.repository.verify;
 
-import static com.google.common.base.Preconditions.checkArgument;
+import static io.schemafence.protocol.input.InvalidInputException.checkInput;
 
 import io.schemafence.protocol.id.HostId;
 import java.util.Optional;
@@ -14,7 +14,7 @@ import java.util.Optional;
  */
 public record VerifyOptions(boolean readData, double samplePercent, Optional<HostId> node) {
     public VerifyOptions {
-        checkArgument(
+        checkInput(
                 samplePercent > 0 && samplePercent <= 100,
                 "the sample must be above 0 and at most 100 percent, but is %s",
                 samplePercent);

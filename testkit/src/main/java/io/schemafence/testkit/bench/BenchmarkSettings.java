@@ -1,6 +1,6 @@
 package io.schemafence.testkit.bench;
 
-import static com.google.common.base.Preconditions.checkArgument;
+import static io.schemafence.protocol.input.InvalidInputException.checkInput;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -40,10 +40,10 @@ public record BenchmarkSettings(
     }
 
     public BenchmarkSettings {
-        checkArgument(runCount > 0, "--runs must be positive, but is %s", runCount);
-        checkArgument(writeRate >= 0, "--write-rate must not be negative, but is %s", writeRate);
-        checkArgument(peers.isEmpty() || store != Store.DIRECTORY, "--peer needs an S3 server: add --store minio");
-        checkArgument(peers.isEmpty() || shape.nodeCount() == 1, "--peer needs a scenario with one node");
+        checkInput(runCount > 0, "--runs must be positive, but is %s", runCount);
+        checkInput(writeRate >= 0, "--write-rate must not be negative, but is %s", writeRate);
+        checkInput(peers.isEmpty() || store != Store.DIRECTORY, "--peer needs an S3 server: add --store minio");
+        checkInput(peers.isEmpty() || shape.nodeCount() == 1, "--peer needs a scenario with one node");
         peers = List.copyOf(peers);
         config = Map.copyOf(config);
     }

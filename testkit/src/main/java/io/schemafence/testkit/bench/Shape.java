@@ -1,6 +1,6 @@
 package io.schemafence.testkit.bench;
 
-import static com.google.common.base.Preconditions.checkArgument;
+import static io.schemafence.protocol.input.InvalidInputException.checkInput;
 
 /**
  * The size of a benchmark. Byte counts are payload bytes before replication.
@@ -16,12 +16,12 @@ public record Shape(
         int rowBytes,
         String heap) {
     public Shape {
-        checkArgument(rowBytes > 0, "rowBytes must be positive, but is %s", rowBytes);
-        checkArgument(
+        checkInput(rowBytes > 0, "rowBytes must be positive, but is %s", rowBytes);
+        checkInput(
                 totalBytes >= rowBytes,
                 "totalBytes must be at least one row of %s bytes, but is %s",
                 rowBytes,
                 totalBytes);
-        checkArgument(changedBytes >= 0, "changedBytes must not be negative, but is %s", changedBytes);
+        checkInput(changedBytes >= 0, "changedBytes must not be negative, but is %s", changedBytes);
     }
 }

@@ -1,6 +1,6 @@
 package io.schemafence.testkit.cluster;
 
-import static com.google.common.base.Preconditions.checkArgument;
+import static io.schemafence.protocol.input.InvalidInputException.checkInput;
 
 import io.schemafence.testkit.process.JvmProfile;
 import java.net.URI;
@@ -36,7 +36,7 @@ public record ClusterSettings(
     private static final int MAX_ADDRESS_COUNT = 250;
 
     public ClusterSettings {
-        checkArgument(
+        checkInput(
                 subnet.matches("127(\\.(25[0-5]|2[0-4][0-9]|1[0-9][0-9]|[1-9]?[0-9])){2}"),
                 "subnet must be three octets of a loopback address, such as 127.0.10: %s",
                 subnet);
@@ -65,8 +65,7 @@ public record ClusterSettings(
     }
 
     private static void checkRange(String name, int value, int minimum, int maximum) {
-        checkArgument(
-                value >= minimum && value <= maximum, "%s must be from %s to %s: %s", name, minimum, maximum, value);
+        checkInput(value >= minimum && value <= maximum, "%s must be from %s to %s: %s", name, minimum, maximum, value);
     }
 
     /** Starts from three nodes in three racks, all CMS members, and one manager, with the light JVM profile. */

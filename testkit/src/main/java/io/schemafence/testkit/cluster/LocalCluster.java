@@ -1,7 +1,7 @@
 package io.schemafence.testkit.cluster;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
+import static io.schemafence.protocol.input.InvalidInputException.checkInput;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.google.common.collect.Lists;
@@ -42,7 +42,7 @@ public class LocalCluster implements AutoCloseable {
     protected LocalCluster(Path directory) {
         this.directory = directory.toAbsolutePath().normalize();
         Path settingsFile = this.directory.resolve(SETTINGS_FILE);
-        checkArgument(Files.exists(settingsFile), "%s holds no local cluster: create one with 'local up'", directory);
+        checkInput(Files.exists(settingsFile), "%s holds no local cluster: create one with 'local up'", directory);
         settings = Unchecked.call(() -> Documents.JSON.readValue(settingsFile.toFile(), ClusterSettings.class));
         cli = new Cli(
                 new ConfigFile(this.directory.resolve("schemafence.yaml")), settings.environment(), settings.profile());
@@ -63,11 +63,11 @@ public class LocalCluster implements AutoCloseable {
     }
 
     protected static Path initializeDirectory(Path directory, ClusterSettings settings) {
-        checkArgument(
+        checkInput(
                 !Files.exists(directory.resolve(SETTINGS_FILE)),
                 "%s already holds a local cluster: start it with 'local start', or choose another directory",
                 directory);
-        checkArgument(
+        checkInput(
                 !Files.exists(directory.resolve("schemafence.yaml")),
                 "%s already holds a schemafence.yaml: choose another directory",
                 directory);

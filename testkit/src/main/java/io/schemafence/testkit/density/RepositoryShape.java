@@ -1,6 +1,6 @@
 package io.schemafence.testkit.density;
 
-import static com.google.common.base.Preconditions.checkArgument;
+import static io.schemafence.protocol.input.InvalidInputException.checkInput;
 
 /**
  * The size of a generated repository.
@@ -13,10 +13,10 @@ public record RepositoryShape(int nodeCount, int backupCount, int fileCount, int
             new RepositoryShape(1, 10, 1_000, NodeManifestGenerator.LIVE_UPLOAD_COUNT);
 
     public RepositoryShape {
-        checkArgument(nodeCount > 0, "--nodes must be positive, but is %s", nodeCount);
-        checkArgument(backupCount >= 10, "--backups must be at least 10, but is %s", backupCount);
-        checkArgument(fileCount >= 1_000, "--files must be at least 1000, but is %s", fileCount);
-        checkArgument(
+        checkInput(nodeCount > 0, "--nodes must be positive, but is %s", nodeCount);
+        checkInput(backupCount >= 10, "--backups must be at least 10, but is %s", backupCount);
+        checkInput(fileCount >= 1_000, "--files must be at least 1000, but is %s", fileCount);
+        checkInput(
                 packCount >= NodeManifestGenerator.LIVE_UPLOAD_COUNT,
                 "--packs must be at least %s, but is %s",
                 NodeManifestGenerator.LIVE_UPLOAD_COUNT,

@@ -1,6 +1,6 @@
 package io.schemafence.testkit.scale;
 
-import static com.google.common.base.Preconditions.checkArgument;
+import static io.schemafence.protocol.input.InvalidInputException.checkInput;
 
 import com.google.common.base.Joiner;
 import com.google.common.net.HostAndPort;
@@ -32,13 +32,13 @@ public record RingLayout(
     private static final int RACK_COUNT = 3;
 
     public RingLayout {
-        checkArgument(!machines.isEmpty(), "machines must not be empty");
-        checkArgument(
+        checkInput(!machines.isEmpty(), "machines must not be empty");
+        checkInput(
                 nodesPerMachine >= 1 && nodesPerMachine <= MAX_NODES_PER_MACHINE,
                 "nodesPerMachine must be from 1 to %s, but is %s",
                 MAX_NODES_PER_MACHINE,
                 nodesPerMachine);
-        checkArgument(tokensPerNode >= 1, "tokensPerNode must be positive, but is %s", tokensPerNode);
+        checkInput(tokensPerNode >= 1, "tokensPerNode must be positive, but is %s", tokensPerNode);
         machines = List.copyOf(machines);
     }
 
@@ -48,7 +48,7 @@ public record RingLayout(
 
     List<Integer> listNodeIndexes(String machine) {
         int machineIndex = machines.indexOf(machine);
-        checkArgument(machineIndex >= 0, "%s is not one of the ring's machines", machine);
+        checkInput(machineIndex >= 0, "%s is not one of the ring's machines", machine);
         return IntStream.range(machineIndex * nodesPerMachine, (machineIndex + 1) * nodesPerMachine)
                 .boxed()
                 .toList();

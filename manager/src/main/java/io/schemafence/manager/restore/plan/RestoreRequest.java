@@ -1,6 +1,7 @@
 package io.schemafence.manager.restore.plan;
 
 import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.backup.BackupViews;
 import java.util.List;
@@ -77,7 +78,7 @@ public record RestoreRequest(
 
     private static void requireArgument(boolean condition, String message) {
         if (!condition) {
-            throw new IllegalArgumentException(message);
+            throw new InvalidInputException(message);
         }
     }
 }
