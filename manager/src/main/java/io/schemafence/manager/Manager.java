@@ -7,9 +7,11 @@ import io.schemafence.manager.backup.BackupWarmUp;
 import io.schemafence.manager.cluster.AgentChannels;
 import io.schemafence.manager.cluster.Cluster;
 import io.schemafence.manager.cluster.GrpcAgentClient;
+import io.schemafence.manager.cluster.GrpcRestoreAgentClient;
 import io.schemafence.manager.eventloop.SystemTaskQueue;
 import io.schemafence.manager.operation.ManagerLiveness;
 import io.schemafence.manager.operation.OperationRunner;
+import io.schemafence.manager.restore.RestoreDependencies;
 import io.schemafence.manager.restore.RestoreService;
 import io.schemafence.manager.schedule.BackupScheduler;
 import io.schemafence.manager.schedule.RepositoryMaintenance;
@@ -72,16 +74,18 @@ public final class Manager implements AutoCloseable {
                 storeExecutor,
                 SystemTaskQueue::new);
         backupService = new BackupService(backupDependencies, runner, clock);
-        restoreService = new RestoreService(repository, cluster, channels, backupService, runner, clock);
-        statusService = new StatusService(
-                settings,
-                repository,
-                cluster,
-                agents,
-                liveness,
-                restoreService::findAbandonedTables,
-                backgroundTasks,
+        restoreService = new RestoreService(
+                new RestoreDependencies(
+                        repository.getStore(),
+                        repository.getCatalog(),
+                        cluster,
+                        new GrpcRestoreAgentClient(agents),
+                        SystemTaskQueue::new,
+                        backupService::startBackup),
+                runner,
                 clock);
+        statusService = new StatusService(
+                settings, repository, cluster, agents, liveness, restoreService::checkRestores, backgroundTasks, clock);
     }
 
     /**
@@ -152,6 +156,7 @@ public final class Manager implements AutoCloseable {
             }
             return CONNECTION_CHECK_INTERVAL;
         });
+        backgroundTasks.startTask("pending-nodes", MAX_POLL_RETRY_DELAY, restoreService::fillPendingNodes);
         if (!settings.schedules().isEmpty()) {
             Catalog catalog = repository.getCatalog();
             BackupScheduler scheduler = new BackupScheduler(settings.schedules(), catalog, backupService, clock);

@@ -7,7 +7,7 @@ import io.schemafence.cli.command.Subcommand;
 import io.schemafence.cli.config.ConfigurationException;
 import io.schemafence.cli.restore.RestoreText;
 import io.schemafence.manager.api.ApiJson;
-import io.schemafence.manager.restore.RestoreState;
+import io.schemafence.manager.restore.RestoreView;
 import io.schemafence.protocol.id.OperationId;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.repository.Repository;
@@ -50,7 +50,7 @@ final class ShowCommand extends Subcommand {
                         .getCatalog()
                         .read()
                         .findRestore(id)
-                        .map(entry -> addProgress(ApiJson.toTree(RestoreState.toView(entry)), call))
+                        .map(entry -> addProgress(ApiJson.toTree(RestoreView.describeEntry(entry)), call))
                         .or(() -> askManagers(call))
                         .orElseThrow(() -> new CatalogRefusalException(
                                 Refusal.NOT_FOUND, "Restore " + id + " is neither in the catalog nor on a manager")),

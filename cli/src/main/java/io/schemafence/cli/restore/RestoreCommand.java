@@ -107,7 +107,7 @@ final class RestoreCommand extends Subcommand {
                     restore, ApiCall.getOperation(id), new ProgressLine(getOutput(), RestoreText::renderProgress));
         }
         getOutput().printResult(restore, RestoreText::renderSummary);
-        return Set.of(RestoreView.RUNNING, RestoreView.COMPLETED)
+        return Set.of(RestoreView.Status.RUNNING.toString(), RestoreView.Status.COMPLETED.toString())
                         .contains(restore.path("status").asText())
                 ? ExitCode.SUCCESS
                 : ExitCode.FAILURE;

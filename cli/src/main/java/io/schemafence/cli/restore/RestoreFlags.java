@@ -35,6 +35,11 @@ final class RestoreFlags {
                     "Give each node only the files of the source node with its tokens. Faster, but replicas are not reconciled. With --dry-run, print those tokens.")
     boolean ownFiles;
 
+    @Option(
+            names = "--no-bulk-schema",
+            description = "Create tables one statement at a time, even in a cluster that has no other tables.")
+    boolean noBulkSchema;
+
     Set<RestoreOption> toOptions() {
         return Arrays.stream(RestoreOption.values()).filter(this::isSet).collect(Collectors.toSet());
     }
@@ -49,6 +54,7 @@ final class RestoreFlags {
             case ROLES -> roles;
             case ALLOW_INCOMPLETE -> allowIncomplete;
             case OWN_FILES -> ownFiles;
+            case NO_BULK_SCHEMA -> noBulkSchema;
         };
     }
 }

@@ -1,5 +1,7 @@
 package io.schemafence.cli.restore;
 
+import static java.util.stream.Collectors.joining;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.cli.output.Formats;
 import io.schemafence.cli.output.TextTable;
@@ -15,12 +17,21 @@ public final class RestoreText {
                         .addRow("Status", restore.path("status"))
                         .addRow("Phase", restore.path("phase"))
                         .addRowIfPresent("Reason", restore.path("reason"))
+                        .addRowIfPresent("No progress", restore.path("stall_reason"))
                         .addRow("Started", restore.path("started_at"))
                         .addRow("Duration", Formats.formatElapsedTime(restore))
                         .addRow("Tables", restore.path("table_count"))
                         .addRow("Downloaded", Formats.formatBytes(restore.path("downloaded_bytes")))
                         .addRow("Imported", Formats.formatBytes(restore.path("restored_bytes")))
                         .addRowIfPresent("Safety backup", restore.path("safety_backup_id"))
+                        .addRowIfPresent("Undo with", restore.path("undo_command"))
+                + restore.path("pending_nodes")
+                        .valueStream()
+                        .map(node -> "Pending: node " + node.path("address").asText()
+                                + " lacks rows; managers fill it when it returns\n")
+                        .collect(joining())
+                + Formats.formatLines(
+                        "No LOCAL_QUORUM until then: datacenter ", restore.path("datacenters_without_local_quorum"))
                 + Formats.formatLines("Warning: ", restore.path("warnings"));
     }
 
@@ -35,17 +46,22 @@ public final class RestoreText {
         TextTable tables = new TextTable().addRow("SOURCE", "TARGET", "ACTION");
         plan.path("tables")
                 .forEach(table -> tables.addRow(table.path("source"), table.path("target"), table.path("action")));
-        TextTable nodes = new TextTable().addRow("ADDRESS", "HOST ID", "DOWNLOAD", "FREE DISK");
+        TextTable nodes = new TextTable().addRow("ADDRESS", "HOST ID", "DOWNLOAD", "RESTORED", "FREE DISK");
         plan.path("nodes")
                 .forEach(node -> nodes.addRow(
                         node.path("address"),
                         node.path("host_id"),
                         Formats.formatBytes(node.path("download_bytes")),
+                        Formats.formatBytes(node.path("restored_bytes")),
                         Formats.formatBytes(node.path("free_bytes"))));
+        TextTable grants = new TextTable().addRow("TABLE", "ROLE", "PERMISSIONS");
+        plan.path("grants")
+                .forEach(grant -> grants.addRow(grant.path("table"), grant.path("role"), grant.path("permissions")));
         TextTable tokens = new TextTable().addRow("SOURCE HOST ID", "initial_token");
         plan.path("source_tokens").forEachEntry(tokens::addRow);
         return "Backup " + plan.path("backup_id").asText() + "\n\n" + tables + "\n" + nodes + "\n"
-                + (withTokens ? tokens + "\n" : "") + Formats.formatLines("Warning: ", plan.path("warnings"))
+                + (plan.path("grants").isEmpty() ? "" : grants + "\n") + (withTokens ? tokens + "\n" : "")
+                + Formats.formatLines("Warning: ", plan.path("warnings"))
                 + Formats.formatLines("Problem: ", plan.path("problems"));
     }
 }

@@ -3,15 +3,14 @@ package io.schemafence.acceptance.restoredata;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.manager.cluster.AgentChannels;
 import io.schemafence.manager.cluster.AgentConnectionSettings;
-import io.schemafence.manager.restore.data.DataLoader;
-import io.schemafence.manager.restore.data.TableLoad;
-import io.schemafence.manager.restore.data.TargetNode;
+import io.schemafence.manager.cluster.GrpcAgentClient;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.ClusterSchema;
+import io.schemafence.protocol.format.RestorePlan;
 import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.format.TablePlan;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
-import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.tls.TlsFiles;
@@ -19,11 +18,9 @@ import io.schemafence.repository.Repository;
 import io.schemafence.repository.RepositorySettings;
 import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.schema.SchemaStore;
-import io.schemafence.testkit.cluster.CassandraNode;
+import io.schemafence.testkit.process.Unchecked;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /** Drives one node's data path step by step, as a manager does, so that a test can act between the steps. */
 final class DirectLoads implements AutoCloseable {
@@ -53,34 +50,30 @@ final class DirectLoads implements AutoCloseable {
     }
 
     /** Returns a loader of one saved table into an existing table. */
-    DataLoader createLoader(RestoreId restoreId, String sourceTable, String targetKeyspace, String targetTable) {
+    DirectLoader createLoader(RestoreId restoreId, String sourceTable, String targetKeyspace, String targetTable) {
         TableDefinition source = schema.getTablesList().stream()
                 .filter(table -> table.getName().equals(sourceTable))
                 .findFirst()
                 .orElseThrow();
-        TableLoad load = new TableLoad(
-                source,
-                readTableId(targetKeyspace, targetTable),
-                targetKeyspace,
-                targetTable,
-                Map.of("class", "SimpleStrategy", "replication_factor", "1"));
-        CassandraNode node = target.getNode(1);
-        return new DataLoader(
-                restoreId,
-                rootManifest,
-                List.of(load),
-                List.of(new TargetNode(
-                        HostId.parse(node.getHostId()),
-                        node.getAddress(),
-                        () -> channels.getChannel(node.getAddress()),
-                        Optional.empty())));
+        RestorePlan.Builder plan = RestorePlan.newBuilder().setRootManifest(rootManifest);
+        plan.addKeyspacesBuilder()
+                .setName(targetKeyspace)
+                .putAllReplication(Map.of("class", "SimpleStrategy", "replication_factor", "1"));
+        // This action needs no mark on the table.
+        plan.addTablesBuilder()
+                .setAction(TablePlan.Action.MERGE)
+                .setSourceId(source.getId())
+                .setSourceKeyspace(source.getKeyspace())
+                .setTarget(source.toBuilder()
+                        .setId(readTableId(targetKeyspace, targetTable).toBytes())
+                        .setKeyspace(targetKeyspace)
+                        .setName(targetTable));
+        return Unchecked.call(() -> new DirectLoader(
+                target.getNode(1).getAddress(), new GrpcAgentClient(channels), restoreId, plan.build()));
     }
 
-    void importTable(DataLoader loader, String keyspace, String table) throws InterruptedException {
-        loader.releaseTables(
-                List.of(readTableId(keyspace, table)),
-                new Epoch(target.getNode(1).getEpoch()));
-        loader.awaitImported();
+    void importTable(DirectLoader loader) throws InterruptedException {
+        loader.importTables(new Epoch(target.getNode(1).getEpoch()));
     }
 
     @Override
@@ -88,7 +81,7 @@ final class DirectLoads implements AutoCloseable {
         channels.close();
     }
 
-    TableId readTableId(String keyspace, String table) {
+    private TableId readTableId(String keyspace, String table) {
         return new TableId(target.executeCql(
                         "SELECT id FROM system_schema.tables WHERE keyspace_name = ? AND table_name = ?",
                         keyspace,

@@ -11,10 +11,8 @@ import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
-import io.schemafence.manager.restore.data.DataLoader;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.RestoreId;
-import io.schemafence.protocol.id.TableId;
 import io.schemafence.testkit.cluster.ClusterSettings;
 import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Polling;
@@ -22,10 +20,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -111,9 +107,9 @@ class ImportIT {
     void counterUpdatesBeforeAndAfterTheImportAddToTheRestoredValue() throws InterruptedException {
         target.executeDdl("CREATE TABLE existing.counters" + COUNTER_COLUMNS);
         target.executeCql("UPDATE existing.counters SET v = v + 3 WHERE k = 1");
-        DataLoader loader = loads.createLoader(RestoreId.generate(), "counters", "existing", "counters");
+        DirectLoader loader = loads.createLoader(RestoreId.generate(), "counters", "existing", "counters");
 
-        loads.importTable(loader, "existing", "counters");
+        loads.importTable(loader);
         loader.endRestore();
 
         assertThat(target.executeCql("SELECT v FROM existing.counters").one().getLong(0))
@@ -127,21 +123,19 @@ class ImportIT {
     void resumesAfterAgentAndNodeAreKilledWithoutDownloadingOrImportingTwice() throws InterruptedException {
         target.executeDdl("CREATE TABLE existing.resumed" + BLOB_COLUMNS);
         RestoreId restoreId = RestoreId.generate();
-        DataLoader loader = loads.createLoader(restoreId, "merged", "existing", "resumed");
+        DirectLoader loader = loads.createLoader(restoreId, "merged", "existing", "resumed");
         loader.awaitStaged();
-        assertThat(loader.getProgress().downloadedBytes()).isGreaterThan(2_000_000);
+        assertThat(loader.getDownloadedBytes()).isGreaterThan(2_000_000);
         assertThat(readRows(target, "SELECT * FROM existing.resumed")).isEmpty();
 
-        TableId tableId = loads.readTableId("existing", "resumed");
         Epoch epoch = new Epoch(target.getNode(1).getEpoch());
         restartTargetAgent();
         target.getNode(1).kill();
         target.getNode(1).launch();
-        loader.releaseTables(List.of(tableId), epoch);
-        loader.awaitImported();
-        assertThat(loader.getProgress().downloadedBytes()).isZero();
+        loader.importTables(epoch);
+        assertThat(loader.getDownloadedBytes()).isZero();
         restartTargetAgent();
-        loader.awaitImported();
+        loader.importTables(epoch);
         loader.endRestore();
 
         target.getNode(1).awaitReady();
@@ -149,7 +143,7 @@ class ImportIT {
         assertThat(readRows(target, "SELECT * FROM existing.resumed")).isEqualTo(readSourceRows("merged"));
         assertThat(TableFiles.listDataFiles(target.getNode(1), "existing", "resumed"))
                 .hasSize(1);
-        DataLoader lateManager = loads.createLoader(restoreId, "merged", "existing", "resumed");
+        DirectLoader lateManager = loads.createLoader(restoreId, "merged", "existing", "resumed");
         assertThatThrownBy(lateManager::startStaging).hasMessageContaining("has already ended");
     }
 
@@ -157,12 +151,12 @@ class ImportIT {
     void resumesAfterAnIoErrorOfTheStore() throws IOException, InterruptedException {
         target.executeDdl("CREATE TABLE existing.outage" + BLOB_COLUMNS);
         RestoreId restoreId = RestoreId.generate();
-        DataLoader loader = loads.createLoader(restoreId, "merged", "existing", "outage");
-        try (Closeable outage = injectIoError(findPack(readValuePrefix("merged", 2500)))) {
+        DirectLoader loader = loads.createLoader(restoreId, "merged", "existing", "outage");
+        try (Closeable outage = Restores.injectIoError(FIXTURE, findPack(readValuePrefix("merged", 2500)))) {
             loader.startStaging();
             awaitStagingFailure(target, restoreId.value());
         }
-        loads.importTable(loader, "existing", "outage");
+        loads.importTable(loader);
         loader.endRestore();
 
         assertThat(readRows(target, "SELECT * FROM existing.outage")).isEqualTo(readSourceRows("merged"));
@@ -193,7 +187,7 @@ class ImportIT {
         String expiringId =
                 source.runJson("backup", "--include", "shop.expiring").get("id").asText();
         Path pack = findPack(readValuePrefix("expiring", 5005));
-        injectIoError(pack);
+        Restores.injectIoError(FIXTURE, pack);
         String restoreId = target.runJson("restore", expiringId, "--rename", "shop=expired", "--read-only", "--detach")
                 .get("id")
                 .asText();
@@ -203,34 +197,30 @@ class ImportIT {
         // Cleanup would delete the pack, but not the link that has replaced it.
         Files.delete(pack);
 
-        assertThat(awaitEnd(target, restoreId).get("reason_code").asText()).isEqualTo("backup_expired");
+        assertThat(Restores.awaitEnd(target, restoreId).get("reason_code").asText())
+                .isEqualTo("backup_expired");
         assertThat(target.runCli("status").stdout()).contains("expired.expiring");
     }
 
     @Test
-    void failsIfANodeJoinsDuringTheRestoreAndSucceedsWhenRepeated() throws IOException {
+    void fillsANodeThatJoinsDuringTheRestore() throws IOException {
         try (TestCluster growing = FIXTURE.startCluster(settings ->
                 settings.nodeCount(1).repository(repository.toUri()).configureNodes(TableRows::extendTimeouts))) {
             String restoreId;
-            try (Closeable outage = injectIoError(findPack(readValuePrefix("merged", 2500)))) {
+            try (Closeable outage = Restores.injectIoError(FIXTURE, findPack(readValuePrefix("merged", 2500)))) {
                 restoreId = growing.runJson("restore", backupId, "--include", "shop.merged", "--detach")
                         .get("id")
                         .asText();
                 awaitStagingFailure(growing, restoreId);
-                // An agent that retried during the join would refuse earlier, for another reason.
-                growing.getAgent(1).kill();
+
                 growing.addNode(growing.describeNode(2).build()).start();
                 growing.awaitSchemaAgreement();
             }
             growing.start();
 
-            JsonNode restore = awaitEnd(growing, restoreId);
-            assertThat(restore.get("status").asText()).isEqualTo("failed");
-            assertThat(restore.get("reason").asText()).contains("nodes or tokens changed during the restore");
-            assertThat(growing.runCli("status").stdout()).contains("shop.merged");
-
-            growing.runJson(
-                    "restore", backupId, "--include", "shop.merged", "--replace", "--skip-safety-backup", "--yes");
+            JsonNode restore = Restores.awaitEnd(growing, restoreId);
+            assertThat(restore.get("status").asText()).isEqualTo("completed");
+            assertThat(restore.get("pending_nodes")).isEmpty();
             assertThat(readRows(growing, "SELECT * FROM shop.merged")).isEqualTo(readSourceRows("merged"));
         }
     }
@@ -238,11 +228,11 @@ class ImportIT {
     @Test
     void resumesWhenTheNodeIsKilledAsStagingStarts() throws InterruptedException {
         target.executeDdl("CREATE TABLE existing.interrupted" + BLOB_COLUMNS);
-        DataLoader loader = loads.createLoader(RestoreId.generate(), "merged", "existing", "interrupted");
+        DirectLoader loader = loads.createLoader(RestoreId.generate(), "merged", "existing", "interrupted");
 
         loader.startStaging();
         restartTargetNode();
-        loads.importTable(loader, "existing", "interrupted");
+        loads.importTable(loader);
         loader.endRestore();
 
         assertThat(readRows(target, "SELECT * FROM existing.interrupted")).isEqualTo(readSourceRows("merged"));
@@ -260,9 +250,9 @@ class ImportIT {
                                 .all()
                                 .size()
                         == 2);
-        DataLoader loader = loads.createLoader(RestoreId.generate(), "altered", "existing", "indexed");
+        DirectLoader loader = loads.createLoader(RestoreId.generate(), "altered", "existing", "indexed");
 
-        loads.importTable(loader, "existing", "indexed");
+        loads.importTable(loader);
         loader.endRestore();
 
         assertThat(target.executeCql("SELECT k FROM existing.indexed WHERE note = 'new'")
@@ -278,13 +268,11 @@ class ImportIT {
     @Test
     void importsNothingIntoATableThatWasCreatedAgain() throws InterruptedException {
         target.executeDdl("CREATE TABLE existing.recreated" + BLOB_COLUMNS);
-        TableId plannedId = loads.readTableId("existing", "recreated");
-        DataLoader loader = loads.createLoader(RestoreId.generate(), "small", "existing", "recreated");
+
+        DirectLoader loader = loads.createLoader(RestoreId.generate(), "small", "existing", "recreated");
         target.executeDdl("DROP TABLE existing.recreated", "CREATE TABLE existing.recreated" + BLOB_COLUMNS);
 
-        loader.releaseTables(List.of(plannedId), new Epoch(target.getNode(1).getEpoch()));
-
-        assertThatThrownBy(loader::awaitImported)
+        assertThatThrownBy(() -> loads.importTable(loader))
                 .hasMessageContaining("existing.recreated")
                 .hasMessageContaining("has been dropped");
         loader.endRestore();
@@ -351,26 +339,9 @@ class ImportIT {
                 () -> TableFiles.listStagedFiles(target.getNode(1)).isEmpty());
     }
 
-    /** Until the result is closed, reads of {@code pack} fail with an error that a restore retries. */
-    private static Closeable injectIoError(Path pack) throws IOException {
-        Path copy = Files.copy(pack, FIXTURE.createDirectory().resolve("pack"));
-        Path link = Files.createSymbolicLink(copy.resolveSibling("link"), copy.getParent());
-        // Both renames are atomic, because a missing or short pack would fail the restore.
-        Files.move(link, pack, StandardCopyOption.ATOMIC_MOVE);
-        return () -> Files.move(copy, pack, StandardCopyOption.ATOMIC_MOVE);
-    }
-
     private static void awaitStagingFailure(TestCluster cluster, String restoreId) {
         Polling.waitUntil(
                 "staging has failed", () -> cluster.getAgent(1).readLog().contains(restoreId + " has failed"));
-    }
-
-    private static JsonNode awaitEnd(TestCluster cluster, String restoreId) {
-        Supplier<JsonNode> restore =
-                () -> cluster.runCli("show", restoreId, "--json").parseJson();
-        Polling.waitUntil(
-                "the restore ends", () -> !restore.get().get("status").asText().equals("running"));
-        return restore.get();
     }
 
     private static byte[] readValuePrefix(String table, int key) {

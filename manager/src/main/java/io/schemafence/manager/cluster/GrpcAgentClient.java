@@ -107,10 +107,14 @@ public final class GrpcAgentClient implements AgentClient {
         callAgent(endpoint, NodeBackupGrpc.getEndBackupMethod(), request, CALL_TIMEOUT);
     }
 
-    private <Q, R> CompletableFuture<R> callAgent(
-            String endpoint, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+    <Q, R> CompletableFuture<R> callAgent(String endpoint, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+        return callAgent(endpoint, method, request, CallOptions.DEFAULT.withDeadlineAfter(timeout));
+    }
+
+    <Q, R> CompletableFuture<R> callAgent(
+            String endpoint, MethodDescriptor<Q, R> method, Q request, CallOptions options) {
         Channel channel = channels.getChannel(endpoint);
-        ClientCall<Q, R> call = channel.newCall(method, CallOptions.DEFAULT.withDeadlineAfter(timeout));
+        ClientCall<Q, R> call = channel.newCall(method, options);
         CompletableFuture<R> future = new CompletableFuture<>();
         ClientCalls.asyncUnaryCall(call, request, new StreamObserver<>() {
             @Override

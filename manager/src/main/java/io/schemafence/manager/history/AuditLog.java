@@ -36,7 +36,7 @@ public final class AuditLog {
     private static AuditEntry toEntry(CatalogRecord record) {
         RecordHeader header = record.header();
         ObjectNode details = ((ObjectNode) CatalogCodec.toJson(record.event()))
-                .remove(List.of("type", "pins", "saved_nodes", "partial_nodes"));
+                .remove(List.of("type", "pins", "saved_nodes", "partial_nodes", "plan", "grants"));
         return new AuditEntry(
                 header.position(), header.time(), header.actor(), record.event().getTypeName(), details);
     }

@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.MDC;
@@ -33,7 +34,13 @@ public final class OperationRunner implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(OperationRunner.class);
     private static final Duration REMOTE_END_POLL_INTERVAL = Duration.ofMillis(250);
 
-    private record LocalRun(Lease lease, Thread thread, AtomicBoolean interrupted) {}
+    /** The work of an operation that has no lease. */
+    @FunctionalInterface
+    public interface Task {
+        void run() throws InterruptedException;
+    }
+
+    private record LocalRun(@Nullable Lease lease, Thread thread, AtomicBoolean interrupted) {}
 
     private final Map<OperationId, LocalRun> localRuns = new ConcurrentHashMap<>();
     private final Map<Lease, Integer> pollCountsByLease = new HashMap<>();
@@ -58,7 +65,16 @@ public final class OperationRunner implements AutoCloseable {
 
     /** Starts {@code operation} under the lease that this manager's start record granted, unless it already runs. */
     public void startOperation(OperationId id, Lease lease, Operation operation) {
-        Thread thread = new Thread(() -> runOperation(id, lease, operation), id.value());
+        startThread(id, lease, () -> operation.run(lease));
+    }
+
+    /** Starts an operation that the catalog does not know, unless it already runs. No manager resumes it. */
+    public void startWithoutLease(OperationId id, Task task) {
+        startThread(id, null, task);
+    }
+
+    private void startThread(OperationId id, @Nullable Lease lease, Task task) {
+        Thread thread = new Thread(() -> runOperation(id, task), id.value());
         thread.setDaemon(true);
         if (localRuns.putIfAbsent(id, new LocalRun(lease, thread, new AtomicBoolean())) == null) {
             thread.start();
@@ -84,7 +100,7 @@ public final class OperationRunner implements AutoCloseable {
         if (state.findLease(id).isEmpty()) {
             state = catalog.read();
         }
-        while (state.findLease(id).isPresent() && deadlineNanos - System.nanoTime() > 0) {
+        while ((state.findLease(id).isPresent() || runsWithoutLease(id)) && deadlineNanos - System.nanoTime() > 0) {
             long remainingNanos = deadlineNanos - System.nanoTime();
             LocalRun run = localRuns.get(id);
             if (run == null) {
@@ -102,7 +118,8 @@ public final class OperationRunner implements AutoCloseable {
     public synchronized void pollLeases() {
         CatalogState state = catalog.read();
         localRuns.forEach((id, run) -> {
-            if (state.position() >= run.lease().generation()
+            if (run.lease() != null
+                    && state.position() >= run.lease().generation()
                     && !run.lease().equals(state.leases().get(id))) {
                 interruptOperation(id);
             }
@@ -159,10 +176,15 @@ public final class OperationRunner implements AutoCloseable {
         }
     }
 
-    private void runOperation(OperationId id, Lease lease, Operation operation) {
+    private boolean runsWithoutLease(OperationId id) {
+        LocalRun run = localRuns.get(id);
+        return run != null && run.lease() == null;
+    }
+
+    private void runOperation(OperationId id, Task task) {
         MDC.put(id instanceof BackupId ? "backup" : "restore", id.value());
         try {
-            operation.run(lease);
+            task.run();
         } catch (InterruptedException e) {
             LOGGER.info("Stopped running {}", id);
         } catch (RuntimeException e) {

@@ -1,10 +1,11 @@
 package io.schemafence.manager.restore;
 
-import io.schemafence.repository.catalog.CatalogRefusalException;
+import com.google.protobuf.ByteString;
 import io.schemafence.repository.catalog.Reason;
 import io.schemafence.repository.catalog.RecordHeader;
-import io.schemafence.repository.catalog.Refusal;
 import io.schemafence.repository.catalog.RestoreEntry;
+import io.schemafence.repository.catalog.RestoreEvents;
+import io.schemafence.repository.catalog.RestoreProgress;
 import java.time.Clock;
 import org.jspecify.annotations.Nullable;
 
@@ -24,29 +25,47 @@ final class MemoryRestoreLog implements RestoreLog {
     }
 
     @Override
+    public boolean isReadOnly() {
+        return true;
+    }
+
+    @Override
     public synchronized boolean isOwned() {
-        return entry.isRunning();
+        return !entry.isReleased();
     }
 
     @Override
-    public synchronized void updateState(RestoreState state) {
-        replaceEntry(state, null, null);
+    public synchronized void recordProgress(RestoreProgress progress, ByteString grants) {
+        entry.checkRunning();
+        entry = entry.withUpdate(createHeader(), progress, grants);
     }
 
     @Override
-    public synchronized void endRestore(RestoreState state, @Nullable Reason failure) {
-        replaceEntry(
-                state.toSummary(),
-                new RecordHeader(
-                        entry.start().position(), clock.instant(), entry.start().actor()),
-                failure);
-    }
-
-    private void replaceEntry(RestoreState state, @Nullable RecordHeader end, @Nullable Reason failure) {
-        if (!entry.isRunning()) {
-            throw new CatalogRefusalException(Refusal.NOT_RUNNING, "Restore " + entry.id() + " has already ended");
+    public synchronized void recordEnd(RestoreProgress progress, @Nullable Reason failure) {
+        entry.checkRunning();
+        entry = entry.withEnd(createHeader(), progress, failure);
+        if (failure == null) {
+            recordRelease();
         }
-        entry = new RestoreEntry(
-                entry.id(), entry.backupId(), entry.cluster(), entry.start(), end, failure, state.attributes());
+    }
+
+    @Override
+    public synchronized void recordRelease() {
+        entry = entry.withRelease();
+    }
+
+    synchronized void cancelRestore(String actor) {
+        recordEnd(entry.progress(), RestoreFailures.describeCancellation(entry, actor));
+    }
+
+    synchronized void recordPendingNodes(RestoreEvents.PendingNodesChanged event) {
+        if (entry.isCompleted()) {
+            entry = entry.withPendingNodes(event.nodes(), event.datacentersWithoutQuorum());
+        }
+    }
+
+    private RecordHeader createHeader() {
+        return new RecordHeader(
+                entry.start().position(), clock.instant(), entry.start().actor());
     }
 }

@@ -1,9 +1,11 @@
 package io.schemafence.manager.restore;
 
 import static io.schemafence.manager.restore.plan.TablePlans.filterByAction;
+import static java.util.stream.Collectors.toSet;
 
-import io.schemafence.manager.operation.ConcurrentTasks;
-import io.schemafence.manager.restore.TargetCluster.Members;
+import io.schemafence.manager.cluster.ClusterView;
+import io.schemafence.manager.eventloop.LoopFutures;
+import io.schemafence.manager.restore.node.TargetNodes;
 import io.schemafence.manager.restore.plan.Findings;
 import io.schemafence.manager.restore.plan.RestoreOption;
 import io.schemafence.manager.restore.plan.RestorePlanner;
@@ -16,11 +18,13 @@ import io.schemafence.manager.restore.plan.SchemaSteps;
 import io.schemafence.manager.restore.plan.SourceSelection;
 import io.schemafence.manager.restore.plan.TableName;
 import io.schemafence.manager.restore.plan.TablePlans;
-import io.schemafence.protocol.agent.RestoreEstimate;
+import io.schemafence.manager.restore.schema.GrantClient;
+import io.schemafence.manager.restore.schema.SchemaClient;
+import io.schemafence.manager.restore.schema.StatementValidation;
+import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.KeyspaceDefinition;
 import io.schemafence.protocol.format.RestorePlan;
-import io.schemafence.protocol.format.RingNode;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.TablePlan;
 import io.schemafence.protocol.format.TablePlan.Action;
@@ -28,75 +32,119 @@ import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.TableId;
-import io.schemafence.protocol.schema.SchemaChange;
+import io.schemafence.protocol.plugin.NodeState;
+import io.schemafence.protocol.schema.Grants;
 import io.schemafence.protocol.schema.SchemaDescription;
-import io.schemafence.repository.Repository;
 import io.schemafence.repository.backup.BackupViews;
 import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.ClusterIdentity;
+import io.schemafence.repository.catalog.RestoreEntry;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Plans one restore and runs every check. It reads the repository and the target, and changes neither. */
 final class RestorePreparation {
-    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(15);
-    private static final int CONCURRENT_VALIDATION_COUNT = 3;
+    /** Longer than the wait for a node that has just become unreachable. */
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(45);
+
+    /** {@code restore} may start only if {@code preview} lists no problem. */
+    record Result(PreparedRestore restore, RestorePreview preview) {}
 
     private final Findings findings = new Findings();
     private final RestoreId id;
     private final RestoreRequest request;
-    private final TargetCluster cluster;
     private final BackupReader reader;
     private final CatalogState catalog;
     private final BackupEntry backup;
     private final RootManifest root;
-    private final Members members;
+    private final TargetNodes nodes;
     private final SchemaClient schema;
 
     RestorePreparation(
-            RestoreId id, RestoreRequest request, Repository repository, BackupReader reader, TargetCluster cluster)
+            RestoreId id,
+            RestoreRequest request,
+            RestoreDependencies dependencies,
+            CatalogState catalog,
+            BackupReader reader)
             throws InterruptedException {
         this.id = id;
         this.request = request;
         this.reader = reader;
-        this.cluster = cluster;
-        catalog = repository.getCatalog().read();
+        this.catalog = catalog;
         backup = findBackup(catalog, request);
-        root = RootManifests.read(repository.getStore(), backup.requireResult().rootManifest());
-        members = cluster.discoverMembers();
-        if (!members.problems().isEmpty()) {
-            throw new RestoreRefusedException(members.problems());
-        }
-        schema = cluster.createSchemaClient(members.endpoints(), RETRY_TIMEOUT);
+        root = RootManifests.read(dependencies.store(), backup.requireResult().rootManifest());
+        nodes = dependencies.discoverNodes(RETRY_TIMEOUT);
+        schema = new SchemaClient(nodes);
     }
 
-    /** Plans the restore. Tables that one of {@code runningIds} is filling are refused. */
-    PreparedRestore prepareRestore(Set<String> runningIds) throws InterruptedException {
+    /** Plans the restore. Tables that a running one of {@code otherRestores} owns are refused. */
+    Result prepareRestore(List<RestoreEntry> otherRestores) throws InterruptedException {
+        ClusterView view = nodes.getView();
         RestoreSource source = readSource();
         SourceSelection selection = new SourceSelection(source, request, findings);
         SchemaDescription description = schema.describeSchema(selection.getTargetKeyspaceNames());
-        if (description.getRangesMoving()) {
-            findings.addProblem("A node is joining, leaving or moving; wait until it has finished");
-        }
-        ClusterSchema targetSchema = description.getSchema();
-        RestoreTarget target =
-                new RestoreTarget(targetSchema, description.getRingList(), members.cassandraVersions(), runningIds);
+        RestoreTarget target = new RestoreTarget(
+                description.getSchema(),
+                description.getRingList(),
+                view.getStates().stream().map(NodeState::getCassandraVersion).collect(toSet()),
+                selectIds(otherRestores, RestoreEntry::isRunning),
+                selectIds(otherRestores, restore -> !restore.isRunning()));
         RestorePlan plan = new RestorePlanner(id, request, target, findings).planRestore(source, selection);
+        Epoch epoch = new Epoch(plan.getEpoch());
+        checkAgentVersions();
         if (findings.getProblems().isEmpty()) {
-            validateStatements(plan, new SchemaSteps(id, new SchemaIndex(targetSchema)));
+            StatementValidation.findRejections(
+                            nodes.getLoop(), schema, plan, new SchemaSteps(id, epoch, new SchemaIndex(target.schema())))
+                    .forEach(findings::addProblem);
         }
         if (request.schemaFrom() != null && !plan.getSchemaOnly()) {
             reader.checkHeaders(root, selection.getSourceTables(), findings);
         }
-        List<RestorePreview.Node> nodes = findings.getProblems().isEmpty() ? checkFreeSpace(plan) : List.of();
-        checkTablesAreEmpty(filterByAction(plan, Action.FILL), new Epoch(targetSchema.getEpoch()));
-        checkSafetyBackupIsPossible(plan);
-        return new PreparedRestore(plan, members.identity(), RestorePreview.describePlan(root, plan, nodes, findings));
+        List<RestorePreview.Node> replicas = findings.getProblems().isEmpty()
+                ? new ReplicaChecks(nodes, findings).checkReplicas(id, plan)
+                : List.of();
+        checkTablesAreEmpty(filterByAction(plan, Action.FILL), epoch);
+        checkSafetyBackupIsPossible(plan, view.getIdentity());
+        Grants keptGrants = findings.getProblems().isEmpty()
+                ? new GrantClient(nodes, schema).readGrants(filterByAction(plan, Action.REPLACE))
+                : Grants.getDefaultInstance();
+        return new Result(
+                new PreparedRestore(
+                        id,
+                        backup.id(),
+                        plan,
+                        view.getIdentity(),
+                        request.hasOption(RestoreOption.READ_ONLY),
+                        replicas.stream()
+                                .mapToLong(RestorePreview.Node::restoredBytes)
+                                .sum(),
+                        view.getStates(),
+                        findings.getWarnings()),
+                RestorePreview.describePlan(root, plan, replicas, keptGrants, findings));
+    }
+
+    private static Set<String> selectIds(List<RestoreEntry> restores, Predicate<RestoreEntry> filter) {
+        return restores.stream()
+                .filter(filter)
+                .map(restore -> restore.id().value())
+                .collect(toSet());
+    }
+
+    /** An agent or plugin of version 0.1.0 would ignore the assigned ranges and the guards of an import. */
+    private void checkAgentVersions() throws InterruptedException {
+        try {
+            LoopFutures.awaitResult(nodes.getLoop(), nodes.callAwaitedNodes(nodes.getAgents()::listUnfinishedRestores));
+        } catch (AgentException e) {
+            throw e.getKind().isPermanent()
+                    ? new RestoreRefusedException(
+                            "Upgrade every agent to this manager's version before a restore: " + e.getMessage())
+                    : e;
+        }
     }
 
     private static BackupEntry findBackup(CatalogState catalog, RestoreRequest request) {
@@ -136,24 +184,6 @@ final class RestorePreparation {
         return source;
     }
 
-    /** Lets Cassandra itself find what it would reject: disabled features, missing classes, names that are taken. */
-    private void validateStatements(RestorePlan plan, SchemaSteps steps) throws InterruptedException {
-        List<SchemaChange> keyspaceChanges = plan.getKeyspacesList().stream()
-                .flatMap(keyspace -> steps.createKeyspace(keyspace).stream())
-                .toList();
-        schema.validateChanges(keyspaceChanges).forEach(findings::addProblem);
-        ConcurrentTasks.runForEach(
-                TablePlans.splitIntoBatches(plan.getTablesList()), CONCURRENT_VALIDATION_COUNT, batch -> {
-                    Set<String> keyspaces = Set.copyOf(TablePlans.getKeyspaceNames(batch));
-                    List<SchemaChange> changes = new ArrayList<>();
-                    keyspaceChanges.stream()
-                            .filter(change -> keyspaces.contains(change.getKeyspace()))
-                            .forEach(changes::add);
-                    batch.forEach(table -> changes.addAll(steps.listAllChanges(table)));
-                    schema.validateChanges(changes).forEach(findings::addProblem);
-                });
-    }
-
     private void checkTablesAreEmpty(List<TablePlan> tables, Epoch epoch) throws InterruptedException {
         Set<TableId> nonEmptyIds =
                 tables.isEmpty() ? Set.of() : schema.findNonEmptyTables(TablePlans.getTargetIds(tables), epoch);
@@ -164,8 +194,8 @@ final class RestorePreparation {
                         findings.addProblem("Table " + TableName.of(table) + " holds data; use --replace or --rename"));
     }
 
-    private void checkSafetyBackupIsPossible(RestorePlan plan) {
-        boolean canBackUp = !request.hasOption(RestoreOption.READ_ONLY) && catalog.acceptsCluster(members.identity());
+    private void checkSafetyBackupIsPossible(RestorePlan plan, ClusterIdentity identity) {
+        boolean canBackUp = !request.hasOption(RestoreOption.READ_ONLY) && catalog.acceptsCluster(identity);
         if (plan.getSafetyBackup()
                 && !canBackUp
                 && !filterByAction(plan, Action.REPLACE).isEmpty()) {
@@ -173,23 +203,5 @@ final class RestorePreparation {
                     "--replace first backs up the current tables, which needs write access to a repository that belongs to this cluster;"
                             + " --skip-safety-backup replaces them without a backup");
         }
-    }
-
-    private List<RestorePreview.Node> checkFreeSpace(RestorePlan plan) throws InterruptedException {
-        Map<HostId, RestoreEstimate> estimates =
-                cluster.createDataLoader(id, plan).estimateSizes();
-        List<RestorePreview.Node> nodes = new ArrayList<>();
-        for (RingNode node : plan.getNodesList()) {
-            HostId hostId = HostId.fromBytes(node.getHostId());
-            RestoreEstimate estimate = estimates.getOrDefault(hostId, RestoreEstimate.getDefaultInstance());
-            long peakBytes = estimate.getRestoredBytes() * 3 / 2;
-            if (peakBytes > estimate.getFreeBytes()) {
-                findings.addProblem("Node " + node.getAddress() + " needs up to " + peakBytes
-                        + " bytes of disk, but has " + estimate.getFreeBytes() + " free");
-            }
-            nodes.add(new RestorePreview.Node(
-                    hostId, node.getAddress(), estimate.getRestoredBytes(), estimate.getFreeBytes()));
-        }
-        return nodes;
     }
 }

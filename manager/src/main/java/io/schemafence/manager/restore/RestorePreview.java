@@ -2,20 +2,24 @@ package io.schemafence.manager.restore;
 
 import io.schemafence.manager.restore.plan.Findings;
 import io.schemafence.manager.restore.plan.TableName;
+import io.schemafence.manager.restore.schema.GrantClient;
 import io.schemafence.protocol.format.RestorePlan;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.TablePlan;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.schema.Grants;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * What a restore would do.
  *
+ * @param grants those that the tables have afterwards, for the roles that exist then
  * @param problems why it would be refused; empty if it can start
  * @param sourceTokens by source host ID, the {@code initial_token} values that an own-files restore needs
  */
@@ -23,6 +27,7 @@ public record RestorePreview(
         BackupId backupId,
         List<Table> tables,
         List<Node> nodes,
+        List<Grant> grants,
         List<String> problems,
         List<String> warnings,
         Map<String, List<String>> sourceTokens) {
@@ -30,10 +35,14 @@ public record RestorePreview(
     /** A table or view. Its action is {@code create}, {@code fill}, {@code replace}, {@code merge} or {@code build}. */
     public record Table(String source, String target, String action) {}
 
-    /** A target node, with the estimated size of the data that it receives. */
-    public record Node(HostId hostId, String address, long downloadBytes, long freeBytes) {}
+    /** A target node, with the estimated bytes that it reads from the repository, and that it then holds. */
+    public record Node(HostId hostId, String address, long downloadBytes, long restoredBytes, long freeBytes) {}
 
-    static RestorePreview describePlan(RootManifest root, RestorePlan plan, List<Node> nodes, Findings findings) {
+    /** The permissions of a role on a table or view. */
+    public record Grant(String role, String table, List<String> permissions) {}
+
+    static RestorePreview describePlan(
+            RootManifest root, RestorePlan plan, List<Node> nodes, Grants keptGrants, Findings findings) {
         List<Table> tables = new ArrayList<>();
         for (TablePlan table : plan.getTablesList()) {
             String source = new TableName(table.getSourceKeyspace(), table.getSourceName()).toString();
@@ -56,6 +65,13 @@ public record RestorePreview(
                 BackupId.parse(root.getBackupId()),
                 tables,
                 nodes,
+                Stream.of(keptGrants, plan.getSavedGrants())
+                        .flatMap(grants -> grants.getGrantsList().stream())
+                        .map(grant -> new Grant(
+                                grant.getRole(),
+                                GrantClient.parseResource(grant.getResource()).toString(),
+                                grant.getPermissionsList().stream().sorted().toList()))
+                        .toList(),
                 findings.getProblems(),
                 findings.getWarnings(),
                 tokens);

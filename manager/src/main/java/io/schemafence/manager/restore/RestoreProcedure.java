@@ -1,250 +1,217 @@
 package io.schemafence.manager.restore;
 
-import static io.schemafence.manager.restore.plan.TablePlans.filterByAction;
-import static io.schemafence.manager.restore.plan.TablePlans.getKeyspaceNames;
-import static io.schemafence.manager.restore.plan.TablePlans.getTargetIds;
-import static io.schemafence.manager.restore.plan.TablePlans.splitIntoBatches;
-
-import com.google.common.collect.Lists;
-import io.schemafence.manager.operation.ConcurrentTasks;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import io.schemafence.manager.eventloop.EventLoop;
+import io.schemafence.manager.eventloop.LoopFutures;
 import io.schemafence.manager.restore.data.DataLoader;
-import io.schemafence.manager.restore.plan.SchemaIndex;
-import io.schemafence.manager.restore.plan.SchemaSteps;
-import io.schemafence.manager.restore.plan.TableName;
+import io.schemafence.manager.restore.data.LoadRequests;
+import io.schemafence.manager.restore.fill.FillRecordFormat;
+import io.schemafence.manager.restore.fill.PendingNodeFiller;
+import io.schemafence.manager.restore.node.TargetNodes;
 import io.schemafence.manager.restore.plan.TablePlans;
 import io.schemafence.manager.restore.plan.TargetChangedException;
-import io.schemafence.protocol.format.KeyspaceDefinition;
+import io.schemafence.manager.restore.ring.Ring;
+import io.schemafence.manager.restore.schema.GrantClient;
+import io.schemafence.manager.restore.schema.SchemaClient;
+import io.schemafence.manager.restore.schema.TargetSchema;
+import io.schemafence.protocol.fill.FillRecord;
 import io.schemafence.protocol.format.RestorePlan;
 import io.schemafence.protocol.format.TablePlan;
-import io.schemafence.protocol.format.TablePlan.Action;
 import io.schemafence.protocol.id.Epoch;
+import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.schema.Grants;
-import io.schemafence.protocol.schema.SchemaChange;
-import io.schemafence.protocol.schema.SchemaDescription;
+import io.schemafence.repository.catalog.CatalogRefusalException;
+import io.schemafence.repository.catalog.Refusal;
+import io.schemafence.repository.catalog.RestorePhase;
+import io.schemafence.repository.catalog.RestoreProgress;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.CancellationException;
-import java.util.function.BiFunction;
-import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
-/** Carries out a restore plan, from the phase that its log records. Every step can be repeated. */
+/** Carries out a restore plan, from the phase that its log records. Every step can be repeated. It uses only its caller's thread. */
 final class RestoreProcedure {
-    private static final Logger LOGGER = LoggerFactory.getLogger(RestoreProcedure.class);
-    private static final Duration NODE_OUTAGE_TIMEOUT = Duration.ofMinutes(15);
-    /** The committing node parses one batch while it applies another. */
-    private static final int CONCURRENT_BATCH_COUNT = 2;
+    /** For how long writes stay blocked if the restore cannot go on after the safety backup. */
+    private static final Duration BLOCKED_WRITES_TIMEOUT = Duration.ofMinutes(5);
 
-    private static final int SHARED_CLUSTER_BATCH_SIZE = 100;
+    private static final Duration RANGE_MOVEMENT_POLL_INTERVAL = Duration.ofSeconds(2);
 
-    private final RestoreId id;
+    private final RestoreDependencies dependencies;
     private final RestoreLog log;
+    private final RestoreId id;
     private final RestorePlan plan;
-    private final TargetCluster cluster;
-    private final SchemaClient schema;
+    private final TargetNodes nodes;
+    private final EventLoop loop;
+    private final SchemaClient schemaClient;
+    private final TargetSchema schema;
+    private final GrantClient grants;
     private final DataLoader data;
-    private final List<TablePlan> userTables;
-    /** The grants that a drop may have revoked, and that are not yet written back. */
-    private Grants grants = Grants.getDefaultInstance();
+    private final TruncationBaseline truncations;
+    private final ProgressTracker progress;
 
-    RestoreProcedure(RestoreLog log, TargetCluster cluster) {
-        this.log = log;
-        this.cluster = cluster;
-        id = log.getEntry().id();
-        plan = log.getState().decodePlan();
-        schema = cluster.createSchemaClient(
-                plan.getNodesList().stream().map(cluster::getEndpoint).toList(), NODE_OUTAGE_TIMEOUT);
-        data = cluster.createDataLoader(id, plan);
-        userTables = filterByAction(plan, Action.CREATE, Action.FILL, Action.REPLACE);
-    }
-
-    void runRemainingPhases() throws InterruptedException {
-        if (log.getState().getPhase() != RestorePhase.BUILDING) {
-            data.startStaging();
-            if (log.getState().getPhase() == RestorePhase.PREPARING) {
-                enterPhase(prepareReplacement(), RestorePhase.CREATING_SCHEMA);
-            }
-            if (log.getState().getPhase() == RestorePhase.CREATING_SCHEMA) {
-                grants = log.getState().decodeGrants();
-            }
-            createSchema();
-            enterPhase(getState(), RestorePhase.IMPORTING);
-            data.awaitImported();
-            requireSamePlacement();
-            enterPhase(getState(), RestorePhase.BUILDING);
-        }
-        schema.awaitAgreement();
-        buildIndexesAndViews();
-        unmarkTables();
-    }
-
-    /** Returns the recorded state with the nodes' current progress. */
-    RestoreState getState() {
-        return log.getState().withProgress(data.getProgress());
-    }
-
-    /** Runs after the restore has ended, however it did. Grants are kept even for a table that is now absent. */
-    void releaseResources() throws InterruptedException {
-        data.endRestore();
-        reinstateGrants();
-    }
-
-    private void enterPhase(RestoreState state, RestorePhase phase) {
-        log.updateState(state.withPhase(phase));
-        LOGGER.info("{} is in phase {}", id, phase);
-    }
-
-    /** The safety backup follows the download, so that it misses as few writes as possible. */
-    private RestoreState prepareReplacement() throws InterruptedException {
-        List<TablePlan> replaced = filterByAction(plan, Action.REPLACE);
-        if (replaced.isEmpty()) {
-            return getState();
-        }
-        data.awaitStaged();
-        RestoreState state = getState();
-        if (plan.getSafetyBackup()) {
-            state = state.withSafetyBackup(cluster.backUpTables(
-                    replaced.stream()
-                            .map(table -> TableName.of(table.getTarget()))
-                            .toList(),
-                    id));
-        }
-        return state.withGrants(schema.readGrants(replaced.stream()
-                .flatMap(table -> Stream.concat(Stream.of(table.getTarget()), table.getViewsList().stream()))
-                .map(table -> "data/" + table.getKeyspace() + "/" + table.getName())
-                .toList()));
-    }
-
-    private void createSchema() throws InterruptedException {
-        schema.reserveTableCapacity(userTables.size());
-        schema.awaitAgreement();
-        Epoch epoch = runStep(getPlannedKeyspaceNames(), plan.getKeyspacesList(), SchemaSteps::createKeyspace);
-        releaseTables(filterByAction(plan, Action.MERGE), epoch);
-        boolean isClusterShared = hasOtherTables();
-        for (List<TablePlan> tables : TablePlans.splitByBulkEligibility(userTables)) {
-            if (isClusterShared) {
-                createTablesInSharedCluster(tables);
-            } else {
-                ConcurrentTasks.runForEach(splitIntoBatches(tables), CONCURRENT_BATCH_COUNT, this::createTables);
-            }
-        }
-        reinstateGrants();
-    }
-
-    private void reinstateGrants() throws InterruptedException {
-        if (grants.getGrantsCount() == 0) {
-            return;
-        }
-        try {
-            // Each node revokes a table's grants when it applies the drop.
-            schema.awaitAgreement();
-        } finally {
-            schema.writeGrants(grants);
-        }
-        LOGGER.info("{} has reinstated {} grants", id, grants.getGrantsCount());
-        grants = Grants.getDefaultInstance();
-    }
-
-    /** Returns whether the target has tables that this restore does not concern, and so may have other clients. */
-    private boolean hasOtherTables() throws InterruptedException {
-        SchemaDescription description = schema.describeSchema(getPlannedKeyspaceNames());
-        SchemaIndex current = new SchemaIndex(description.getSchema());
-        return description.getUserTableCount()
-                > userTables.stream()
-                        .filter(table -> current.findTable(TableName.of(table.getTarget()))
-                                .isPresent())
-                        .count();
-    }
-
-    /** Other clients' schema changes time out behind a large batch, or behind an unbroken series of batches. */
-    private void createTablesInSharedCluster(List<TablePlan> tables) throws InterruptedException {
-        List<List<TablePlan>> batches = Lists.partition(tables, SHARED_CLUSTER_BATCH_SIZE);
-        for (int index = 0; index < batches.size(); index++) {
-            if (index > 0) {
-                schema.awaitAgreement();
-            }
-            createTables(batches.get(index));
-        }
-    }
-
-    private void createTables(List<TablePlan> batch) throws InterruptedException {
-        if (batch.stream().anyMatch(table -> table.getAction() == Action.REPLACE)) {
-            runStep(getKeyspaceNames(batch), batch, SchemaSteps::dropReplacedTable);
-        }
-        releaseTables(batch, runStep(getKeyspaceNames(batch), batch, SchemaSteps::createTable));
-    }
-
-    private synchronized void releaseTables(List<TablePlan> tables, Epoch epoch) throws InterruptedException {
-        data.releaseTables(getTargetIds(tables), epoch);
-    }
-
-    /** The nodes staged the ranges that they had when the restore was planned. */
-    private void requireSamePlacement() throws InterruptedException {
-        if (plan.getSchemaOnly()) {
-            return;
-        }
-        SchemaDescription description = schema.describeSchema(getPlannedKeyspaceNames());
-        if (description.getRangesMoving() || !description.getRingList().equals(plan.getNodesList())) {
-            throw new TargetChangedException("The target's nodes or tokens changed during the restore");
-        }
-        SchemaIndex current = new SchemaIndex(description.getSchema());
-        for (KeyspaceDefinition planned : plan.getKeyspacesList()) {
-            if (current.findKeyspace(planned.getName())
-                    .filter(keyspace -> keyspace.getReplicationMap().equals(planned.getReplicationMap()))
-                    .isEmpty()) {
-                throw new TargetChangedException(
-                        "The replication of keyspace " + planned.getName() + " changed during the restore");
-            }
-        }
-    }
-
-    private void buildIndexesAndViews() throws InterruptedException {
-
-        List<TablePlan> tables = userTables.stream()
-                .filter(table -> table.getAction() == Action.FILL
-                        || table.getViewsCount()
-                                        + table.getTarget().getIndexesCount()
-                                        + table.getTarget().getTriggersCount()
-                                > 0)
-                .toList();
-        if (!tables.isEmpty() && !plan.getSchemaOnly()) {
-            // A view that already exists has seen none of the imported rows.
-            schema.rebuildViews(getTargetIds(tables));
-        }
-        for (List<TablePlan> batch : splitIntoBatches(tables)) {
-            schema.awaitBuilds(
-                    getTargetIds(batch), runStep(getKeyspaceNames(batch), batch, SchemaSteps::createIndexesAndViews));
-        }
-    }
-
-    private void unmarkTables() throws InterruptedException {
-        ConcurrentTasks.runForEach(
-                TablePlans.splitIntoLargestBatches(userTables),
-                CONCURRENT_BATCH_COUNT,
-                batch -> runStep(getKeyspaceNames(batch), batch, SchemaSteps::unmarkTable));
-        schema.awaitAgreement();
-    }
-
-    private <T> Epoch runStep(
-            Collection<String> keyspaces, List<T> subjects, BiFunction<SchemaSteps, T, Optional<SchemaChange>> step)
+    /** Reads the target's ring. {@code listener} gets the progress several times a second. */
+    RestoreProcedure(
+            RestoreDependencies dependencies, RestoreLog log, TargetNodes nodes, Consumer<RestoreProgress> listener)
             throws InterruptedException {
-        return schema.reconcileSchema(keyspaces, current -> {
-            SchemaSteps steps = new SchemaSteps(id, current);
-            List<SchemaChange> changes = subjects.stream()
-                    .flatMap(subject -> step.apply(steps, subject).stream())
-                    .toList();
-            if (!changes.isEmpty() && !log.isOwned()) {
-                throw new CancellationException("Restore " + id + " was cancelled or taken over");
-            }
-            return changes;
-        });
+        this.dependencies = dependencies;
+        this.log = log;
+        this.nodes = nodes;
+        id = log.getEntry().id();
+        plan = ResumptionCodec.decodePlan(log.getEntry());
+        loop = nodes.getLoop();
+        schemaClient = new SchemaClient(nodes);
+        schema = new TargetSchema(id, plan, nodes, schemaClient, this::requireOwnership);
+        grants = new GrantClient(nodes, schemaClient);
+        LoadRequests requests = new LoadRequests(id, plan);
+        nodes.watchKeyspaces(requests.listKeyspaces(), new Epoch(plan.getEpoch()));
+        data = new DataLoader(nodes, requests, dependencies::getRateLimit);
+        truncations = new TruncationBaseline(plan, log.getEntry().progress().nodes());
+        progress = new ProgressTracker(log, plan, nodes, schemaClient, data, truncations, listener);
     }
 
-    private List<String> getPlannedKeyspaceNames() {
-        return plan.getKeyspacesList().stream().map(KeyspaceDefinition::getName).toList();
+    /** Returns the progress with which the restore completes. */
+    RestoreProgress runRemainingPhases() throws InterruptedException {
+        progress.trackProgress();
+        if (isBefore(RestorePhase.FINISHING)) {
+            data.startLoading();
+            if (isBefore(RestorePhase.CREATING_SCHEMA)) {
+                progress.enterPhase(RestorePhase.CREATING_SCHEMA, prepareReplacement());
+            }
+            if (isBefore(RestorePhase.IMPORTING)) {
+                createTables();
+                progress.enterPhase(RestorePhase.IMPORTING, ByteString.EMPTY);
+            } else {
+                data.permitImport(plan.getTablesList(), schema.requireMarkedTables());
+            }
+            fillReachableReplicas();
+            progress.enterPhase(RestorePhase.FINISHING, ByteString.EMPTY);
+        }
+        schema.unmarkTables();
+        RestoreRelease.deleteStagedFiles(nodes, id);
+        return progress.publishProgress(RestorePhase.FINISHED);
+    }
+
+    List<String> getDamagedObjectKeys() {
+        return data.getReport().getDamagedObjectKeys();
+    }
+
+    /**
+     * Returns once nothing that is known prevents the replacement from finishing, and no acknowledged write would be
+     * lost by it. Writes are blocked only after the download, for as short a time as possible.
+     *
+     * @return the compressed grants of the replaced tables
+     */
+    private ByteString prepareReplacement() throws InterruptedException {
+        List<TablePlan> replaced = TablePlans.filterByAction(plan, TablePlan.Action.REPLACE);
+        if (replaced.isEmpty()) {
+            return ByteString.EMPTY;
+        }
+        awaitStaged(() -> false);
+        if (plan.getSafetyBackup()) {
+            schema.blockWrites();
+            progress.startSafetyBackup();
+            progress.finishSafetyBackup(new SafetyBackup(dependencies, loop, id).backUpTables(replaced));
+            Duration startTime = loop.getTime();
+            awaitStaged(() -> loop.hasElapsed(BLOCKED_WRITES_TIMEOUT, startTime));
+        }
+        schema.validateStatements();
+        return ResumptionCodec.encodeMessage(grants.readGrants(replaced));
+    }
+
+    /** Returns once the rows are staged for the newest ring and replication. */
+    private void awaitStaged(BooleanSupplier isTimedOut) throws InterruptedException {
+        while (true) {
+            loop.runUntil(() -> data.isStaged() || isTimedOut.getAsBoolean());
+            if (isTimedOut.getAsBoolean()) {
+                throw new TargetChangedException(nodes.describeMissingQuorum()
+                        .orElse("The target's ring or replication changed during the safety backup"));
+            }
+            nodes.refreshRing(schemaClient.readLatestEpoch());
+            nodes.refreshStates();
+            if (schema.mayDelayKeyspaceCreation()) {
+                LoopFutures.awaitDelay(loop, RANGE_MOVEMENT_POLL_INTERVAL);
+            } else if (data.isStaged()) {
+                return;
+            }
+        }
+    }
+
+    private void createTables() throws InterruptedException {
+        schema.createTables(data::permitImport);
+        Grants replacedGrants = ResumptionCodec.decodeGrants(log.getEntry());
+        if (replacedGrants.getGrantsCount() > 0) {
+            schemaClient.awaitAgreement();
+            grants.tryWriteGrants(replacedGrants);
+        }
+    }
+
+    /** Repeats its steps if a node returns or gains ranges meanwhile. When it returns, no node loads any more. */
+    private void fillReachableReplicas() throws InterruptedException {
+        boolean isFinished = false;
+        while (!isFinished) {
+            loop.runUntil(data::isImported);
+            progress.enterPhase(RestorePhase.BUILDING, ByteString.EMPTY);
+            long importCount = data.getReport().getImportCount();
+            schema.buildIndexesAndViews().forEach(data.getFilledRanges()::markUnfilled);
+            Epoch epoch = schema.requireMarkedTables();
+            FillRecord.Builder record = writeGrants(epoch);
+            nodes.refreshRing(epoch);
+            Map<HostId, NodeState> states = nodes.refreshStates();
+            states.values().forEach(truncations::requireNoTruncation);
+            isFinished = data.isImported()
+                    && storeFillRecord(record, states.keySet())
+                    && data.getReport().getImportCount() == importCount;
+        }
+        data.stopLoading();
+    }
+
+    /** Returns a record of the grants that must be written later, or again. */
+    private FillRecord.Builder writeGrants(Epoch epoch) throws InterruptedException {
+        Grants replacedGrants = ResumptionCodec.decodeGrants(log.getEntry());
+        Grants allGrants =
+                replacedGrants.toBuilder().mergeFrom(plan.getSavedGrants()).build();
+        Set<HostId> caughtUp = allGrants.getGrantsCount() == 0
+                ? Set.of()
+                : LoopFutures.awaitResult(loop, schemaClient.awaitEpoch(epoch));
+        return FillRecordFormat.createRecord(
+                id, epoch, allGrants, grants.tryWriteGrants(allGrants), Sets.difference(nodes.getMembers(), caughtUp));
+    }
+
+    /**
+     * Hands what is left over to {@link PendingNodeFiller}. Returns whether a quorum of each range has stored that, so that
+     * every backup with a quorum learns of it, and the ring has not changed meanwhile.
+     */
+    private boolean storeFillRecord(FillRecord.Builder builder, Set<HostId> confirmedNodes)
+            throws InterruptedException {
+        Ring ring = data.getFilledRanges().getRing();
+        FillRecordFormat.setFilledRanges(
+                builder, data.getFilledRanges(), FillRecordFormat.groupTables(plan.getTablesList()), confirmedNodes);
+        FillRecord record =
+                builder.setReplicasDiffer(plan.getOnlySourcesCount() > 0).build();
+        if (FillRecordFormat.isSettled(record)) {
+            return true;
+        }
+        Set<HostId> holders = LoopFutures.awaitResult(
+                        loop,
+                        nodes.callAwaitedNodes(endpoint -> nodes.getAgents().storeFillRecord(endpoint, record)))
+                .keySet();
+        return ring.findKeyspacesWithoutQuorum(holders).isEmpty()
+                && ring.getVersion().equals(nodes.getRing().getVersion());
+    }
+
+    private boolean isBefore(RestorePhase phase) {
+        return log.getEntry().progress().phase().isBefore(phase);
+    }
+
+    private void requireOwnership() {
+        if (!log.isOwned()) {
+            throw new CatalogRefusalException(Refusal.LEASE_LOST, "Another manager has taken over " + id);
+        }
+        log.getEntry().checkRunning();
     }
 }

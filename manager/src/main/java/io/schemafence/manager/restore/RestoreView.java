@@ -1,25 +1,38 @@
 package io.schemafence.manager.restore;
 
+import com.fasterxml.jackson.annotation.JsonValue;
 import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.repository.catalog.Reason;
+import io.schemafence.repository.catalog.RecordHeader;
+import io.schemafence.repository.catalog.RestoreEntry;
+import io.schemafence.repository.catalog.RestoreNode;
+import io.schemafence.repository.catalog.RestorePhase;
+import io.schemafence.repository.catalog.RestoreProgress;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A restore as users see it.
  *
- * @param status {@code running}, {@code completed} or {@code failed}
  * @param phase the step that is running, or in which the restore ended
  * @param totalBytes the estimated size of the restored data, summed over the target nodes
  * @param restoredBytes the size of the data that the nodes have imported
+ * @param nodes every replica, while the restore runs
+ * @param pendingNodes the replicas that are unreachable and lack rows; managers fill them when they return
  * @param safetyBackupId the backup of the tables that were replaced
+ * @param undoCommand restores that backup; null until a table may have been dropped
+ * @param stallReason null unless the restore is running without progress
  * @param reason null unless the restore failed
  */
 public record RestoreView(
         RestoreId id,
         BackupId backupId,
-        String status,
+        Status status,
         RestorePhase phase,
         Instant startedAt,
         @Nullable Instant finishedAt,
@@ -27,15 +40,63 @@ public record RestoreView(
         long totalBytes,
         long downloadedBytes,
         long restoredBytes,
+        List<Node> nodes,
+        List<Node> pendingNodes,
+        List<String> datacentersWithoutLocalQuorum,
         @Nullable BackupId safetyBackupId,
+        @Nullable String undoCommand,
+        @Nullable String stallReason,
         @Nullable String reason,
         @Nullable String reasonCode,
         List<String> warnings) {
-    public static final String RUNNING = "running";
-    public static final String COMPLETED = "completed";
-    public static final String FAILED = "failed";
+    /** The string form is the name that users see. */
+    public enum Status {
+        RUNNING,
+        /** Every reachable replica is filled, and each range has a quorum. */
+        COMPLETED,
+        FAILED;
 
-    public RestoreView {
-        warnings = List.copyOf(warnings);
+        @JsonValue
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /** A replica of the restored tables. */
+    public record Node(HostId hostId, String address, RestoreNode.State state) {}
+
+    public static RestoreView describeEntry(RestoreEntry entry) {
+        Optional<Reason> failure = Optional.ofNullable(entry.failure());
+        RestoreProgress progress = entry.progress();
+        Status endStatus = failure.isPresent() ? Status.FAILED : Status.COMPLETED;
+        return new RestoreView(
+                entry.id(),
+                entry.backupId(),
+                entry.isRunning() ? Status.RUNNING : endStatus,
+                progress.phase(),
+                entry.start().time(),
+                Optional.ofNullable(entry.end()).map(RecordHeader::time).orElse(null),
+                entry.scope().tableCount(),
+                entry.scope().totalBytes(),
+                progress.downloadedBytes(),
+                progress.restoredBytes(),
+                describeNodes(entry.isRunning() ? progress.nodes() : List.of()),
+                describeNodes(progress.getPendingNodes()),
+                progress.datacentersWithoutQuorum(),
+                progress.safetyBackupId(),
+                RestoreFailures.findUndoCommand(entry)
+                        .filter(command -> RestoreFailures.mayHaveDroppedTables(entry))
+                        .orElse(null),
+                progress.stallReason(),
+                failure.map(Reason::message).orElse(null),
+                failure.map(Reason::code).orElse(null),
+                progress.warnings());
+    }
+
+    private static List<Node> describeNodes(List<RestoreNode> nodes) {
+        return nodes.stream()
+                .map(node -> new Node(node.hostId(), node.address(), node.state()))
+                .toList();
     }
 }

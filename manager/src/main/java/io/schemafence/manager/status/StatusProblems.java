@@ -3,14 +3,17 @@ package io.schemafence.manager.status;
 import io.schemafence.manager.cluster.ClusterUnavailableException;
 import io.schemafence.manager.coverage.GapAlerts;
 import io.schemafence.manager.operation.ManagerLiveness;
+import io.schemafence.manager.restore.RestoreHealth;
 import io.schemafence.manager.schedule.BackupSchedule;
 import io.schemafence.manager.status.SystemStatus.CmsStatus;
 import io.schemafence.manager.status.SystemStatus.NodeStatus;
 import io.schemafence.manager.status.SystemStatus.Problem;
+import io.schemafence.protocol.id.OperationId;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ClusterIdentity;
+import io.schemafence.repository.catalog.RestoreEntry;
 import io.schemafence.repository.store.StoreException;
 import java.time.Duration;
 import java.time.Instant;
@@ -130,7 +133,36 @@ final class StatusProblems {
         }
     }
 
-    void checkAbandonedTables(List<String> tables) {
+    void checkRestores(RestoreHealth health, CatalogState state) {
+        checkAbandonedTables(health.abandonedTables());
+        health.failedReplacements().stream()
+                .filter(failed -> state.findBackup(failed.safetyBackupId()).isPresent())
+                .forEach(
+                        failed -> addProblem(
+                                "replace_unfinished",
+                                failed.id() + " ended after it had dropped these tables: "
+                                        + String.join(", ", failed.tables()),
+                                "Run `" + failed.undoCommand()
+                                        + "` to bring them back, or repeat the restore; if they are not needed, expire that backup"));
+        health.pendingNodes()
+                .forEach((id, addresses) -> addProblem(
+                        "restore_pending_nodes",
+                        "These nodes still lack rows of " + id + ": " + String.join(", ", addresses)
+                                + health.fillErrors(),
+                        "Start or replace them and their agents; managers then fill them from the other replicas"));
+        for (RestoreEntry restore : health.running()) {
+            RestoreHealth.findStallReason(restore, now).ifPresent(reason -> addStalledOperation(restore.id(), reason));
+        }
+    }
+
+    private void addStalledOperation(OperationId id, String reason) {
+        addProblem(
+                "operation_stalled",
+                "Operation " + id.value() + " makes no progress. " + reason,
+                "Correct the cause, and it continues; or run `schemafence cancel " + id.value() + "`");
+    }
+
+    private void checkAbandonedTables(List<String> tables) {
         if (!tables.isEmpty()) {
             addProblem(
                     "restore_unfinished",
@@ -140,6 +172,14 @@ final class StatusProblems {
     }
 
     void checkBackups(CatalogState state, List<BackupSchedule> schedules, Duration deadline) {
+        state.listBackups().stream()
+                .filter(backup -> backup.isRunning()
+                        && backup.start()
+                                .time()
+                                .plus(backup.parameters().timeout().multipliedBy(2))
+                                .isBefore(now))
+                .forEach(backup ->
+                        addStalledOperation(backup.id(), "It has been running for more than twice its deadline"));
         List<String> damagedIds = state.listBackups().stream()
                 .filter(backup -> backup.getStatus() == BackupStatus.DAMAGED)
                 .map(backup -> backup.id().value())

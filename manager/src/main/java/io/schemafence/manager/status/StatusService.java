@@ -9,6 +9,7 @@ import io.schemafence.manager.cluster.ClusterUnavailableException;
 import io.schemafence.manager.cluster.ClusterView;
 import io.schemafence.manager.cluster.GrpcAgentClient;
 import io.schemafence.manager.operation.ManagerLiveness;
+import io.schemafence.manager.restore.RestoreHealth;
 import io.schemafence.manager.status.SystemStatus.CmsStatus;
 import io.schemafence.manager.status.SystemStatus.NodeStatus;
 import io.schemafence.manager.status.SystemStatus.Problem;
@@ -37,10 +38,10 @@ import java.util.stream.Stream;
 
 /** Collects the facts behind {@code schemafence status}. A part that cannot be reached becomes a problem, not an error. */
 public final class StatusService {
-    /** Finds the tables that a restore began to fill and that no running restore will finish. */
+    /** Finds what restores have left unfinished. */
     @FunctionalInterface
-    public interface AbandonedTableFinder {
-        List<String> findAbandonedTables() throws InterruptedException;
+    public interface RestoreCheck {
+        RestoreHealth checkRestores(ClusterView view, CatalogState state) throws InterruptedException;
     }
 
     /** Below Prometheus's default scrape timeout, since the metrics include the status. */
@@ -51,7 +52,7 @@ public final class StatusService {
     private final Cluster cluster;
     private final GrpcAgentClient agents;
     private final ManagerLiveness liveness;
-    private final AbandonedTableFinder abandonedTables;
+    private final RestoreCheck restoreCheck;
     private final BackgroundTasks backgroundTasks;
     private final Clock clock;
 
@@ -61,7 +62,7 @@ public final class StatusService {
             Cluster cluster,
             GrpcAgentClient agents,
             ManagerLiveness liveness,
-            AbandonedTableFinder abandonedTables,
+            RestoreCheck restoreCheck,
             BackgroundTasks backgroundTasks,
             Clock clock) {
         this.settings = settings;
@@ -69,7 +70,7 @@ public final class StatusService {
         this.cluster = cluster;
         this.agents = agents;
         this.liveness = liveness;
-        this.abandonedTables = abandonedTables;
+        this.restoreCheck = restoreCheck;
         this.backgroundTasks = backgroundTasks;
         this.clock = clock;
     }
@@ -141,10 +142,7 @@ public final class StatusService {
                     .ifPresent(expiry -> problems.checkCertificate("agent " + node.endpoint(), expiry));
         }
         try {
-            // The search would wait again for a silent node, which is already reported as a problem.
-            if (view.nodes().stream().noneMatch(node -> node.member().getAlive() && node.state() == null)) {
-                problems.checkAbandonedTables(abandonedTables.findAbandonedTables());
-            }
+            problems.checkRestores(restoreCheck.checkRestores(view, state), state);
         } catch (RuntimeException e) {
             problems.addRestoreCheckFailure(e);
         }

@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 
 /** One seed: overlapping operations on three managers under faults, then a recovery that must succeed. */
 final class RandomScenario {
-    private static final BackupSettings SETTINGS =
+    static final BackupSettings SETTINGS =
             new BackupSettings(Duration.ofSeconds(4), Duration.ofMillis(1_500), Duration.ofSeconds(1), false);
     private static final TableSelection ONE_TABLE = new TableSelection(List.of("shop.table_0"), List.of());
     private static final List<Double> FAULT_RATES = List.of(0.0, 0.001, 0.004, 0.02);

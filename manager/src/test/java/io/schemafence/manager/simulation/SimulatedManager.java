@@ -1,5 +1,7 @@
 package io.schemafence.manager.simulation;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import io.schemafence.manager.backup.BackupDependencies;
 import io.schemafence.manager.backup.BackupLifecycle;
 import io.schemafence.manager.backup.BackupProgress;
@@ -19,6 +21,8 @@ import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.ControlEvents;
 import io.schemafence.repository.catalog.Refusal;
 import io.schemafence.repository.catalog.RestoreEvents;
+import io.schemafence.repository.catalog.RestoreProgress;
+import io.schemafence.repository.catalog.RestoreScope;
 import io.schemafence.repository.catalog.RetentionEvents;
 import io.schemafence.repository.catalog.ScheduleSlot;
 import io.schemafence.repository.cleanup.Cleanup;
@@ -33,7 +37,6 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 
@@ -82,7 +85,11 @@ public final class SimulatedManager {
 
     /** Starts a backup and runs it in the calling task. {@code slot} is null unless the backup is scheduled. */
     public BackupId runBackup(TableSelection selection, ScheduleSlot slot) throws InterruptedException {
-        BackupId id = BackupId.generate(clock.instant(), environment.random);
+        return runBackup(BackupId.generate(clock.instant(), environment.random), selection, slot);
+    }
+
+    @CanIgnoreReturnValue
+    BackupId runBackup(BackupId id, TableSelection selection, ScheduleSlot slot) throws InterruptedException {
         environment.checker.recordRequest(id);
         BackupLifecycle.StartedBackup started =
                 lifecycle.startBackup(new BackupRequest("operator", selection, false, id, slot));
@@ -146,9 +153,18 @@ public final class SimulatedManager {
             catalog.append(
                     "operator",
                     new RestoreEvents.RestoreStarted(
-                            id, backupId, new ClusterIdentity("target", List.of()), managerId, Map.of()));
+                            id,
+                            backupId,
+                            new ClusterIdentity("target", List.of()),
+                            managerId,
+                            ByteString.copyFromUtf8("plan"),
+                            new RestoreScope(1, 0, 0, List.of()),
+                            RestoreProgress.createInitial(List.of(), List.of())));
             process.sleep(environment.random.nextInt(8_000));
-            catalog.append(managerId, new RestoreEvents.RestoreEnded(id, managerId, null, Map.of()));
+            catalog.append(
+                    managerId,
+                    new RestoreEvents.RestoreEnded(
+                            id, managerId, null, RestoreProgress.createInitial(List.of(), List.of()), true));
         });
     }
 

@@ -1,9 +1,8 @@
 package io.schemafence.repository.catalog;
 
 import io.schemafence.protocol.id.RestoreId;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Validates and applies the records of restores. */
 final class RestoreRules {
@@ -19,51 +18,68 @@ final class RestoreRules {
     }
 
     static void applyStart(Transition next, RestoreEvents.RestoreStarted event) {
-        RestoreId id = event.id();
-        next.restores.put(
-                id,
-                new RestoreEntry(id, event.backupId(), event.cluster(), next.header, null, null, event.attributes()));
-        next.grantLease(id, event.managerId());
+        next.restores.put(event.id(), RestoreEntry.createStarted(event, next.header));
+        next.grantLease(event.id(), event.managerId());
     }
 
     static void validateUpdate(CatalogState state, RestoreEvents.RestoreUpdated event) {
-        ControlRules.checkLease(state, event.id(), event.managerId());
+        getLeasedRestore(state, event.id(), event.managerId()).checkRunning();
     }
 
     static void applyUpdate(Transition next, RestoreEvents.RestoreUpdated event) {
-        RestoreEntry restore = next.before.findRestore(event.id()).orElseThrow();
-        Map<String, String> attributes = new HashMap<>(restore.attributes());
-        attributes.putAll(event.attributes());
-        next.restores.put(
-                event.id(),
-                new RestoreEntry(
-                        event.id(), restore.backupId(), restore.cluster(), restore.start(), null, null, attributes));
+        next.restores.computeIfPresent(
+                event.id(), (id, restore) -> restore.withUpdate(next.header, event.progress(), event.grants()));
     }
 
     static void validateEnd(CatalogState state, RestoreEvents.RestoreEnded event) {
-        ControlRules.checkLease(state, event.id(), event.managerId());
+        getLeasedRestore(state, event.id(), event.managerId()).checkRunning();
     }
 
     static void applyEnd(Transition next, RestoreEvents.RestoreEnded event) {
-        RestoreEntry restore = next.before.findRestore(event.id()).orElseThrow();
-        List<RestoreEntry> finished = next.restores.values().stream()
-                .filter(entry -> !entry.isRunning())
-                .toList();
+        List<RestoreEntry> finished =
+                next.restores.values().stream().filter(RestoreEntry::isReleased).toList();
         if (finished.size() >= MAX_FINISHED_RESTORE_COUNT) {
             next.restores.remove(finished.get(0).id());
         }
-        ClusterIdentity cluster = new ClusterIdentity(restore.cluster().name(), List.of());
-        next.restores.put(
-                event.id(),
-                new RestoreEntry(
-                        event.id(),
-                        restore.backupId(),
-                        cluster,
-                        restore.start(),
-                        next.header,
-                        event.failure(),
-                        event.attributes()));
-        next.leases.remove(event.id());
-        next.releasePin(restore.backupId());
+        next.restores.computeIfPresent(
+                event.id(), (id, restore) -> restore.withEnd(next.header, event.progress(), event.failure()));
+        if (event.released()) {
+            releaseRestore(next, event.id());
+        }
+        next.before.findRestore(event.id()).ifPresent(restore -> next.releasePin(restore.backupId()));
+    }
+
+    static void validateRelease(CatalogState state, RestoreEvents.RestoreReleased event) {
+        if (getLeasedRestore(state, event.id(), event.managerId()).isRunning()) {
+            throw new CatalogRefusalException(Refusal.STILL_RUNNING, "Restore " + event.id() + " has not ended");
+        }
+    }
+
+    static void applyRelease(Transition next, RestoreEvents.RestoreReleased event) {
+        releaseRestore(next, event.id());
+    }
+
+    static void validatePendingNodes(CatalogState state, RestoreEvents.PendingNodesChanged event) {
+        if (state.findRestore(event.id())
+                .filter(restore ->
+                        restore.isReleased() && !restore.progress().nodes().isEmpty())
+                .isEmpty()) {
+            throw new CatalogRefusalException(Refusal.NOT_FOUND, "Restore " + event.id() + " has left no node pending");
+        }
+    }
+
+    static void applyPendingNodes(Transition next, RestoreEvents.PendingNodesChanged event) {
+        next.restores.computeIfPresent(
+                event.id(), (id, restore) -> restore.withPendingNodes(event.nodes(), event.datacentersWithoutQuorum()));
+    }
+
+    private static void releaseRestore(Transition next, RestoreId restoreId) {
+        next.restores.computeIfPresent(restoreId, (id, restore) -> restore.withRelease());
+        next.leases.remove(restoreId);
+    }
+
+    private static RestoreEntry getLeasedRestore(CatalogState state, RestoreId id, @Nullable String managerId) {
+        ControlRules.checkLease(state, id, managerId);
+        return state.findRestore(id).orElseThrow();
     }
 }

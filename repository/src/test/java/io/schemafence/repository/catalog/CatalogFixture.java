@@ -1,5 +1,6 @@
 package io.schemafence.repository.catalog;
 
+import com.google.protobuf.ByteString;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
@@ -13,7 +14,6 @@ import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -71,7 +71,14 @@ public final class CatalogFixture {
 
     public RestoreId startRestore(BackupId backupId) {
         RestoreId id = RestoreId.generate(Instant.EPOCH, idRandom);
-        append(new RestoreEvents.RestoreStarted(id, backupId, CLUSTER, MANAGER, Map.of("step", "plan")));
+        append(new RestoreEvents.RestoreStarted(
+                id,
+                backupId,
+                CLUSTER,
+                MANAGER,
+                ByteString.copyFromUtf8("plan"),
+                new RestoreScope(1, 0, 0, List.of()),
+                RestoreProgress.createInitial(List.of(), List.of())));
         return id;
     }
 

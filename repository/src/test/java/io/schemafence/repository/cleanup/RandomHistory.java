@@ -19,6 +19,7 @@ import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.Pins;
 import io.schemafence.repository.catalog.RestoreEntry;
 import io.schemafence.repository.catalog.RestoreEvents;
+import io.schemafence.repository.catalog.RestoreProgress;
 import io.schemafence.repository.catalog.RetentionEvents;
 import io.schemafence.repository.catalog.ReuseState;
 import io.schemafence.repository.manifest.NodeManifests;
@@ -72,8 +73,12 @@ final class RandomHistory {
             case 4 ->
                 selectAny(state.restores().values().stream().filter(RestoreEntry::isRunning))
                         .ifPresentOrElse(
-                                restore -> fixture.append(
-                                        new RestoreEvents.RestoreEnded(restore.id(), null, null, Map.of())),
+                                restore -> fixture.append(new RestoreEvents.RestoreEnded(
+                                        restore.id(),
+                                        null,
+                                        null,
+                                        RestoreProgress.createInitial(List.of(), List.of()),
+                                        true)),
                                 () -> selectAny(backups.stream().filter(BackupEntry::isCommitted))
                                         .ifPresent(backup -> fixture.startRestore(backup.id())));
             default -> commitBackup(running.orElseGet(() -> startBackup(TableSelection.ALL)), selectHosts(8));

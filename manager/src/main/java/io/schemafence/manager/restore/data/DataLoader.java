@@ -1,121 +1,141 @@
 package io.schemafence.manager.restore.data;
 
-import io.schemafence.manager.operation.ConcurrentTasks;
-import io.schemafence.protocol.agent.AwaitRestoreRequest.Milestone;
-import io.schemafence.protocol.agent.ImportTablesRequest;
-import io.schemafence.protocol.agent.KeyspaceStagingPlan;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Sets;
+import io.schemafence.manager.restore.node.TargetNodes;
+import io.schemafence.manager.restore.ring.FilledRanges;
+import io.schemafence.manager.restore.ring.RangeAssignment;
+import io.schemafence.manager.restore.ring.Ring;
 import io.schemafence.protocol.agent.RestoreEstimate;
-import io.schemafence.protocol.agent.StagingPlan;
-import io.schemafence.protocol.format.BlobReference;
-import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.format.TablePlan;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
-import io.schemafence.protocol.id.RestoreId;
-import io.schemafence.protocol.id.TableId;
-import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
- * Loads the data of one restore on all target nodes.
- *
- * <p>Every method is idempotent, so a manager that takes over repeats them in the same order. Restarts of agents and
- * nodes are waited for. Any other failure throws {@link DataLoadException}. Only {@link #getProgress} may be called
- * concurrently with another method.
+ * Makes every available node load the ranges that it lacks from the backup, for as long as the event loop runs. It
+ * follows changes of the ring and the return of nodes. A permanent failure of a node is thrown from the loop.
  */
 public final class DataLoader {
-    private final RestoreId restoreId;
-    private final List<TableLoad> tables;
-    private final List<NodeLoader> nodes;
+    private static final Duration UPDATE_INTERVAL = Duration.ofMillis(250);
 
-    public DataLoader(
-            RestoreId restoreId, BlobReference rootManifest, List<TableLoad> tables, List<TargetNode> targetNodes) {
-        this.restoreId = restoreId;
-        this.tables = List.copyOf(tables);
-        StagingPlan plan = StagingPlan.newBuilder()
-                .setRestoreId(restoreId.value())
-                .setRootManifest(rootManifest)
-                .addAllKeyspaces(groupTables(tables))
-                .build();
-        RequestBudget budget = new RequestBudget();
-        this.nodes = targetNodes.stream()
-                .map(node -> new NodeLoader(node, plan, budget))
-                .toList();
+    private final Map<HostId, NodeLoader> loaders = new HashMap<>();
+    private final TargetNodes nodes;
+    private final FilledRanges filled;
+    private final LoadContext context;
+    private boolean stopped;
+
+    /**
+     * Creates a loader for the ring of {@code nodes}, which must watch the keyspaces of {@code requests}.
+     *
+     * @param rateLimit the operator's cap in bytes per second and node, or 0
+     */
+    public DataLoader(TargetNodes nodes, LoadRequests requests, LongSupplier rateLimit) {
+        this.nodes = nodes;
+        filled = FilledRanges.createEmpty(nodes.getRing());
+        context = new LoadContext(
+                nodes,
+                requests,
+                filled,
+                new ArrayList<>(),
+                new RequestBudget(nodes.getLoop()),
+                new LoadReport(),
+                rateLimit);
     }
 
-    /** Returns each node's expected bytes and free space. Changes nothing, and fails at once if a node is down. */
-    public Map<HostId, RestoreEstimate> estimateSizes() throws InterruptedException {
-        Map<HostId, RestoreEstimate> estimates = new ConcurrentHashMap<>();
-        runOnAllNodes(node -> estimates.put(node.getHostId(), node.estimateSize()));
-        return estimates;
+    /** Returns the expected bytes and the free space of each reachable replica, and changes nothing. */
+    public CompletableFuture<Map<HostId, RestoreEstimate>> estimateSizes() {
+        return nodes.callEachAwaitedNode(hostId -> filled.getMissingRanges(hostId)
+                        .isEmpty()
+                ? CompletableFuture.completedFuture(RestoreEstimate.getDefaultInstance())
+                : context.sendPlan(hostId, filled.getMissingRanges(hostId), nodes.getAgents()::estimateRestore));
     }
 
     /** Starts the download. The target keyspaces and tables need not exist. */
-    public void startStaging() throws InterruptedException {
-        runOnAllNodes(NodeLoader::startStaging);
+    public void startLoading() {
+        if (!stopped) {
+            updateLoaders();
+            nodes.getLoop().schedule(UPDATE_INTERVAL, this::startLoading);
+        }
     }
 
-    /** Returns when every table is downloaded, verified and on the disk of every node. */
-    public void awaitStaged() throws InterruptedException {
-        runOnAllNodes(node -> node.awaitMilestone(Milestone.STAGED));
+    public void stopLoading() {
+        stopped = true;
+        loaders.values().forEach(NodeLoader::stopLoading);
     }
 
-    /** Lets the nodes import the tables, which exist at {@code epoch}. Does not wait for the import. */
-    public void releaseTables(Collection<TableId> targetIds, Epoch epoch) throws InterruptedException {
-        Set<TableId> released = Set.copyOf(targetIds);
-        ImportTablesRequest.Builder builder =
-                ImportTablesRequest.newBuilder().setRestoreId(restoreId.value()).setEpoch(epoch.value());
-        for (TableLoad table : tables) {
-            if (released.contains(table.targetId())) {
-                builder.addTablesBuilder()
-                        .setSourceTableId(table.source().getId())
-                        .setTargetTableId(table.targetId().toBytes());
+    public boolean isStopped() {
+        return stopped;
+    }
+
+    /** Returns the last failure of one node that keeps failing, or an empty string. */
+    public String describeFailures() {
+        return loaders.values().stream()
+                .flatMap(loader -> loader.findRecentFailure().stream())
+                .map(failure -> "; " + failure)
+                .findFirst()
+                .orElse("");
+    }
+
+    /** Lets the nodes import {@code tables}, which exist at {@code epoch}. Each table must be passed once. */
+    public void permitImport(List<TablePlan> tables, Epoch epoch) {
+        if (!tables.isEmpty()) {
+            context.imports().add(context.requests().createImportRequest(tables, epoch));
+            updateLoaders();
+        }
+    }
+
+    /** Returns whether every awaited replica has all its rows on disk, verified, and those are a quorum of each range. */
+    public boolean isStaged() {
+        return isTrueOfQuorum(
+                hostId -> loaders.containsKey(hostId) && loaders.get(hostId).isStaged(filled.getMissingRanges(hostId)));
+    }
+
+    /** Returns whether every awaited replica is filled, and those are a quorum of each range. */
+    public boolean isImported() {
+        return isTrueOfQuorum(hostId -> filled.getMissingRanges(hostId).isEmpty());
+    }
+
+    /** Returns which nodes are filled, under the current ring. */
+    public FilledRanges getFilledRanges() {
+        nodes.updateFilledRanges(filled);
+        return filled;
+    }
+
+    public LoadReport getReport() {
+        return context.report();
+    }
+
+    private boolean isTrueOfQuorum(Predicate<HostId> condition) {
+        Ring ring = getFilledRanges().getRing();
+        Set<HostId> awaitedReplicas =
+                Sets.intersection(nodes.getAwaitedNodes(), ring.getReplicas()).immutableCopy();
+        return awaitedReplicas.stream().allMatch(condition)
+                && ring.findKeyspacesWithoutQuorum(awaitedReplicas).isEmpty();
+    }
+
+    /** The only place that decides which node loads which ranges from the backup. */
+    private void updateLoaders() {
+        nodes.updateFilledRanges(filled);
+        for (HostId hostId : nodes.getAvailableNodes()) {
+            RangeAssignment missing = filled.getMissingRanges(hostId);
+            if (loaders.containsKey(hostId) && loaders.get(hostId).isObsolete(missing)) {
+                requireNonNull(loaders.remove(hostId)).stopLoading();
+                context.report().resetNode(hostId);
+            }
+            if (!missing.isEmpty()) {
+                loaders.computeIfAbsent(hostId, key -> new NodeLoader(context, hostId, missing))
+                        .sendDueCalls();
             }
         }
-        ImportTablesRequest request = builder.build();
-        runOnAllNodes(node -> node.releaseTables(request));
-    }
-
-    /** Returns when every released table is durable and readable on every node. */
-    public void awaitImported() throws InterruptedException {
-        runOnAllNodes(node -> node.awaitMilestone(Milestone.IMPORTED));
-    }
-
-    /**
-     * Stops the nodes' work and deletes their staging directories, even if the thread is interrupted, as it is when a
-     * restore is cancelled. A node that is down is retried in the background.
-     */
-    public void endRestore() {
-        nodes.stream().map(NodeLoader::endRestore).toList().forEach(CompletableFuture::join);
-    }
-
-    /** Returns what the nodes reported last, without waiting. */
-    public LoadProgress getProgress() {
-        return LoadProgress.combineNodes(
-                nodes.stream().map(NodeLoader::getProgress).toList());
-    }
-
-    private static List<KeyspaceStagingPlan> groupTables(List<TableLoad> tables) {
-        Map<KeyspaceStagingPlan, KeyspaceStagingPlan.Builder> groups = new LinkedHashMap<>();
-        for (TableLoad table : tables) {
-            KeyspaceStagingPlan key = KeyspaceStagingPlan.newBuilder()
-                    .setSourceKeyspace(table.source().getKeyspace())
-                    .putAllTargetReplication(table.targetReplication())
-                    .build();
-            TableDefinition renamed = table.source().toBuilder()
-                    .setKeyspace(table.targetKeyspace())
-                    .setName(table.targetName())
-                    .build();
-            groups.computeIfAbsent(key, KeyspaceStagingPlan::toBuilder).addTableDefinitions(renamed.toByteString());
-        }
-        return groups.values().stream().map(KeyspaceStagingPlan.Builder::build).toList();
-    }
-
-    private void runOnAllNodes(ConcurrentTasks.Task<NodeLoader> task) throws InterruptedException {
-        ConcurrentTasks.runForEach(nodes, Math.max(1, nodes.size()), task);
     }
 }

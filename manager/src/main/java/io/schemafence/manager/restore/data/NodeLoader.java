@@ -1,236 +1,196 @@
 package io.schemafence.manager.restore.data;
 
-import com.google.common.util.concurrent.Futures;
-import com.google.common.util.concurrent.Uninterruptibles;
-import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
+import io.schemafence.manager.cluster.RestoreAgentClient;
+import io.schemafence.manager.eventloop.EventLoop;
+import io.schemafence.manager.restore.ring.RangeAssignment;
 import io.schemafence.protocol.agent.AwaitRestoreRequest;
-import io.schemafence.protocol.agent.AwaitRestoreRequest.Milestone;
-import io.schemafence.protocol.agent.EndRestoreRequest;
 import io.schemafence.protocol.agent.ImportTablesRequest;
-import io.schemafence.protocol.agent.NodeRestoreGrpc;
-import io.schemafence.protocol.agent.NodeRestoreGrpc.NodeRestoreBlockingStub;
-import io.schemafence.protocol.agent.NodeRestoreProgress;
-import io.schemafence.protocol.agent.RestoreEstimate;
-import io.schemafence.protocol.agent.StagingPlan;
+import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.plugin.NodeState;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Calls one agent, and repeats the earlier calls when that agent or its node has restarted. */
+/**
+ * Makes one agent stage and import one assignment of ranges. After a failure that is not permanent, it repeats the calls
+ * from the plan on, and the agent resumes from its staging directory.
+ */
 final class NodeLoader {
-    private static final Logger LOG = LoggerFactory.getLogger(NodeLoader.class);
-    private static final String PLAN_COMPRESSION = "gzip";
-    private static final Duration CALL_TIMEOUT = Duration.ofMinutes(2);
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeLoader.class);
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
-    private static final Duration END_TIMEOUT = Duration.ofSeconds(30);
-    private static final Duration END_RETRY_DELAY = Duration.ofSeconds(5);
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
-    /** Long enough for the restart of a node with thousands of tables. */
+    /** For how long the failures of a reachable node may recur. */
     private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(15);
-
-    /** This long without a failure ends an outage. */
+    /** This long without a failure ends an outage. Polls succeed between the failures of a store. */
     private static final Duration RECOVERY_PERIOD = Duration.ofMinutes(5);
 
-    private static final Set<Status.Code> TRANSIENT_CODES = Set.of(
-            Status.Code.UNAVAILABLE,
-            Status.Code.DEADLINE_EXCEEDED,
-            Status.Code.NOT_FOUND,
-            Status.Code.CANCELLED,
-            Status.Code.UNKNOWN);
-
-    private final TargetNode node;
-    private final StagingPlan plan;
-    private final RequestBudget budget;
-    private final List<ImportTablesRequest> releases = new ArrayList<>();
-    private final AtomicBoolean refreshing = new AtomicBoolean();
-    private Instant outageStart = Instant.EPOCH;
-    private Instant lastFailure = Instant.EPOCH;
-    private boolean planSent;
-    private int sentReleaseCount;
-    private volatile NodeRestoreProgress progress = NodeRestoreProgress.getDefaultInstance();
-
-    NodeLoader(TargetNode node, StagingPlan clusterPlan, RequestBudget budget) {
-        this.budget = budget;
-        this.node = node;
-        this.plan = node.onlySource()
-                .map(source -> clusterPlan.toBuilder()
-                        .setOnlySourceHostId(source.toBytes())
-                        .build())
-                .orElse(clusterPlan);
+    /** One series of calls, which ends at its first failure. */
+    private static final class Attempt {
+        boolean planAccepted;
+        int acceptedImportCount;
+        boolean sending;
+        boolean polling;
+        boolean staged;
+        Duration nextPollTime = Duration.ZERO;
     }
 
-    HostId getHostId() {
-        return node.hostId();
+    private final LoadContext context;
+    private final EventLoop loop;
+    private final RestoreAgentClient agents;
+    private final HostId hostId;
+    private final NodeState node;
+    private final RangeAssignment assignment;
+    private final String assignmentId;
+    private Attempt attempt = new Attempt();
+    private Duration outageStartTime = Duration.ZERO;
+    private @Nullable Duration lastFailureTime;
+    private String lastFailure = "";
+    private boolean ended;
+
+    NodeLoader(LoadContext context, HostId hostId, RangeAssignment assignment) {
+        this.context = context;
+        this.hostId = hostId;
+        this.assignment = assignment;
+        assignmentId = assignment.computeId();
+        loop = context.nodes().getLoop();
+        agents = context.nodes().getAgents();
+        node = context.nodes().getState(hostId);
     }
 
-    /** Returns the last report at once, and asks for a new one unless a request is already under way. */
-    NodeRestoreProgress getProgress() {
-        if (refreshing.compareAndSet(false, true)) {
-            AwaitRestoreRequest request = AwaitRestoreRequest.newBuilder()
-                    .setRestoreId(plan.getRestoreId())
-                    .setMilestone(Milestone.STAGED)
-                    .build();
-            Futures.transform(
-                            NodeRestoreGrpc.newFutureStub(node.channels().get())
-                                    .withDeadlineAfter(CALL_TIMEOUT)
-                                    .awaitRestore(request),
-                            this::updateProgress,
-                            Runnable::run)
-                    .addListener(() -> refreshing.set(false), Runnable::run);
+    boolean isStaged(RangeAssignment missing) {
+        return attempt.staged && assignment.encloses(missing);
+    }
+
+    /**
+     * Returns whether the node needs a new loader for {@code missing}. Once imports are permitted, an assignment that has
+     * become too small is finished first, so that its download is not wasted.
+     */
+    boolean isObsolete(RangeAssignment missing) {
+        return ended
+                || !node.getNodeFingerprint()
+                        .equals(context.nodes().getState(hostId).getNodeFingerprint())
+                || (context.imports().isEmpty() && !assignment.encloses(missing));
+    }
+
+    Optional<String> findRecentFailure() {
+        return Optional.ofNullable(lastFailureTime)
+                .filter(time -> !loop.hasElapsed(RECOVERY_PERIOD, time))
+                .map(time -> lastFailure);
+    }
+
+    /** Ignores the answers that are still to come. */
+    void stopLoading() {
+        ended = true;
+    }
+
+    /** Starts the calls that are due. */
+    void sendDueCalls() {
+        if (ended || (lastFailureTime != null && !loop.hasElapsed(RETRY_DELAY, lastFailureTime))) {
+            return;
         }
-
-        return progress;
-    }
-
-    /** Reports can arrive out of order, and the last one counts every imported table. */
-    private synchronized NodeRestoreProgress updateProgress(NodeRestoreProgress report) {
-        if (report.getImportedTableCount() >= progress.getImportedTableCount()) {
-            progress = report;
+        if (!attempt.sending) {
+            sendNextRequest();
         }
-        return report;
-    }
-
-    RestoreEstimate estimateSize() throws InterruptedException {
-        try {
-            return budget.sendRequest(
-                    plan,
-                    request -> createStub().withCompression(PLAN_COMPRESSION).estimateRestore(request));
-        } catch (StatusRuntimeException e) {
-            throw new DataLoadException(node, String.valueOf(e.getMessage()));
+        boolean awaitsImport = context.isEveryImportPermitted();
+        if (!attempt.sending
+                && !attempt.polling
+                && (awaitsImport || loop.getTime().compareTo(attempt.nextPollTime) >= 0)) {
+            pollProgress(awaitsImport);
         }
     }
 
-    void startStaging() throws InterruptedException {
-        callWithRetries(() -> true);
+    private void sendNextRequest() {
+        if (!attempt.planAccepted) {
+            attempt.sending = true;
+            handleAnswer(context.sendPlan(hostId, assignment, agents::stageTables), accepted -> {
+                attempt.planAccepted = true;
+                attempt.sending = false;
+            });
+        } else if (attempt.acceptedImportCount < context.imports().size()) {
+            attempt.sending = true;
+            ImportTablesRequest request = context.imports().get(attempt.acceptedImportCount);
+            handleAnswer(
+                    context.budget()
+                            .sendRequest(
+                                    request.getSerializedSize(),
+                                    () -> context.nodes()
+                                            .callNode(hostId, endpoint -> agents.importTables(endpoint, request))),
+                    accepted -> {
+                        attempt.acceptedImportCount++;
+                        attempt.sending = false;
+                    });
+        }
     }
 
-    void releaseTables(ImportTablesRequest release) throws InterruptedException {
-        releases.add(release);
-        startStaging();
-    }
-
-    void awaitMilestone(Milestone milestone) throws InterruptedException {
+    private void pollProgress(boolean awaitsImport) {
+        attempt.polling = true;
+        attempt.nextPollTime = loop.getTime().plus(POLL_TIMEOUT);
         AwaitRestoreRequest request = AwaitRestoreRequest.newBuilder()
-                .setRestoreId(plan.getRestoreId())
-                .setMilestone(milestone)
+                .setRestoreId(context.requests().getRestoreId().value())
+                .setAssignmentId(assignmentId)
+                .setMilestone(
+                        awaitsImport ? AwaitRestoreRequest.Milestone.IMPORTED : AwaitRestoreRequest.Milestone.STAGED)
+                .setReleasedTableCount(awaitsImport ? context.requests().getTableCount() : 0)
                 .setTimeoutMillis(POLL_TIMEOUT.toMillis())
-                .setReleasedTableCount((int) releases.stream()
-                        .flatMap(release -> release.getTablesList().stream())
-                        .distinct()
-                        .count())
+                .setMaxBytesPerSecond(context.rateLimit().getAsLong())
                 .build();
-        boolean reached = false;
-        while (!reached) {
-            reached = callWithRetries(() -> pollMilestone(request));
-        }
+        handleAnswer(context.nodes().callNode(hostId, endpoint -> agents.awaitRestore(endpoint, request)), progress -> {
+            attempt.polling = false;
+            context.report().addReport(hostId, progress);
+            if (!progress.getFailure().isEmpty()) {
+                handleFailure(new AgentException(
+                        progress.getRetryable() ? AgentException.Kind.FAILED : AgentException.Kind.REFUSED,
+                        progress.getFailure()));
+            } else if (progress.getMilestoneReached() && awaitsImport) {
+                context.filled().markFilled(hostId, node.getNodeFingerprint(), assignment);
+                context.report().addImport();
+                ended = true;
+            } else {
+                attempt.staged = progress.getMilestoneReached();
+            }
+        });
     }
 
-    /** Returns a future that completes after the first attempt. */
-    CompletableFuture<Void> endRestore() {
-        CompletableFuture<Void> firstAttempt = new CompletableFuture<>();
-        Thread thread = new Thread(
-                () -> {
-                    long deadline = System.nanoTime() + OUTAGE_TIMEOUT.toNanos();
-                    try {
-                        while (!tryEndRestore()) {
-                            firstAttempt.complete(null);
-                            if (System.nanoTime() - deadline > 0) {
-                                LOG.warn(
-                                        "Node {} has not deleted the staging directory of {}",
-                                        node.address(),
-                                        plan.getRestoreId());
-                                return;
-                            }
-                            Uninterruptibles.sleepUninterruptibly(END_RETRY_DELAY);
-                        }
-                    } finally {
-                        firstAttempt.complete(null);
+    private <T> void handleAnswer(CompletableFuture<T> call, Consumer<T> onSuccess) {
+        Attempt caller = attempt;
+        loop.onCompletion(
+                call,
+                answer -> {
+                    if (!ended && attempt.equals(caller)) {
+                        onSuccess.accept(answer);
+                        sendDueCalls();
                     }
                 },
-                "restore-end-" + node.address());
-        thread.setDaemon(true);
-        thread.start();
-        return firstAttempt;
+                failure -> {
+                    if (!ended && attempt.equals(caller)) {
+                        handleFailure(failure);
+                    }
+                });
     }
 
-    private boolean tryEndRestore() {
-        try {
-            createStub()
-                    .withDeadlineAfter(END_TIMEOUT)
-                    .endRestore(EndRestoreRequest.newBuilder()
-                            .setRestoreId(plan.getRestoreId())
-                            .build());
-            return true;
-        } catch (StatusRuntimeException e) {
-            LOG.debug("Cannot end {} on node {}", plan.getRestoreId(), node.address(), e);
-            return false;
+    private void handleFailure(Throwable failure) {
+        if (lastFailureTime == null || loop.hasElapsed(RECOVERY_PERIOD, lastFailureTime)) {
+            outageStartTime = loop.getTime();
         }
-    }
-
-    private boolean pollMilestone(AwaitRestoreRequest request) {
-        NodeRestoreProgress reply = updateProgress(createStub().awaitRestore(request));
-        if (reply.getRetryable()) {
-            throw Status.UNAVAILABLE.withDescription(reply.getFailure()).asRuntimeException();
+        lastFailureTime = loop.getTime();
+        lastFailure = "Node " + node.getAddress() + ": " + failure.getMessage();
+        if (!(failure instanceof AgentException e)
+                || e.getKind().isPermanent()
+                || loop.hasElapsed(OUTAGE_TIMEOUT, outageStartTime)) {
+            throw new AgentException(AgentException.Kind.REFUSED, lastFailure, failure);
         }
-        if (!reply.getFailure().isEmpty()) {
-            throw new DataLoadException(node, reply.getFailure());
+        if (attempt.planAccepted) {
+            LOGGER.warn(
+                    "Resuming {} on node {} after: {}",
+                    context.requests().getRestoreId(),
+                    node.getAddress(),
+                    failure.getMessage());
         }
-        return reply.getMilestoneReached();
-    }
-
-    private boolean callWithRetries(BooleanSupplier call) throws InterruptedException {
-        while (true) {
-            try {
-                sendPendingRequests();
-                return call.getAsBoolean();
-            } catch (StatusRuntimeException e) {
-                if (!TRANSIENT_CODES.contains(e.getStatus().getCode())
-                        || extendOutage().compareTo(OUTAGE_TIMEOUT) > 0) {
-                    throw new DataLoadException(node, String.valueOf(e.getMessage()));
-                }
-                if (planSent) {
-                    LOG.warn("Resuming {} on node {} after: {}", plan.getRestoreId(), node.address(), e.getMessage());
-                }
-                planSent = false;
-                sentReleaseCount = 0;
-                Thread.sleep(RETRY_DELAY.toMillis());
-            }
-        }
-    }
-
-    /** Records a failure, and returns for how long they have recurred. Polls succeed between the failures of a store. */
-    private Duration extendOutage() {
-        Instant now = Instant.now();
-        if (lastFailure.plus(RECOVERY_PERIOD).isBefore(now)) {
-            outageStart = now;
-        }
-        lastFailure = now;
-        return Duration.between(outageStart, now);
-    }
-
-    private void sendPendingRequests() throws InterruptedException {
-        if (!planSent) {
-            budget.sendRequest(
-                    plan,
-                    request -> createStub().withCompression(PLAN_COMPRESSION).stageTables(request));
-            planSent = true;
-        }
-        for (; sentReleaseCount < releases.size(); sentReleaseCount++) {
-            budget.sendRequest(
-                    releases.get(sentReleaseCount), request -> createStub().importTables(request));
-        }
-    }
-
-    private NodeRestoreBlockingStub createStub() {
-        return NodeRestoreGrpc.newBlockingStub(node.channels().get()).withDeadlineAfter(CALL_TIMEOUT);
+        attempt = new Attempt();
     }
 }

@@ -18,8 +18,18 @@ public enum RestoreOption {
     ROLES,
     /** Restores tables that may lack acknowledged writes. */
     ALLOW_INCOMPLETE,
-    /** Gives each node only the files of the source node with its tokens, without reconciling replicas. */
-    OWN_FILES;
+    /**
+     * Gives each node only the files of the source node with its tokens, which is a third of the download at three
+     * replicas. It is off because replicas are then not reconciled; use it to rebuild a cluster with the source's tokens
+     * and repair afterwards. See journal/restore-data-path.md.
+     */
+    OWN_FILES,
+    /**
+     * Commits each statement as its own entry of the metadata log even on a target without other tables, so that the
+     * restore uses only Cassandra's ordinary DDL path. It is off because 1,000 tables then take ten times as long; use it
+     * if a bulk entry fails on the target. See journal/bulk-schema-creation.md.
+     */
+    NO_BULK_SCHEMA;
 
     @JsonValue
     @Override

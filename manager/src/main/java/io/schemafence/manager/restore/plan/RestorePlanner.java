@@ -43,6 +43,8 @@ public final class RestorePlanner {
         RestorePlan.Builder plan = RestorePlan.newBuilder()
                 .setRootManifest(source.rootReference())
                 .addAllNodes(target.nodes())
+                .setEpoch(target.schema().getEpoch())
+                .setNoBulkSchema(request.hasOption(RestoreOption.NO_BULK_SCHEMA))
                 .setSchemaOnly(request.hasOption(RestoreOption.SCHEMA_ONLY))
                 .setSafetyBackup(!request.hasOption(RestoreOption.SKIP_SAFETY_BACKUP));
         selection.getKeyspaces().forEach(keyspace -> plan.addKeyspaces(planKeyspace(keyspace)));
@@ -111,12 +113,15 @@ public final class RestorePlanner {
                 .setTarget(assignTargetId(saved));
         selected.views().forEach(view -> plan.addViews(assignTargetId(view)));
         targetSchema.findTable(TableName.of(saved)).ifPresent(existing -> {
+            plan.setPreviousRestoreId(existing.getFillingRestoreId());
+            Optional<String> owner = SchemaSteps.listOwners(existing)
+                    .filter(target.runningRestoreIds()::contains)
+                    .findFirst();
             if (existing.hasView()) {
                 findings.addProblem(
                         TableName.of(existing) + " is a materialized view on the target; drop it, or use --rename");
-            } else if (target.runningRestoreIds().contains(existing.getFillingRestoreId())) {
-                findings.addProblem(
-                        "Table " + TableName.of(existing) + " is being filled by " + existing.getFillingRestoreId());
+            } else if (owner.isPresent()) {
+                findings.addProblem("Table " + TableName.of(existing) + " is being filled by " + owner.get());
             } else if (SystemKeyspaces.contains(existing.getKeyspace())) {
                 plan.setAction(Action.MERGE).getTargetBuilder().setId(existing.getId());
             } else if (request.hasOption(RestoreOption.REPLACE)) {
@@ -125,6 +130,7 @@ public final class RestorePlanner {
             } else {
                 plan.setAction(Action.FILL).getTargetBuilder().setId(existing.getId());
                 checkSameColumns(saved, existing);
+                checkPreviousRestoreHasEnded(existing);
                 TableStatements.selectEarlyViews(saved, selected.views()).stream()
                         .map(TableName::of)
                         .filter(view -> targetSchema.findTable(view).isEmpty())
@@ -133,6 +139,15 @@ public final class RestorePlanner {
             }
         });
         return plan.build();
+    }
+
+    /** Another manager's read-only restore is known only by its mark. Two imports into one table would add up counters. */
+    private void checkPreviousRestoreHasEnded(TableDefinition existing) {
+        String previousId = existing.getFillingRestoreId();
+        if (!previousId.isEmpty() && !target.endedRestoreIds().contains(previousId)) {
+            findings.addProblem("Table " + TableName.of(existing) + " is marked by " + previousId
+                    + ", which may still be running; use --replace, or drop it");
+        }
     }
 
     /** Source IDs derive from an epoch and repeat across clusters, so each restore derives its own. */

@@ -11,10 +11,15 @@ import java.util.Set;
  * @param schema holds at least the keyspaces that the restore concerns
  */
 public record RestoreTarget(
-        ClusterSchema schema, List<RingNode> nodes, Set<String> cassandraVersions, Set<String> runningRestoreIds) {
+        ClusterSchema schema,
+        List<RingNode> nodes,
+        Set<String> cassandraVersions,
+        Set<String> runningRestoreIds,
+        Set<String> endedRestoreIds) {
     public RestoreTarget {
         nodes = List.copyOf(nodes);
         cassandraVersions = Set.copyOf(cassandraVersions);
         runningRestoreIds = Set.copyOf(runningRestoreIds);
+        endedRestoreIds = Set.copyOf(endedRestoreIds);
     }
 }

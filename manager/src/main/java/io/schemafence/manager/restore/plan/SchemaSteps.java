@@ -1,10 +1,13 @@
 package io.schemafence.manager.restore.plan;
 
+import com.google.common.collect.Maps;
 import io.schemafence.protocol.format.IndexDefinition;
 import io.schemafence.protocol.format.KeyspaceDefinition;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TablePlan;
 import io.schemafence.protocol.format.TablePlan.Action;
+import io.schemafence.protocol.format.WriteBlock;
+import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.schema.DefinitionDigest;
 import io.schemafence.protocol.schema.FillMark;
@@ -15,6 +18,7 @@ import io.schemafence.repository.cql.TableStatements;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Computes the schema change that each step of a restore still needs, given the target's schema. A step that is done
@@ -23,10 +27,12 @@ import java.util.Optional;
  */
 public final class SchemaSteps {
     private final RestoreId id;
+    private final Epoch plannedEpoch;
     private final SchemaIndex current;
 
-    public SchemaSteps(RestoreId id, SchemaIndex current) {
+    public SchemaSteps(RestoreId id, Epoch plannedEpoch, SchemaIndex current) {
         this.id = id;
+        this.plannedEpoch = plannedEpoch;
         this.current = current;
     }
 
@@ -39,17 +45,32 @@ public final class SchemaSteps {
         return withStatements(SchemaChange.newBuilder().setKeyspace(keyspace.getName()), statements);
     }
 
+    /** Makes the table that is to be replaced reject writes. */
+    public Optional<SchemaChange> blockWrites(TablePlan plan) {
+        String triggerName = WriteBlock.getTriggerName(id);
+        TableDefinition table = findReplacedTable(plan).orElseThrow(() -> createRecreationError(plan));
+        return table.containsTriggers(triggerName)
+                ? Optional.empty()
+                : withStatements(
+                        guardTable(table, Precondition.SAME_TABLE_ID),
+                        List.of(TableStatements.renderTriggerCreation(table, triggerName, WriteBlock.TRIGGER_CLASS)));
+    }
+
+    public static SchemaChange dropTrigger(TableDefinition table, String triggerName) {
+        return guardTable(table, Precondition.SAME_TABLE_ID)
+                .addStatements(TableStatements.renderTriggerDrop(table, triggerName))
+                .build();
+    }
+
     /** Drops the planned table ID with its views, and never another table of that name. */
     public Optional<SchemaChange> dropReplacedTable(TablePlan plan) {
         TableName name = TableName.of(plan.getTarget());
-        return current.findTable(name)
-                .filter(table -> table.getId().equals(plan.getReplacedId()))
-                .flatMap(table -> {
-                    List<String> statements = new ArrayList<>();
-                    current.getViews(name).forEach(view -> statements.add(TableStatements.renderDrop(view)));
-                    statements.add(TableStatements.renderDrop(table));
-                    return withStatements(guardTable(table, Precondition.SAME_TABLE_ID), statements);
-                });
+        return findReplacedTable(plan).flatMap(table -> {
+            List<String> statements = new ArrayList<>();
+            current.getViews(name).forEach(view -> statements.add(TableStatements.renderDrop(view)));
+            statements.add(TableStatements.renderDrop(table));
+            return withStatements(guardTable(table, Precondition.SAME_TABLE_ID), statements);
+        });
     }
 
     /** Creates the table, or completes its creation, or takes an existing one; in each case marked as being filled. */
@@ -60,13 +81,25 @@ public final class SchemaSteps {
         }
         TableDefinition table = getPlannedTable(plan);
         List<String> statements = new ArrayList<>();
-        if (!table.getFillingRestoreId().equals(id.value())) {
+        SchemaChange.Builder change = guardTable(table, Precondition.SAME_DEFINITION);
+        if (plan.getAction() == Action.FILL && !table.getFillingRestoreId().equals(id.value())) {
+            requireNoOtherMark(plan, table);
+            // The table was empty then. Another restore may since have marked, filled and unmarked it.
+            change.setUnchangedSinceEpoch(plannedEpoch.value());
             statements.add(TableStatements.renderCommentAndCompaction(markTable(table)));
-        }
-        if (plan.getAction() != Action.FILL) {
+        } else if (plan.getAction() != Action.FILL) {
+            requireMark(plan);
             statements.addAll(TableStatements.renderRemainingCreation(table, plan.getTarget(), listMissingViews(plan)));
         }
-        return withStatements(guardTable(table, Precondition.SAME_DEFINITION), statements);
+        return withStatements(change, statements);
+    }
+
+    /** Throws {@link TargetChangedException} unless the planned table exists with this restore's mark. */
+    public void requireMark(TablePlan plan) {
+        if (!getPlannedTable(plan).getFillingRestoreId().equals(id.value())) {
+            throw new TargetChangedException("Another client changed the comment of table "
+                    + TableName.of(plan.getTarget()) + ", which marked it as being restored");
+        }
     }
 
     public Optional<SchemaChange> createIndexesAndViews(TablePlan plan) {
@@ -91,6 +124,10 @@ public final class SchemaSteps {
 
     /** Returns the changes of all steps for a restore that has not started, for validation by the target. */
     public List<SchemaChange> listAllChanges(TablePlan plan) {
+        if ((plan.getAction() == Action.CREATE || plan.getAction() == Action.REPLACE)
+                && !current.findTable(TableName.of(plan.getTarget())).equals(findReplacedTable(plan))) {
+            throw createRecreationError(plan);
+        }
         List<Optional<SchemaChange>> changes = switch (plan.getAction()) {
             case CREATE, REPLACE ->
                 List.of(
@@ -101,6 +138,33 @@ public final class SchemaSteps {
             case MERGE, UNRECOGNIZED -> List.of();
         };
         return changes.stream().flatMap(Optional::stream).toList();
+    }
+
+    /** Returns the IDs of the restores that have marked {@code table} or blocked its writes. */
+    static Stream<String> listOwners(TableDefinition table) {
+        return Stream.concat(
+                Stream.of(table.getFillingRestoreId()),
+                Maps.filterValues(table.getTriggersMap(), WriteBlock.TRIGGER_CLASS::equals).keySet().stream());
+    }
+
+    private Optional<TableDefinition> findReplacedTable(TablePlan plan) {
+        Optional<TableDefinition> replaced = current.findTable(TableName.of(plan.getTarget()))
+                .filter(table -> table.getId().equals(plan.getReplacedId()));
+        replaced.ifPresent(table -> requireNoOtherMark(plan, table));
+        return replaced;
+    }
+
+    private static void requireNoOtherMark(TablePlan plan, TableDefinition table) {
+        if (!table.getFillingRestoreId().isEmpty()
+                && !table.getFillingRestoreId().equals(plan.getPreviousRestoreId())) {
+            throw new TargetChangedException(
+                    "Table " + TableName.of(table) + " is being filled by " + table.getFillingRestoreId());
+        }
+    }
+
+    private static TargetChangedException createRecreationError(TablePlan plan) {
+        return new TargetChangedException(
+                "Another client dropped or created table " + TableName.of(plan.getTarget()) + " during the restore");
     }
 
     private Optional<SchemaChange> createAbsentTable(TablePlan plan) {
@@ -127,8 +191,7 @@ public final class SchemaSteps {
         TableName name = TableName.of(plan.getTarget());
         return current.findTable(name)
                 .filter(table -> table.getId().equals(plan.getTarget().getId()))
-                .orElseThrow(() -> new TargetChangedException(
-                        "Another client dropped or created table " + name + " during the restore"));
+                .orElseThrow(() -> createRecreationError(plan));
     }
 
     private TableDefinition markTable(TableDefinition table) {

@@ -1,6 +1,6 @@
 package io.schemafence.manager.restore.plan;
 
-/** The target has changed in a way that invalidates the plan of a running restore. */
+/** The target no longer allows what a restore has planned. */
 public final class TargetChangedException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 

@@ -14,6 +14,7 @@ import io.schemafence.protocol.format.SavedNode;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TablePlan;
 import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.TableId;
@@ -129,13 +130,13 @@ class RestorePlannerTest {
         RestoreSource source = new RestoreSource(
                 BACKUP_ID, BlobReference.getDefaultInstance(), root.build(), createSchema(ITEMS, ORDERS), null);
         RestoreTarget target =
-                new RestoreTarget(createSchema(targetTables), targetNodes, Set.of("6.0-alpha2"), Set.of());
+                new RestoreTarget(createSchema(targetTables), targetNodes, Set.of("6.0-alpha2"), Set.of(), Set.of());
         return new RestorePlanner(ID, request, target, findings)
                 .planRestore(source, new SourceSelection(source, request, findings));
     }
 
     private static SchemaSteps createSteps(TableDefinition current) {
-        return new SchemaSteps(ID, new SchemaIndex(createSchema(current)));
+        return new SchemaSteps(ID, new Epoch(1), new SchemaIndex(createSchema(current)));
     }
 
     private static RestoreRequest createRequest(

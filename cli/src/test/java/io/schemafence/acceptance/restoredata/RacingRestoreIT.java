@@ -1,0 +1,210 @@
+package io.schemafence.acceptance.restoredata;
+
+import static io.schemafence.acceptance.restoredata.Restores.assertCompleted;
+import static io.schemafence.acceptance.restoredata.Restores.awaitEnd;
+import static io.schemafence.acceptance.restoredata.Restores.awaitRestore;
+import static io.schemafence.acceptance.restoredata.Restores.blockDownloads;
+import static io.schemafence.acceptance.restoredata.Restores.createAndBackUpItems;
+import static io.schemafence.acceptance.restoredata.Restores.readLocalKeys;
+import static io.schemafence.acceptance.restoredata.Restores.readProblems;
+import static io.schemafence.acceptance.restoredata.Restores.startRestore;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import com.datastax.oss.driver.api.core.DriverException;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.schemafence.acceptance.AcceptanceFixture;
+import io.schemafence.acceptance.TestCluster;
+import io.schemafence.testkit.process.CommandResult;
+import io.schemafence.testkit.process.Polling;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Other clients and other restores act on a table while it is restored. Each test has its own keyspace. */
+class RacingRestoreIT {
+    @RegisterExtension
+    static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
+
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = FIXTURE.startCluster(
+                settings -> settings.nodeCount(2).cmsCount(1).configureNodes(Restores::isolateReplicas));
+    }
+
+    @AfterEach
+    void endFaults() {
+        cluster.getAgent(2).resume();
+        cluster.start();
+        cluster.clearMessageFilters();
+    }
+
+    @Test
+    void replaceFillsTheReplicasOfAReplicationThatChangedDuringTheDownload() throws IOException {
+        String backupId = createAndBackUpItems(cluster, "widened", 1);
+        String restoreId;
+        try (Closeable outage = blockDownloads(FIXTURE, cluster)) {
+            restoreId = startRestore(cluster, backupId, "--replace", "--yes");
+            cluster.executeDdl(
+                    "ALTER KEYSPACE widened WITH replication = {'class': 'NetworkTopologyStrategy', 'datacenter1': 2}");
+        }
+
+        assertCompleted(awaitEnd(cluster, restoreId));
+        assertThat(readLocalKeys(cluster, 1, "SELECT k FROM widened.items")).hasSize(100);
+        assertThat(readLocalKeys(cluster, 2, "SELECT k FROM widened.items")).hasSize(100);
+    }
+
+    @Test
+    void everyWriteAcknowledgedDuringAReplaceIsInTheTableOrTheSafetyBackup() {
+        String backupId = createAndBackUpItems(cluster, "busy", 2);
+        CompletableFuture<CommandResult> restore =
+                cluster.getCli().runAsync("restore", backupId, "--replace", "--yes", "--json");
+        Set<Integer> acknowledgedKeys = new HashSet<>();
+        Set<String> errors = new HashSet<>();
+        for (int key = 1000; !restore.isDone(); key++) {
+            try {
+                cluster.executeOnNode(
+                        key % 2 + 1, ConsistencyLevel.QUORUM, "INSERT INTO busy.items (k, v) VALUES (?, 0x01)", key);
+                acknowledgedKeys.add(key);
+            } catch (DriverException e) {
+                errors.add(e.getMessage());
+            }
+        }
+
+        cluster.runJson(
+                "restore",
+                restore.join()
+                        .requireSuccess()
+                        .parseJson()
+                        .get("safety_backup_id")
+                        .asText(),
+                "--rename",
+                "busy=busy_before");
+        assertThat(acknowledgedKeys).isNotEmpty();
+        acknowledgedKeys.removeAll(readLocalKeys(cluster, 1, "SELECT k FROM busy.items"));
+        acknowledgedKeys.removeAll(readLocalKeys(cluster, 1, "SELECT k FROM busy_before.items"));
+        assertThat(acknowledgedKeys.size()).as("lost writes").isZero();
+        assertThat(errors).anyMatch(error -> error.contains("WritesAreBlockedWhileARestoreReplacesThisTable"));
+        cluster.executeCql("INSERT INTO busy.items (k, v) VALUES (-1, 0x01)");
+        cluster.executeCql("INSERT INTO busy_before.items (k, v) VALUES (-1, 0x01)");
+    }
+
+    @Test
+    void successorUnblocksTheWritesOfAReplaceThatWasCancelledBeforeTheDrop() {
+        String backupId = createAndBackUpItems(cluster, "blocked", 2);
+        String selectTriggers = "SELECT trigger_name FROM system_schema.triggers WHERE keyspace_name = 'blocked'";
+        cluster.getNode(2).blockLogReplication();
+        String restoreId = startRestore(cluster, backupId, "--replace", "--yes");
+        Polling.waitUntil(
+                "writes are blocked",
+                () -> cluster.executeOnNode(1, ConsistencyLevel.ONE, selectTriggers)
+                                .one()
+                        != null);
+        // Without the agent of the only CMS member, the first manager cannot release the restore.
+        cluster.getAgent(1).kill();
+        assertThat(cluster.runJson("cancel", restoreId).get("reason").asText()).contains("Nothing was changed");
+        cluster.getManager(1).kill();
+
+        cluster.clearMessageFilters();
+        cluster.start();
+
+        Polling.waitUntil(
+                "the restore is released",
+                () -> cluster.runJson("audit")
+                        .valueStream()
+                        .anyMatch(entry -> entry.get("action").asText().equals("restore_released")
+                                && entry.at("/details/id").asText().equals(restoreId)));
+        cluster.awaitSchemaAgreement();
+        cluster.executeCql("INSERT INTO blocked.items (k, v) VALUES (-1, 0x01)");
+        assertThat(readLocalKeys(cluster, 2, "SELECT k FROM blocked.items")).hasSize(101);
+    }
+
+    @Test
+    void replaceThatEndsAfterTheDropNamesTheCommandThatUndoesIt() {
+        String backupId = createAndBackUpItems(cluster, "undone", 2);
+        cluster.executeCql("INSERT INTO undone.items (k, v) VALUES (-1, 0x01)");
+        String selectComment = "SELECT comment FROM system_schema.tables WHERE keyspace_name = 'undone'";
+        CompletableFuture<String> restoreId =
+                CompletableFuture.supplyAsync(() -> startRestore(cluster, backupId, "--replace", "--yes"));
+        // The safety backup lasts much longer than one poll, and node 2 needs no further log entry for it.
+        Polling.waitUntil(
+                "node 2 blocks writes",
+                () -> cluster.executeOnNode(
+                                        2,
+                                        ConsistencyLevel.ONE,
+                                        "SELECT trigger_name FROM system_schema.triggers WHERE keyspace_name = 'undone'")
+                                .one()
+                        != null);
+        cluster.getNode(2).blockLogReplication();
+        Polling.waitUntil(
+                "the table is created again",
+                () -> cluster.executeOnNode(1, ConsistencyLevel.ONE, selectComment).all().stream()
+                        .anyMatch(row -> row.getString(0).startsWith("[incomplete")));
+
+        JsonNode cancelled = cluster.runJson("cancel", restoreId.join());
+        cluster.clearMessageFilters();
+        cluster.awaitSchemaAgreement();
+
+        String safetyBackupId = cancelled.get("safety_backup_id").asText();
+        String undoCommand = "schemafence restore " + safetyBackupId + " --replace";
+        assertThat(cancelled.get("reason").asText()).contains("dropped", undoCommand);
+        assertThat(readProblems(cluster, "replace_unfinished")).contains("undone.items", undoCommand);
+        cluster.runJson("restore", safetyBackupId, "--replace", "--yes");
+        assertThat(readLocalKeys(cluster, 2, "SELECT k FROM undone.items")).hasSize(101);
+        assertThat(readProblems(cluster, "replace_unfinished")).isEmpty();
+    }
+
+    @Test
+    void onlyOneOfTwoRestoresFillsAnEmptyTable() {
+        cluster.executeDdl(
+                TableRows.createKeyspace("twice", 2), "CREATE TABLE twice.counts (k int PRIMARY KEY, v counter)");
+        cluster.executeCql("UPDATE twice.counts SET v = v + 7 WHERE k = 1");
+        String backupId =
+                cluster.runJson("backup", "--include", "twice.*").get("id").asText();
+
+        for (int round = 0; round < 3; round++) {
+            cluster.executeCql("TRUNCATE twice.counts");
+            CompletableFuture<CommandResult> first = cluster.getCli().runAsync("restore", backupId);
+            CompletableFuture<CommandResult> second = cluster.getCli().runAsync("restore", backupId, "--read-only");
+
+            assertThat(List.of(first.join().exitCode(), second.join().exitCode()))
+                    .as("%s %s", first.join(), second.join())
+                    .containsExactlyInAnyOrder(0, 1);
+            assertThat(cluster.executeCql("SELECT v FROM twice.counts").one().getLong(0))
+                    .isEqualTo(7);
+        }
+    }
+
+    @Test
+    void truncationBetweenTheImportsOfTwoNodesFailsTheRestore() throws IOException {
+        String backupId = createAndBackUpItems(cluster, "emptied", 2);
+        cluster.executeCql("TRUNCATE emptied.items");
+        String restoreId;
+        try (Closeable outage = blockDownloads(FIXTURE, cluster)) {
+            restoreId = startRestore(cluster, backupId);
+            awaitRestore(
+                    cluster,
+                    restoreId,
+                    "is importing",
+                    restore -> restore.get("phase").asText().equals("importing"));
+            cluster.getAgent(2).pause();
+        }
+        Polling.waitUntil(
+                "node 1 has imported",
+                () -> !readLocalKeys(cluster, 1, "SELECT k FROM emptied.items").isEmpty());
+
+        cluster.executeCql("TRUNCATE emptied.items");
+        cluster.getAgent(2).resume();
+
+        assertThat(awaitEnd(cluster, restoreId).get("reason").asText()).contains("truncated table emptied.items");
+    }
+}

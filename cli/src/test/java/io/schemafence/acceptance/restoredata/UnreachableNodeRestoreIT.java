@@ -1,0 +1,153 @@
+package io.schemafence.acceptance.restoredata;
+
+import static io.schemafence.acceptance.restoredata.Restores.assertCompleted;
+import static io.schemafence.acceptance.restoredata.Restores.awaitEnd;
+import static io.schemafence.acceptance.restoredata.Restores.awaitRestore;
+import static io.schemafence.acceptance.restoredata.Restores.blockDownloads;
+import static io.schemafence.acceptance.restoredata.Restores.createAndBackUpItems;
+import static io.schemafence.acceptance.restoredata.Restores.readLocalKeys;
+import static io.schemafence.acceptance.restoredata.Restores.readProblems;
+import static io.schemafence.acceptance.restoredata.Restores.startRestore;
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.schemafence.acceptance.AcceptanceFixture;
+import io.schemafence.acceptance.TestCluster;
+import io.schemafence.testkit.process.Polling;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Restores while a node or its agent is down. Each test has its own keyspace, and starts from three running nodes. */
+class UnreachableNodeRestoreIT {
+    @RegisterExtension
+    static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
+
+    private static final Set<Integer> UNDELETED_KEYS =
+            IntStream.range(50, 100).boxed().collect(toSet());
+
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = FIXTURE.startCluster(settings -> settings.configureNodes(Restores::isolateReplicas));
+    }
+
+    @AfterEach
+    void endFaults() {
+        cluster.getAgent(3).resume();
+        cluster.start();
+        cluster.clearMessageFilters();
+        cluster.awaitConnectivity();
+    }
+
+    @Test
+    void nodeThatWasDownIsFilledOnItsReturnWithoutTheRowsDeletedMeanwhile() {
+        createAndBackUpItems(cluster, "saved", 3);
+        cluster.executeDdl(
+                "CREATE TABLE saved.people (k int PRIMARY KEY, city int)",
+                "CREATE INDEX ON saved.people (city) USING 'sai'",
+                "CREATE MATERIALIZED VIEW saved.by_city AS SELECT * FROM saved.people WHERE city IS NOT NULL AND k IS NOT NULL PRIMARY KEY (city, k)");
+        IntStream.range(0, 20)
+                .forEach(key -> cluster.executeCql("INSERT INTO saved.people (k, city) VALUES (?, ?)", key, key % 2));
+        String backupId =
+                cluster.runJson("backup", "--include", "saved.*").get("id").asText();
+        String address = cluster.getNode(3).getAddress();
+        cluster.getNode(3).kill();
+
+        assertCompleted(cluster.runJson(
+                "restore", backupId, "--include", "saved.items", "--rename", "saved=definitions", "--schema-only"));
+        JsonNode restore = cluster.runJson("restore", backupId, "--rename", "saved=recorded");
+        JsonNode audit = cluster.runJson("audit");
+        JsonNode readOnly = cluster.runJson(
+                "restore", backupId, "--include", "saved.items", "--rename", "saved=unrecorded", "--read-only");
+
+        assertThat(cluster.runJson("audit")).isEqualTo(audit);
+        assertThat(restore.get("pending_nodes").findValuesAsText("address")).containsExactly(address);
+        assertThat(restore.get("datacenters_without_local_quorum")).isEmpty();
+        assertThat(readOnly.get("pending_nodes").findValuesAsText("address")).containsExactly(address);
+        assertThat(cluster.runCli("restore", backupId, "--rename", "saved=single", "--replication", "datacenter1=1")
+                        .stderr())
+                .contains("nothing was changed", "Fewer than a quorum", address);
+        deleteAndPurgeRows("recorded");
+        deleteAndPurgeRows("unrecorded");
+        cluster.getManager(1).kill();
+        cluster.getManager(1).start();
+        assertThat(readProblems(cluster, "restore_pending_nodes"))
+                .contains(
+                        address, restore.get("id").asText(), readOnly.get("id").asText());
+
+        cluster.start();
+        cluster.awaitConnectivity();
+
+        awaitNoPendingNodes();
+        awaitRestore(
+                cluster,
+                restore.get("id").asText(),
+                "shows no pending node",
+                shown -> shown.get("pending_nodes").isEmpty());
+        assertThat(readLocalKeys(cluster, 3, "SELECT k FROM recorded.items")).isEqualTo(UNDELETED_KEYS);
+        assertThat(readLocalKeys(cluster, 3, "SELECT k FROM unrecorded.items")).isEqualTo(UNDELETED_KEYS);
+        assertThat(readLocalKeys(cluster, 3, "SELECT k FROM recorded.people WHERE city = 1"))
+                .hasSize(10);
+        assertThat(readLocalKeys(cluster, 3, "SELECT k FROM recorded.by_city")).hasSize(20);
+        Polling.waitUntil(
+                "the fill records are deleted",
+                () -> cluster.getNodes().stream()
+                        .flatMap(node -> TableFiles.listFiles(node.getDataDirectory()).stream())
+                        .noneMatch(file -> file.toString().endsWith(".fill")));
+    }
+
+    @Test
+    void agentThatWasPausedDuringTheImportBringsBackNoDeletedRow() throws IOException {
+        String backupId = createAndBackUpItems(cluster, "paused", 3);
+        cluster.executeDdl("DROP TABLE paused.items");
+        String restoreId;
+        try (Closeable outage = blockDownloads(FIXTURE, cluster)) {
+            restoreId = startRestore(cluster, backupId);
+            awaitRestore(
+                    cluster,
+                    restoreId,
+                    "is importing",
+                    restore -> restore.get("phase").asText().equals("importing"));
+            cluster.getAgent(3).pause();
+        }
+        assertCompleted(awaitEnd(cluster, restoreId));
+        deleteAndPurgeRows("paused");
+
+        cluster.getAgent(3).resume();
+
+        awaitNoPendingNodes();
+        assertThat(readLocalKeys(cluster, 3, "SELECT k FROM paused.items")).isEqualTo(UNDELETED_KEYS);
+        assertThat(TableFiles.listStagedFiles(cluster.getNode(3))).isEmpty();
+    }
+
+    private static void awaitNoPendingNodes() {
+        Polling.waitUntil(
+                "no node is pending",
+                () -> readProblems(cluster, "restore_pending_nodes").isEmpty());
+    }
+
+    /** Deletes the keys below 50, and leaves no tombstone of them. */
+    private static void deleteAndPurgeRows(String keyspace) {
+        cluster.executeOnNode(
+                1,
+                ConsistencyLevel.QUORUM,
+                "DELETE FROM " + keyspace + ".items WHERE k IN ?",
+                IntStream.range(0, 50).boxed().toList());
+        long second = Instant.now().getEpochSecond();
+        Polling.waitUntil("the tombstones have expired", () -> Instant.now().getEpochSecond() > second);
+        cluster.getRunningNodes().forEach(node -> {
+            node.flushTables(keyspace, "items");
+            node.compactTables(keyspace, "items");
+        });
+    }
+}

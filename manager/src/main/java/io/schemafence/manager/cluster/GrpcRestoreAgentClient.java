@@ -1,0 +1,158 @@
+package io.schemafence.manager.cluster;
+
+import com.google.protobuf.Empty;
+import io.grpc.CallOptions;
+import io.schemafence.protocol.agent.AwaitRestoreRequest;
+import io.schemafence.protocol.agent.EndRestoreRequest;
+import io.schemafence.protocol.agent.ImportTablesRequest;
+import io.schemafence.protocol.agent.NodeRestoreGrpc;
+import io.schemafence.protocol.agent.NodeRestoreProgress;
+import io.schemafence.protocol.agent.RestoreEstimate;
+import io.schemafence.protocol.agent.StagingPlan;
+import io.schemafence.protocol.fill.DescribeRingRequest;
+import io.schemafence.protocol.fill.DrainClientRequestsRequest;
+import io.schemafence.protocol.fill.FillRecord;
+import io.schemafence.protocol.fill.FillRecordKey;
+import io.schemafence.protocol.fill.NodeReplicaFillGrpc;
+import io.schemafence.protocol.fill.RingDescription;
+import io.schemafence.protocol.fill.StreamRangesRequest;
+import io.schemafence.protocol.fill.StreamRangesResponse;
+import io.schemafence.protocol.fill.UnfinishedRestores;
+import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
+import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
+import io.schemafence.protocol.schema.DescribeSchemaRequest;
+import io.schemafence.protocol.schema.Grants;
+import io.schemafence.protocol.schema.InspectTablesRequest;
+import io.schemafence.protocol.schema.NodeSchemaChangesGrpc;
+import io.schemafence.protocol.schema.ReadGrantsRequest;
+import io.schemafence.protocol.schema.RebuildViewsRequest;
+import io.schemafence.protocol.schema.ReserveTableCapacityRequest;
+import io.schemafence.protocol.schema.SchemaDescription;
+import io.schemafence.protocol.schema.TableInspection;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Makes the calls of restores over the connections of a {@link GrpcAgentClient}. */
+public final class GrpcRestoreAgentClient implements RestoreAgentClient {
+    private static final Duration SHORT_CALL_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration CALL_TIMEOUT = Duration.ofMinutes(1);
+    /** For the calls whose duration grows with the number of tables. Their callers detect a dead node by other calls. */
+    private static final Duration LONG_CALL_TIMEOUT = Duration.ofMinutes(10);
+
+    private static final CallOptions COMPRESSED = CallOptions.DEFAULT.withCompression("gzip");
+
+    private final GrpcAgentClient agents;
+
+    public GrpcRestoreAgentClient(GrpcAgentClient agents) {
+        this.agents = agents;
+    }
+
+    @Override
+    public CompletableFuture<RestoreEstimate> estimateRestore(String endpoint, StagingPlan request) {
+        return agents.callAgent(
+                endpoint,
+                NodeRestoreGrpc.getEstimateRestoreMethod(),
+                request,
+                COMPRESSED.withDeadlineAfter(LONG_CALL_TIMEOUT));
+    }
+
+    @Override
+    public CompletableFuture<Empty> stageTables(String endpoint, StagingPlan request) {
+        return agents.callAgent(
+                endpoint,
+                NodeRestoreGrpc.getStageTablesMethod(),
+                request,
+                COMPRESSED.withDeadlineAfter(LONG_CALL_TIMEOUT));
+    }
+
+    @Override
+    public CompletableFuture<Empty> importTables(String endpoint, ImportTablesRequest request) {
+        return agents.callAgent(endpoint, NodeRestoreGrpc.getImportTablesMethod(), request, CALL_TIMEOUT);
+    }
+
+    @Override
+    public CompletableFuture<NodeRestoreProgress> awaitRestore(String endpoint, AwaitRestoreRequest request) {
+        return agents.callAgent(endpoint, NodeRestoreGrpc.getAwaitRestoreMethod(), request, CALL_TIMEOUT);
+    }
+
+    @Override
+    public CompletableFuture<Empty> endRestore(String endpoint, EndRestoreRequest request) {
+        return agents.callAgent(endpoint, NodeRestoreGrpc.getEndRestoreMethod(), request, CALL_TIMEOUT);
+    }
+
+    @Override
+    public CompletableFuture<SchemaDescription> describeSchema(String endpoint, DescribeSchemaRequest request) {
+        return agents.callAgent(endpoint, NodeSchemaChangesGrpc.getDescribeSchemaMethod(), request, CALL_TIMEOUT);
+    }
+
+    @Override
+    public CompletableFuture<ApplySchemaChangesResponse> applySchemaChanges(
+            String endpoint, ApplySchemaChangesRequest request) {
+        return agents.callAgent(
+                endpoint, NodeSchemaChangesGrpc.getApplySchemaChangesMethod(), request, LONG_CALL_TIMEOUT);
+    }
+
+    @Override
+    public CompletableFuture<Empty> reserveTableCapacity(String endpoint, ReserveTableCapacityRequest request) {
+        return agents.callAgent(endpoint, NodeSchemaChangesGrpc.getReserveTableCapacityMethod(), request, CALL_TIMEOUT);
+    }
+
+    @Override
+    public CompletableFuture<TableInspection> inspectTables(String endpoint, InspectTablesRequest request) {
+        return agents.callAgent(endpoint, NodeSchemaChangesGrpc.getInspectTablesMethod(), request, CALL_TIMEOUT);
+    }
+
+    @Override
+    public CompletableFuture<Empty> rebuildViews(String endpoint, RebuildViewsRequest request) {
+        return agents.callAgent(endpoint, NodeSchemaChangesGrpc.getRebuildViewsMethod(), request, LONG_CALL_TIMEOUT);
+    }
+
+    @Override
+    public CompletableFuture<Grants> readGrants(String endpoint, ReadGrantsRequest request) {
+        return agents.callAgent(endpoint, NodeSchemaChangesGrpc.getReadGrantsMethod(), request, LONG_CALL_TIMEOUT);
+    }
+
+    @Override
+    public CompletableFuture<Empty> writeGrants(String endpoint, Grants request) {
+        return agents.callAgent(endpoint, NodeSchemaChangesGrpc.getWriteGrantsMethod(), request, LONG_CALL_TIMEOUT);
+    }
+
+    @Override
+    public CompletableFuture<RingDescription> describeRing(String endpoint, DescribeRingRequest request) {
+        return agents.callAgent(endpoint, NodeReplicaFillGrpc.getDescribeRingMethod(), request, SHORT_CALL_TIMEOUT);
+    }
+
+    @Override
+    public CompletableFuture<Empty> storeFillRecord(String endpoint, FillRecord request) {
+        return agents.callAgent(endpoint, NodeReplicaFillGrpc.getStoreFillRecordMethod(), request, CALL_TIMEOUT);
+    }
+
+    @Override
+    public CompletableFuture<FillRecord> readFillRecord(String endpoint, FillRecordKey request) {
+        return agents.callAgent(endpoint, NodeReplicaFillGrpc.getReadFillRecordMethod(), request, CALL_TIMEOUT);
+    }
+
+    @Override
+    public CompletableFuture<Empty> deleteFillRecord(String endpoint, FillRecordKey request) {
+        return agents.callAgent(endpoint, NodeReplicaFillGrpc.getDeleteFillRecordMethod(), request, CALL_TIMEOUT);
+    }
+
+    @Override
+    public CompletableFuture<UnfinishedRestores> listUnfinishedRestores(String endpoint) {
+        return agents.callAgent(
+                endpoint,
+                NodeReplicaFillGrpc.getListUnfinishedRestoresMethod(),
+                Empty.getDefaultInstance(),
+                SHORT_CALL_TIMEOUT);
+    }
+
+    @Override
+    public CompletableFuture<StreamRangesResponse> streamRanges(String endpoint, StreamRangesRequest request) {
+        return agents.callAgent(endpoint, NodeReplicaFillGrpc.getStreamRangesMethod(), request, CALL_TIMEOUT);
+    }
+
+    @Override
+    public CompletableFuture<Empty> drainClientRequests(String endpoint, DrainClientRequestsRequest request) {
+        return agents.callAgent(endpoint, NodeReplicaFillGrpc.getDrainClientRequestsMethod(), request, CALL_TIMEOUT);
+    }
+}

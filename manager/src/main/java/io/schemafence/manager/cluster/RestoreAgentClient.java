@@ -1,0 +1,73 @@
+package io.schemafence.manager.cluster;
+
+import com.google.protobuf.Empty;
+import io.schemafence.protocol.agent.AwaitRestoreRequest;
+import io.schemafence.protocol.agent.EndRestoreRequest;
+import io.schemafence.protocol.agent.ImportTablesRequest;
+import io.schemafence.protocol.agent.NodeRestoreProgress;
+import io.schemafence.protocol.agent.RestoreEstimate;
+import io.schemafence.protocol.agent.StagingPlan;
+import io.schemafence.protocol.fill.DescribeRingRequest;
+import io.schemafence.protocol.fill.DrainClientRequestsRequest;
+import io.schemafence.protocol.fill.FillRecord;
+import io.schemafence.protocol.fill.FillRecordKey;
+import io.schemafence.protocol.fill.RingDescription;
+import io.schemafence.protocol.fill.StreamRangesRequest;
+import io.schemafence.protocol.fill.StreamRangesResponse;
+import io.schemafence.protocol.fill.UnfinishedRestores;
+import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
+import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
+import io.schemafence.protocol.schema.DescribeSchemaRequest;
+import io.schemafence.protocol.schema.Grants;
+import io.schemafence.protocol.schema.InspectTablesRequest;
+import io.schemafence.protocol.schema.ReadGrantsRequest;
+import io.schemafence.protocol.schema.RebuildViewsRequest;
+import io.schemafence.protocol.schema.ReserveTableCapacityRequest;
+import io.schemafence.protocol.schema.SchemaDescription;
+import io.schemafence.protocol.schema.TableInspection;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The calls that restore.proto, schema_change.proto and replica_fill.proto document, with the contract of {@link
+ * AgentClient}.
+ */
+public interface RestoreAgentClient {
+    CompletableFuture<RestoreEstimate> estimateRestore(String endpoint, StagingPlan request);
+
+    CompletableFuture<Empty> stageTables(String endpoint, StagingPlan request);
+
+    CompletableFuture<Empty> importTables(String endpoint, ImportTablesRequest request);
+
+    CompletableFuture<NodeRestoreProgress> awaitRestore(String endpoint, AwaitRestoreRequest request);
+
+    CompletableFuture<Empty> endRestore(String endpoint, EndRestoreRequest request);
+
+    CompletableFuture<SchemaDescription> describeSchema(String endpoint, DescribeSchemaRequest request);
+
+    CompletableFuture<ApplySchemaChangesResponse> applySchemaChanges(
+            String endpoint, ApplySchemaChangesRequest request);
+
+    CompletableFuture<Empty> reserveTableCapacity(String endpoint, ReserveTableCapacityRequest request);
+
+    CompletableFuture<TableInspection> inspectTables(String endpoint, InspectTablesRequest request);
+
+    CompletableFuture<Empty> rebuildViews(String endpoint, RebuildViewsRequest request);
+
+    CompletableFuture<Grants> readGrants(String endpoint, ReadGrantsRequest request);
+
+    CompletableFuture<Empty> writeGrants(String endpoint, Grants request);
+
+    CompletableFuture<RingDescription> describeRing(String endpoint, DescribeRingRequest request);
+
+    CompletableFuture<Empty> storeFillRecord(String endpoint, FillRecord request);
+
+    CompletableFuture<FillRecord> readFillRecord(String endpoint, FillRecordKey request);
+
+    CompletableFuture<Empty> deleteFillRecord(String endpoint, FillRecordKey request);
+
+    CompletableFuture<UnfinishedRestores> listUnfinishedRestores(String endpoint);
+
+    CompletableFuture<StreamRangesResponse> streamRanges(String endpoint, StreamRangesRequest request);
+
+    CompletableFuture<Empty> drainClientRequests(String endpoint, DrainClientRequestsRequest request);
+}

@@ -1,0 +1,37 @@
+package io.schemafence.manager.restore;
+
+import io.schemafence.manager.backup.BackupRequest;
+import io.schemafence.manager.cluster.Cluster;
+import io.schemafence.manager.cluster.RestoreAgentClient;
+import io.schemafence.manager.eventloop.EventLoop;
+import io.schemafence.manager.eventloop.TaskQueue;
+import io.schemafence.manager.restore.node.TargetNodes;
+import io.schemafence.repository.catalog.Catalog;
+import io.schemafence.repository.store.ObjectStore;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.Supplier;
+
+/** All I/O and time of restores. A simulation supplies its own. */
+public record RestoreDependencies(
+        ObjectStore store,
+        Catalog catalog,
+        Cluster cluster,
+        RestoreAgentClient agents,
+        Supplier<TaskQueue> taskQueues,
+        BackupStarter backups) {
+    /** Starts a backup in the background, unless one with the request's ID exists. */
+    @FunctionalInterface
+    public interface BackupStarter {
+        void startBackup(BackupRequest request) throws InterruptedException;
+    }
+
+    /** Finds the target's nodes, on a new event loop. See {@link TargetNodes#discoverNodes}. */
+    TargetNodes discoverNodes(Duration retryTimeout) throws InterruptedException {
+        return TargetNodes.discoverNodes(new EventLoop(taskQueues.get()), cluster, agents, retryTimeout);
+    }
+
+    long getRateLimit() {
+        return Objects.requireNonNullElse(catalog.getCachedState().rateLimitBytesPerSecond(), 0L);
+    }
+}

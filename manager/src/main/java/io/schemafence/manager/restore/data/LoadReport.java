@@ -1,0 +1,81 @@
+package io.schemafence.manager.restore.data;
+
+import io.schemafence.protocol.agent.NodeRestoreProgress;
+import io.schemafence.protocol.agent.SkippedReplica;
+import io.schemafence.protocol.id.HostId;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** What the nodes have reported about their loads, added up. */
+public final class LoadReport {
+    private static final int MAX_SKIPPED_REPLICA_COUNT = 20;
+
+    private final Map<HostId, NodeRestoreProgress> lastReports = new HashMap<>();
+    private final Set<SkippedReplica> skippedReplicas = new LinkedHashSet<>();
+    private final Set<String> damagedObjectKeys = new TreeSet<>();
+    private long downloadedBytes;
+    private long importedBytes;
+    private long changeCount;
+    private long importCount;
+
+    public long getDownloadedBytes() {
+        return downloadedBytes;
+    }
+
+    public long getImportedBytes() {
+        return importedBytes;
+    }
+
+    /** Returns a number that grows while any node makes progress. */
+    public long getChangeCount() {
+        return changeCount;
+    }
+
+    /** Returns how often a node has finished importing an assignment. */
+    public long getImportCount() {
+        return importCount;
+    }
+
+    public List<SkippedReplica> getSkippedReplicas() {
+        return List.copyOf(skippedReplicas);
+    }
+
+    public List<String> getDamagedObjectKeys() {
+        return List.copyOf(damagedObjectKeys);
+    }
+
+    void addReport(HostId hostId, NodeRestoreProgress report) {
+        NodeRestoreProgress last = lastReports.getOrDefault(hostId, NodeRestoreProgress.getDefaultInstance());
+        lastReports.put(hostId, report);
+        downloadedBytes += computeIncrease(last.getDownloadedBytes(), report.getDownloadedBytes());
+        importedBytes += computeIncrease(last.getImportedBytes(), report.getImportedBytes());
+        if (report.getFailure().isEmpty()
+                && (report.getDownloadedBytes() > last.getDownloadedBytes()
+                        || report.getStagedTableCount() > last.getStagedTableCount()
+                        || report.getImportedTableCount() > last.getImportedTableCount())) {
+            changeCount++;
+        }
+        damagedObjectKeys.addAll(report.getDamagedObjectKeysList());
+        report.getSkippedReplicasList().stream()
+                .limit(MAX_SKIPPED_REPLICA_COUNT - skippedReplicas.size())
+                .forEach(skippedReplicas::add);
+    }
+
+    void addImport() {
+        importCount++;
+    }
+
+    /** Records that the node's counters start from 0 again. */
+    void resetNode(HostId hostId) {
+        lastReports.remove(hostId);
+    }
+
+    /** A counter that has fallen belongs to a restarted job. */
+    private static long computeIncrease(long last, long current) {
+        return current >= last ? current - last : current;
+    }
+}

@@ -1,0 +1,108 @@
+package io.schemafence.manager.restore.data;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import io.schemafence.manager.restore.ring.RangeAssignment;
+import io.schemafence.protocol.agent.AssignedRanges;
+import io.schemafence.protocol.agent.ImportTablesRequest;
+import io.schemafence.protocol.agent.KeyspaceStagingPlan;
+import io.schemafence.protocol.agent.StagingPlan;
+import io.schemafence.protocol.fill.DescribeRingRequest;
+import io.schemafence.protocol.format.KeyspaceDefinition;
+import io.schemafence.protocol.format.RestorePlan;
+import io.schemafence.protocol.format.TablePlan;
+import io.schemafence.protocol.format.TokenRanges;
+import io.schemafence.protocol.id.Epoch;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.RestoreId;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Builds the requests with which agents load a restore's tables. All nodes' plans share the table definitions. */
+public final class LoadRequests {
+    private record KeyspacePair(String source, String target) {}
+
+    private final Map<KeyspacePair, KeyspaceStagingPlan> keyspacePlans = new LinkedHashMap<>();
+    private final RestoreId id;
+    private final RestorePlan plan;
+    private final Map<String, KeyspaceDefinition> keyspaces;
+
+    public LoadRequests(RestoreId id, RestorePlan plan) {
+        this.id = id;
+        this.plan = plan;
+        keyspaces = Maps.uniqueIndex(plan.getKeyspacesList(), KeyspaceDefinition::getName);
+        Map<KeyspacePair, KeyspaceStagingPlan.Builder> builders = new LinkedHashMap<>();
+        for (TablePlan table : plan.getSchemaOnly() ? List.<TablePlan>of() : plan.getTablesList()) {
+            builders.computeIfAbsent(
+                            new KeyspacePair(
+                                    table.getSourceKeyspace(), table.getTarget().getKeyspace()),
+                            pair -> KeyspaceStagingPlan.newBuilder()
+                                    .setSourceKeyspace(pair.source())
+                                    .putAllTargetReplication(getReplication(pair.target())))
+                    .addTableDefinitions(table.getTarget().toBuilder()
+                            .setId(table.getSourceId())
+                            .build()
+                            .toByteString());
+        }
+        builders.forEach((pair, builder) -> keyspacePlans.put(pair, builder.build()));
+    }
+
+    /** Returns the target keyspaces that get rows. */
+    public List<DescribeRingRequest.Keyspace> listKeyspaces() {
+        return keyspacePlans.keySet().stream()
+                .map(KeyspacePair::target)
+                .distinct()
+                .map(name -> DescribeRingRequest.Keyspace.newBuilder()
+                        .setName(name)
+                        .putAllPlannedReplication(getReplication(name))
+                        .build())
+                .toList();
+    }
+
+    public StagingPlan createStagingPlan(HostId hostId, RangeAssignment assignment, long maxBytesPerSecond) {
+        StagingPlan.Builder staging = StagingPlan.newBuilder()
+                .setRestoreId(id.value())
+                .setRootManifest(plan.getRootManifest())
+                .setAssignmentId(assignment.computeId())
+                .setMaxBytesPerSecond(maxBytesPerSecond)
+                .addAssignedRanges(AssignedRanges.getDefaultInstance());
+        Map<String, Integer> rangeIndexes = new HashMap<>();
+        for (RangeAssignment.Part part : assignment.parts()) {
+            part.keyspaces().forEach(keyspace -> rangeIndexes.put(keyspace, staging.getAssignedRangesCount()));
+            staging.addAssignedRangesBuilder().addAllRanges(TokenRanges.toRanges(part.ranges()));
+        }
+        keyspacePlans.forEach((pair, keyspace) -> staging.addKeyspaces(
+                keyspace.toBuilder().setAssignedRangesIndex(rangeIndexes.getOrDefault(pair.target(), 0))));
+        Optional.ofNullable(plan.getOnlySourcesMap().get(hostId.toString()))
+                .ifPresent(source ->
+                        staging.setOnlySourceHostId(HostId.parse(source).toBytes()));
+        return staging.build();
+    }
+
+    /** Returns the request that lets a node import {@code tables}, which exist at {@code epoch}. */
+    public ImportTablesRequest createImportRequest(List<TablePlan> tables, Epoch epoch) {
+        ImportTablesRequest.Builder request =
+                ImportTablesRequest.newBuilder().setRestoreId(id.value()).setEpoch(epoch.value());
+        tables.forEach(table -> request.addTablesBuilder()
+                .setSourceTableId(table.getSourceId())
+                .setTargetTableId(table.getTarget().getId())
+                .setRequiresFillMark(table.getAction() != TablePlan.Action.MERGE));
+        return request.build();
+    }
+
+    private Map<String, String> getReplication(String keyspace) {
+        return requireNonNull(keyspaces.get(keyspace)).getReplicationMap();
+    }
+
+    RestoreId getRestoreId() {
+        return id;
+    }
+
+    int getTableCount() {
+        return plan.getTablesCount();
+    }
+}

@@ -1,0 +1,116 @@
+package io.schemafence.manager.restore.ring;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Maps;
+import io.schemafence.protocol.fill.KeyspacePlacement;
+import io.schemafence.protocol.fill.RingDescription;
+import io.schemafence.protocol.format.TokenRange;
+import io.schemafence.protocol.format.TokenRanges;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.plugin.ClusterMember;
+import io.schemafence.protocol.plugin.RangeReplicas;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** The replicas of the restored keyspaces. While ranges move, both a range's present and its future replicas count. */
+public final class Ring {
+    public static final Ring EMPTY = new Ring(RingDescription.getDefaultInstance());
+
+    /** Keyspaces that share their replicas, with each distinct set of replicas. */
+    record Placement(
+            Set<String> keyspaces, Map<HostId, ImmutableRangeSet<Long>> rangesByNode, Set<Set<HostId>> replicaSets) {
+        ImmutableRangeSet<Long> getRanges(HostId hostId) {
+            return rangesByNode.getOrDefault(hostId, ImmutableRangeSet.of());
+        }
+    }
+
+    private final Map<HostId, ClusterMember> members = new LinkedHashMap<>();
+    private final List<Placement> placements;
+    private final String version;
+
+    /** Converts a description that includes its placements. */
+    public Ring(RingDescription description) {
+        description.getMembersList().forEach(member -> members.put(HostId.fromBytes(member.getHostId()), member));
+        List<HostId> hostIds = List.copyOf(members.keySet());
+        placements = description.getPlacementsList().stream()
+                .map(placement -> convertPlacement(placement, hostIds))
+                .toList();
+        version = description.getPlacementVersion();
+    }
+
+    public String getVersion() {
+        return version;
+    }
+
+    /** Returns the nodes that replicate any range. */
+    public Set<HostId> getReplicas() {
+        Set<HostId> replicas = new TreeSet<>();
+        placements.forEach(placement -> replicas.addAll(placement.rangesByNode().keySet()));
+        return replicas;
+    }
+
+    public ClusterMember getMember(HostId hostId) {
+        return requireNonNull(members.get(hostId), hostId::toString);
+    }
+
+    /** Returns the keyspaces that have a range of whose replicas {@code hostIds} are not a majority. */
+    public Set<String> findKeyspacesWithoutQuorum(Set<HostId> hostIds) {
+        Set<String> keyspaces = new TreeSet<>();
+        placements.stream()
+                .filter(placement ->
+                        !placement.replicaSets().stream().allMatch(replicas -> isQuorum(hostIds, replicas)))
+                .forEach(placement -> keyspaces.addAll(placement.keyspaces()));
+        return keyspaces;
+    }
+
+    /** Returns the datacenters that have a range of whose local replicas {@code hostIds} are not a majority. */
+    public List<String> findDatacentersWithoutQuorum(Set<HostId> hostIds) {
+        return placements.stream()
+                .flatMap(placement -> placement.replicaSets().stream())
+                .flatMap(replicas -> replicas.stream()
+                        .collect(Collectors.groupingBy(
+                                hostId -> getMember(hostId).getDatacenter()))
+                        .entrySet()
+                        .stream())
+                .filter(localReplicas -> !isQuorum(hostIds, localReplicas.getValue()))
+                .map(Map.Entry::getKey)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    List<Placement> getPlacements() {
+        return placements;
+    }
+
+    private static boolean isQuorum(Set<HostId> hostIds, Collection<HostId> replicas) {
+        return replicas.stream().filter(hostIds::contains).count() > replicas.size() / 2;
+    }
+
+    private static Placement convertPlacement(KeyspacePlacement placement, List<HostId> hostIds) {
+        Map<HostId, List<TokenRange>> ranges = new TreeMap<>();
+        Set<Set<HostId>> replicaSets = new HashSet<>();
+        for (RangeReplicas range : placement.getRangesList()) {
+            Set<HostId> replicas =
+                    range.getNodeIndexesList().stream().map(hostIds::get).collect(toSet());
+            replicaSets.add(replicas);
+            replicas.forEach(hostId ->
+                    ranges.computeIfAbsent(hostId, key -> new ArrayList<>()).add(range.getRange()));
+        }
+        return new Placement(
+                new TreeSet<>(placement.getKeyspacesList()),
+                new TreeMap<>(Maps.transformValues(ranges, TokenRanges::toRangeSet)),
+                replicaSets);
+    }
+}

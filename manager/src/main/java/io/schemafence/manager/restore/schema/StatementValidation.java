@@ -1,0 +1,40 @@
+package io.schemafence.manager.restore.schema;
+
+import io.schemafence.manager.eventloop.EventLoop;
+import io.schemafence.manager.eventloop.LoopFutures;
+import io.schemafence.manager.restore.plan.SchemaSteps;
+import io.schemafence.manager.restore.plan.TablePlans;
+import io.schemafence.protocol.format.RestorePlan;
+import io.schemafence.protocol.schema.SchemaChange;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Lets Cassandra itself find what it would reject: disabled features, missing classes, names that are taken. */
+public final class StatementValidation {
+    private static final int CONCURRENT_BATCH_COUNT = 3;
+
+    private StatementValidation() {}
+
+    /** Returns the reasons for which the target would reject the statements of a restore that has changed nothing yet. */
+    public static List<String> findRejections(EventLoop loop, SchemaClient schema, RestorePlan plan, SchemaSteps steps)
+            throws InterruptedException {
+        List<SchemaChange> keyspaceChanges = plan.getKeyspacesList().stream()
+                .flatMap(keyspace -> steps.createKeyspace(keyspace).stream())
+                .toList();
+        Set<String> rejections =
+                new LinkedHashSet<>(LoopFutures.awaitResult(loop, schema.validateChanges(keyspaceChanges)));
+        LoopFutures.runForEach(
+                loop, TablePlans.splitIntoBatches(plan.getTablesList()), CONCURRENT_BATCH_COUNT, batch -> {
+                    Set<String> keyspaces = Set.copyOf(TablePlans.getKeyspaceNames(batch));
+                    List<SchemaChange> changes = new ArrayList<>();
+                    keyspaceChanges.stream()
+                            .filter(change -> keyspaces.contains(change.getKeyspace()))
+                            .forEach(changes::add);
+                    batch.forEach(table -> changes.addAll(steps.listAllChanges(table)));
+                    return schema.validateChanges(changes).thenApply(rejections::addAll);
+                });
+        return List.copyOf(rejections);
+    }
+}

@@ -1,0 +1,261 @@
+package io.schemafence.manager.restore.schema;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import io.schemafence.manager.eventloop.EventLoop;
+import io.schemafence.manager.eventloop.LoopFutures;
+import io.schemafence.manager.restore.node.TargetNodes;
+import io.schemafence.manager.restore.plan.SchemaIndex;
+import io.schemafence.manager.restore.plan.SchemaSteps;
+import io.schemafence.manager.restore.plan.TableName;
+import io.schemafence.manager.restore.plan.TablePlans;
+import io.schemafence.manager.restore.plan.TargetChangedException;
+import io.schemafence.protocol.fill.DrainClientRequestsRequest;
+import io.schemafence.protocol.format.KeyspaceDefinition;
+import io.schemafence.protocol.format.RestorePlan;
+import io.schemafence.protocol.format.TablePlan;
+import io.schemafence.protocol.format.TablePlan.Action;
+import io.schemafence.protocol.id.Epoch;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.protocol.schema.RebuildViewsRequest;
+import io.schemafence.protocol.schema.ReserveTableCapacityRequest;
+import io.schemafence.protocol.schema.SchemaChange;
+import io.schemafence.protocol.schema.SchemaDescription;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Takes the target's schema through the steps of one restore plan. Every method can be repeated. */
+public final class TargetSchema {
+    /** The committing node parses one batch while it applies another. */
+    private static final int CONCURRENT_BATCH_COUNT = 2;
+
+    private static final int SHARED_CLUSTER_BATCH_SIZE = 100;
+
+    private final RestoreId id;
+    private final RestorePlan plan;
+    private final TargetNodes nodes;
+    private final EventLoop loop;
+    private final SchemaClient schema;
+    private final Runnable ownershipCheck;
+    private final List<TablePlan> userTables;
+    private boolean usesBulkEntries;
+
+    /** Creates the steps. {@code ownershipCheck} runs before each change, and throws if this manager must not make it. */
+    public TargetSchema(
+            RestoreId id, RestorePlan plan, TargetNodes nodes, SchemaClient schema, Runnable ownershipCheck) {
+        this.id = id;
+        this.plan = plan;
+        this.nodes = nodes;
+        this.schema = schema;
+        this.ownershipCheck = ownershipCheck;
+        loop = nodes.getLoop();
+        userTables = TablePlans.filterByAction(plan, Action.CREATE, Action.FILL, Action.REPLACE);
+    }
+
+    /** Throws unless the target, as it is now, accepts every statement of a restore that has changed nothing yet. */
+    public void validateStatements() throws InterruptedException {
+        List<String> rejections = StatementValidation.findRejections(loop, schema, plan, createSteps(describeSchema()));
+        if (!rejections.isEmpty()) {
+            throw new TargetChangedException(String.join("; ", rejections));
+        }
+    }
+
+    /** Returns whether a keyspace must be created while ranges are moving, which Cassandra may put off for hours. */
+    public boolean mayDelayKeyspaceCreation() throws InterruptedException {
+        SchemaDescription description = describeSchema();
+        return description.getRangesMoving() && description.getSchema().getKeyspacesCount() < plan.getKeyspacesCount();
+    }
+
+    /** Returns once no reachable node acknowledges a write to a table that is to be replaced. */
+    public void blockWrites() throws InterruptedException {
+        List<TablePlan> replaced = TablePlans.filterByAction(plan, Action.REPLACE);
+        Epoch epoch = LoopFutures.awaitResult(loop, runTableStep(replaced, SchemaSteps::blockWrites));
+        DrainClientRequestsRequest request =
+                DrainClientRequestsRequest.newBuilder().setEpoch(epoch.value()).build();
+        LoopFutures.awaitResult(
+                loop, nodes.callAwaitedNodes(endpoint -> nodes.getAgents().drainClientRequests(endpoint, request)));
+    }
+
+    /**
+     * Creates and marks the tables, and passes each batch to {@code listener} with an epoch at which it exists. What can
+     * be rejected without loss comes before the first drop.
+     */
+    public void createTables(BiConsumer<List<TablePlan>, Epoch> listener) throws InterruptedException {
+        ReserveTableCapacityRequest reservation = ReserveTableCapacityRequest.newBuilder()
+                .setTableCount(userTables.size())
+                .build();
+        LoopFutures.awaitResult(
+                loop,
+                nodes.callAwaitedNodes(endpoint -> nodes.getAgents().reserveTableCapacity(endpoint, reservation)));
+        SchemaDescription description = describeSchema();
+        chooseCommitMode(description);
+        LoopFutures.awaitResult(
+                loop, schema.awaitEpoch(new Epoch(description.getSchema().getEpoch())));
+        Epoch epoch = LoopFutures.awaitResult(
+                loop, runStep(getKeyspaceNames(), plan.getKeyspacesList(), SchemaSteps::createKeyspace));
+        listener.accept(TablePlans.filterByAction(plan, Action.MERGE), epoch);
+        createBatches(TablePlans.filterByAction(plan, Action.FILL), listener);
+        for (List<TablePlan> tables :
+                TablePlans.splitByBulkEligibility(TablePlans.filterByAction(plan, Action.CREATE, Action.REPLACE))) {
+            createBatches(tables, listener);
+        }
+    }
+
+    /**
+     * Returns the newest epoch.
+     *
+     * @throws TargetChangedException unless every table then exists with this restore's mark
+     */
+    public Epoch requireMarkedTables() throws InterruptedException {
+        SchemaDescription description = describeSchema();
+        userTables.forEach(createSteps(description)::requireMark);
+        return new Epoch(description.getSchema().getEpoch());
+    }
+
+    /**
+     * Creates the indexes and views, and waits until the awaited nodes have built them from their rows.
+     *
+     * @return the members that have missed the build of a view. A node builds a missed index by itself.
+     */
+    public Set<HostId> buildIndexesAndViews() throws InterruptedException {
+        SchemaDescription description = describeSchema();
+        chooseCommitMode(description);
+        SchemaIndex current = new SchemaIndex(description.getSchema());
+        Predicate<TablePlan> hasView =
+                table -> !current.getViews(TableName.of(table.getTarget())).isEmpty();
+        Set<HostId> builders = new TreeSet<>(LoopFutures.awaitResult(
+                loop, schema.awaitEpoch(new Epoch(description.getSchema().getEpoch()))));
+        // A view that already exists has seen none of the imported rows.
+        RebuildViewsRequest rebuild = RebuildViewsRequest.newBuilder()
+                .addAllBaseTableIds(userTables.stream()
+                        .filter(hasView)
+                        .map(table -> table.getTarget().getId())
+                        .toList())
+                .build();
+        if (rebuild.getBaseTableIdsCount() > 0 && !plan.getSchemaOnly()) {
+            builders.retainAll(LoopFutures.awaitResult(
+                            loop,
+                            nodes.callAwaitedNodes(endpoint -> nodes.getAgents().rebuildViews(endpoint, rebuild)))
+                    .keySet());
+        }
+        List<TablePlan> tables = userTables.stream()
+                .filter(hasView.or(TargetSchema::mayHaveDependents))
+                .toList();
+        for (List<TablePlan> batch : TablePlans.splitIntoBatches(tables)) {
+            builders.retainAll(LoopFutures.awaitResult(
+                    loop,
+                    runTableStep(batch, SchemaSteps::createIndexesAndViews)
+                            .thenCompose(epoch -> schema.awaitBuilds(TablePlans.getTargetIds(batch), epoch))));
+        }
+        return tables.stream().anyMatch(hasView.or(table -> table.getViewsCount() > 0))
+                ? Sets.difference(nodes.getMembers(), builders)
+                : Set.of();
+    }
+
+    /** Removes the marks, which turns compaction on. */
+    public void unmarkTables() throws InterruptedException {
+        chooseCommitMode(describeSchema());
+        LoopFutures.runForEach(
+                loop,
+                TablePlans.splitIntoLargestBatches(userTables),
+                CONCURRENT_BATCH_COUNT,
+                batch -> runTableStep(batch, SchemaSteps::unmarkTable));
+        schema.awaitAgreement();
+    }
+
+    private static boolean mayHaveDependents(TablePlan table) {
+        return table.getAction() == Action.FILL
+                || table.getViewsCount()
+                                + table.getTarget().getIndexesCount()
+                                + table.getTarget().getTriggersCount()
+                        > 0;
+    }
+
+    /** A bulk entry rewrites the definition of every table, so only a target without other tables gets one. */
+    private void chooseCommitMode(SchemaDescription description) {
+        SchemaIndex current = new SchemaIndex(description.getSchema());
+        long ownTableCount = userTables.stream()
+                .filter(table ->
+                        current.findTable(TableName.of(table.getTarget())).isPresent())
+                .count();
+        usesBulkEntries = !plan.getNoBulkSchema() && description.getUserTableCount() == ownTableCount;
+        schema.setBulkTableIds(
+                usesBulkEntries
+                        ? userTables.stream()
+                                .flatMap(table -> Stream.of(table.getTarget().getId(), table.getReplacedId()))
+                                .filter(tableId -> !tableId.isEmpty())
+                                .toList()
+                        : List.of());
+    }
+
+    /** Without bulk entries, the nodes catch up after each batch, so that other clients' schema changes do not time out. */
+    private void createBatches(List<TablePlan> tables, BiConsumer<List<TablePlan>, Epoch> listener)
+            throws InterruptedException {
+        if (usesBulkEntries) {
+            LoopFutures.runForEach(
+                    loop,
+                    TablePlans.splitIntoBatches(tables),
+                    CONCURRENT_BATCH_COUNT,
+                    batch -> createBatch(batch, listener));
+            return;
+        }
+        List<List<TablePlan>> batches = Lists.partition(tables, SHARED_CLUSTER_BATCH_SIZE);
+        for (int index = 0; index < batches.size(); index++) {
+            if (index > 0) {
+                schema.awaitAgreement();
+            }
+            LoopFutures.awaitResult(loop, createBatch(batches.get(index), listener));
+        }
+    }
+
+    private CompletableFuture<Epoch> createBatch(List<TablePlan> batch, BiConsumer<List<TablePlan>, Epoch> listener) {
+        CompletableFuture<Epoch> creation = batch.stream().anyMatch(table -> table.getAction() == Action.REPLACE)
+                ? runTableStep(batch, SchemaSteps::dropReplacedTable)
+                        .thenCompose(epoch -> runTableStep(batch, SchemaSteps::createTable))
+                : runTableStep(batch, SchemaSteps::createTable);
+        return creation.thenApply(epoch -> {
+            listener.accept(batch, epoch);
+            return epoch;
+        });
+    }
+
+    private CompletableFuture<Epoch> runTableStep(
+            List<TablePlan> tables, BiFunction<SchemaSteps, TablePlan, Optional<SchemaChange>> step) {
+        return runStep(TablePlans.getKeyspaceNames(tables), tables, step);
+    }
+
+    private <T> CompletableFuture<Epoch> runStep(
+            Collection<String> keyspaces, List<T> subjects, BiFunction<SchemaSteps, T, Optional<SchemaChange>> step) {
+        return schema.reconcileSchema(keyspaces, current -> {
+            SchemaSteps steps = new SchemaSteps(id, new Epoch(plan.getEpoch()), current);
+            List<SchemaChange> changes = subjects.stream()
+                    .flatMap(subject -> step.apply(steps, subject).stream())
+                    .toList();
+            if (!changes.isEmpty()) {
+                ownershipCheck.run();
+            }
+            return changes;
+        });
+    }
+
+    private SchemaSteps createSteps(SchemaDescription description) {
+        return new SchemaSteps(id, new Epoch(plan.getEpoch()), new SchemaIndex(description.getSchema()));
+    }
+
+    private SchemaDescription describeSchema() throws InterruptedException {
+        return schema.describeSchema(getKeyspaceNames());
+    }
+
+    private List<String> getKeyspaceNames() {
+        return plan.getKeyspacesList().stream().map(KeyspaceDefinition::getName).toList();
+    }
+}

@@ -1,0 +1,29 @@
+package io.schemafence.manager.restore.schema;
+
+import io.schemafence.manager.eventloop.EventLoop;
+import io.schemafence.manager.eventloop.LoopFutures;
+import io.schemafence.manager.restore.plan.SchemaSteps;
+import io.schemafence.manager.restore.plan.TableName;
+import io.schemafence.protocol.format.WriteBlock;
+import io.schemafence.protocol.id.RestoreId;
+import java.util.List;
+
+/** Removes the {@link WriteBlock} of a restore that has ended before it replaced a table. */
+public final class WriteBlocks {
+    private WriteBlocks() {}
+
+    /** Returns once none of {@code tables} has the block of restore {@code id}. */
+    public static void unblockWrites(EventLoop loop, SchemaClient schema, RestoreId id, List<TableName> tables)
+            throws InterruptedException {
+        String triggerName = WriteBlock.getTriggerName(id);
+        LoopFutures.awaitResult(
+                loop,
+                schema.reconcileSchema(
+                        tables.stream().map(TableName::keyspace).distinct().toList(),
+                        current -> tables.stream()
+                                .flatMap(name -> current.findTable(name).stream())
+                                .filter(table -> table.containsTriggers(triggerName))
+                                .map(table -> SchemaSteps.dropTrigger(table, triggerName))
+                                .toList()));
+    }
+}

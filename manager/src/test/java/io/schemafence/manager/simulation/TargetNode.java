@@ -1,0 +1,190 @@
+package io.schemafence.manager.simulation;
+
+import com.google.common.collect.RangeSet;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import io.schemafence.protocol.agent.AwaitRestoreRequest;
+import io.schemafence.protocol.agent.ImportTablesRequest;
+import io.schemafence.protocol.agent.NodeRestoreProgress;
+import io.schemafence.protocol.agent.StagingPlan;
+import io.schemafence.protocol.agent.TableMapping;
+import io.schemafence.protocol.error.AgentException;
+import io.schemafence.protocol.fill.FillRecord;
+import io.schemafence.protocol.format.TokenRange;
+import io.schemafence.protocol.format.TokenRanges;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.plugin.ClusterMember;
+import io.schemafence.protocol.plugin.NodeState;
+import io.schemafence.protocol.plugin.TruncationRecord;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+
+/** One node of a {@link SimulatedTarget}: its disk, and the restore job of its agent. */
+final class TargetNode {
+    final int number;
+    final HostId hostId;
+    /** The restored rows that the node has. */
+    final Set<Integer> keys = new TreeSet<>();
+
+    private final SimulatedTarget target;
+    private final Environment environment;
+    boolean running = true;
+    boolean agentPaused;
+    boolean missedDrop;
+    /** Null if the node has none. */
+    FillRecord fillRecord;
+
+    private int diskNumber;
+    private List<TruncationRecord> truncations = List.of();
+    private Job job;
+
+    /** What the agent keeps in memory. */
+    private static final class Job {
+        StagingPlan plan;
+        long stagedTimeMillis;
+        TableMapping permittedImport;
+        boolean imported;
+        String failure = "";
+    }
+
+    TargetNode(SimulatedTarget target, int number) {
+        this.target = target;
+        this.number = number;
+        environment = target.environment;
+        hostId = new HostId(new UUID(7, number));
+    }
+
+    /** Returns the node's address. */
+    @Override
+    public String toString() {
+        return "target-" + number;
+    }
+
+    ClusterMember describeMember() {
+        return ClusterMember.newBuilder()
+                .setHostId(hostId.toBytes())
+                .setAddress(toString())
+                .setDatacenter("datacenter1")
+                .setState(target.hasJoined(this) ? "JOINED" : "BOOTSTRAPPING")
+                .setAlive(running)
+                .setCmsMember(true)
+                .build();
+    }
+
+    NodeState describeState() {
+        return NodeState.newBuilder()
+                .setHostId(hostId.toBytes())
+                .setAddress(toString())
+                .setClusterName("target")
+                .setEpoch(target.table.epoch)
+                .setReady(target.hasJoined(this))
+                .setNodeFingerprint(ByteString.copyFromUtf8(this + "/" + diskNumber))
+                .addAllTruncations(truncations)
+                .setTruncationDigest(ByteString.copyFromUtf8(truncations.toString()))
+                .addAllMembers(target.getMembers().stream()
+                        .map(TargetNode::describeMember)
+                        .toList())
+                .build();
+    }
+
+    /** Applies the drop that the node has missed, which revokes the grants on the table that has that name now. */
+    void resumeNode() {
+        running = true;
+        if (missedDrop && target.getMembers().contains(this)) {
+            target.table.granted = false;
+        }
+        missedDrop = false;
+    }
+
+    void eraseDisk() {
+        keys.clear();
+        fillRecord = null;
+        truncations = List.of();
+        endJob();
+        diskNumber += target.bug == PlantedRestoreBug.NEW_DISK_KEEPS_FINGERPRINT ? 0 : 1;
+    }
+
+    void truncateTable() {
+        keys.clear();
+        if (target.bug != PlantedRestoreBug.TRUNCATION_NOT_REPORTED) {
+            truncations = List.of(TruncationRecord.newBuilder()
+                    .setTableId(target.table.getId())
+                    .setTruncatedAtMillis(environment.scheduler.getTimeMillis())
+                    .build());
+        }
+    }
+
+    void copyRow(int key, TargetNode source) {
+        if (source.keys.contains(key)) {
+            keys.add(key);
+        }
+    }
+
+    static List<Integer> selectKeys(List<TokenRange> ranges) {
+        RangeSet<Long> tokens = TokenRanges.toRangeSet(ranges);
+        return SimulatedTarget.KEYS.stream()
+                .filter(key -> tokens.contains(key + 1L))
+                .toList();
+    }
+
+    void stageTables(StagingPlan plan) {
+        if (job == null || !job.plan.getAssignmentId().equals(plan.getAssignmentId())) {
+            job = new Job();
+            job.plan = plan;
+            job.stagedTimeMillis = environment.scheduler.getTimeMillis() + environment.random.nextInt(8_000);
+            advanceJob(job);
+        }
+    }
+
+    void importTables(ImportTablesRequest request) {
+        requireJob(job != null).permittedImport = request.getTables(0);
+    }
+
+    NodeRestoreProgress getProgress(AwaitRestoreRequest request) {
+        requireJob(job != null
+                && job.plan.getAssignmentId().equals(request.getAssignmentId())
+                && (job.permittedImport != null || request.getReleasedTableCount() == 0));
+        return NodeRestoreProgress.newBuilder()
+                .setFailure(job.failure)
+                .setMilestoneReached(
+                        request.getMilestone() == AwaitRestoreRequest.Milestone.IMPORTED ? job.imported : isStaged())
+                .build();
+    }
+
+    void endJob() {
+        job = null;
+    }
+
+    @CanIgnoreReturnValue
+    private Job requireJob(boolean isKnown) {
+        if (!isKnown) {
+            throw new AgentException(AgentException.Kind.UNKNOWN_OPERATION, "The agent does not run this job");
+        }
+        return job;
+    }
+
+    private boolean isStaged() {
+        return environment.scheduler.getTimeMillis() >= job.stagedTimeMillis;
+    }
+
+    private void advanceJob(Job startedJob) {
+        if (!startedJob.equals(job)) {
+            return;
+        }
+        if (!running || agentPaused || !isStaged() || job.permittedImport == null) {
+            environment.scheduler.schedule(500, () -> advanceJob(startedJob));
+        } else if (job.permittedImport.getRequiresFillMark()
+                && !target.table.isMarked()
+                && target.bug != PlantedRestoreBug.IMPORT_IGNORES_MARK) {
+            job.failure = "The table is not marked";
+        } else {
+            target.checkImport();
+            keys.addAll(selectKeys(job.plan
+                    .getAssignedRanges(job.plan.getKeyspaces(0).getAssignedRangesIndex())
+                    .getRangesList()));
+            job.imported = true;
+        }
+    }
+}

@@ -1,0 +1,17 @@
+package io.schemafence.repository.catalog;
+
+import java.util.List;
+
+/**
+ * The size of a restore, as planned.
+ *
+ * @param totalBytes the estimated size of the restored data, summed over the target nodes
+ * @param replacedTables the qualified names of the first {@link #MAX_NAME_COUNT} of the tables that are replaced
+ */
+public record RestoreScope(int tableCount, long totalBytes, int replacedTableCount, List<String> replacedTables) {
+    public static final int MAX_NAME_COUNT = 100;
+
+    public RestoreScope {
+        replacedTables = replacedTables.stream().limit(MAX_NAME_COUNT).toList();
+    }
+}
