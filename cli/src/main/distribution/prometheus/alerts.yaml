@@ -11,6 +11,24 @@ groups:
           summary: "The snapshots of the newest restorable backup are over two hours old"
           description: "Run 'schemafence status', then 'schemafence show' for the newest backup."
 
+      - alert: SchemafenceTableBackupTooOld
+        expr: max by (job, code) (schemafence_problems{code=~"table_not_restorable|backup_overdue"}) > 0
+        for: 70m
+        labels:
+          severity: critical
+        annotations:
+          summary: "Some tables have no recent restorable backup"
+          description: "Run 'schemafence status' for the tables or the schedule."
+
+      - alert: SchemafenceRetentionMismatch
+        expr: max by (job) (schemafence_problems{code="retention_mismatch"}) > 0
+        for: 1h
+        labels:
+          severity: warning
+        annotations:
+          summary: "The managers have different retention policies"
+          description: "Run 'schemafence status' for each manager's policy."
+
       - alert: SchemafenceMetricsAbsent
         expr: absent(schemafence_restorable_backup_age_seconds)
         for: 5m

@@ -22,6 +22,7 @@ final class Subcommands {
         CLASS_NAMES.put("schema", "backup.SchemaCommand");
         CLASS_NAMES.put("status", "control.StatusCommand");
         CLASS_NAMES.put("expire", "control.ExpireCommand");
+        CLASS_NAMES.put("retention", "control.RetentionCommand");
         CLASS_NAMES.put("cleanup", "control.CleanupCommand");
         CLASS_NAMES.put("hold", "control.HoldCommand");
         CLASS_NAMES.put("release", "control.ReleaseCommand");

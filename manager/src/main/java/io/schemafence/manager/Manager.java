@@ -13,19 +13,22 @@ import io.schemafence.manager.operation.ManagerLiveness;
 import io.schemafence.manager.operation.OperationRunner;
 import io.schemafence.manager.restore.RestoreDependencies;
 import io.schemafence.manager.restore.RestoreService;
+import io.schemafence.manager.schedule.BackupSchedule;
 import io.schemafence.manager.schedule.BackupScheduler;
 import io.schemafence.manager.schedule.RepositoryMaintenance;
+import io.schemafence.manager.schedule.RetentionService;
 import io.schemafence.manager.status.StatusService;
 import io.schemafence.protocol.task.BackgroundTasks;
 import io.schemafence.repository.Repository;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.Heartbeats;
+import io.schemafence.repository.catalog.ManagerPolicy;
 import io.schemafence.repository.catalog.OwnershipEvents;
 import io.schemafence.repository.cleanup.Cleanup;
+import io.schemafence.repository.verify.DamageRecorder;
 import java.time.Clock;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -35,6 +38,7 @@ public final class Manager implements AutoCloseable {
     private static final int STORE_THREAD_COUNT = 32;
     private static final int CLEANUP_THREAD_COUNT = 8;
     private static final Duration CONNECTION_CHECK_INTERVAL = Duration.ofMinutes(1);
+    private static final Duration DAMAGE_CHECK_INTERVAL = Duration.ofDays(30);
 
     /** Short enough that a lease holder resumes its heartbeats after a store outage before another manager takes over. */
     private static final Duration MAX_HEARTBEAT_RETRY_DELAY = Duration.ofSeconds(2);
@@ -55,6 +59,7 @@ public final class Manager implements AutoCloseable {
     private final BackupDependencies backupDependencies;
     private final BackupService backupService;
     private final RestoreService restoreService;
+    private final RetentionService retentionService;
     private final StatusService statusService;
 
     private Manager(ManagerSettings settings) {
@@ -84,8 +89,25 @@ public final class Manager implements AutoCloseable {
                         backupService::startBackup),
                 runner,
                 clock);
+        retentionService = new RetentionService(
+                repository.getCatalog(),
+                new Heartbeats(repository.getStore()),
+                cluster::ownsRepository,
+                runner.getManagerId(),
+                new ManagerPolicy(
+                        true,
+                        settings.retention(),
+                        settings.schedules().stream().map(BackupSchedule::name).toList()));
         statusService = new StatusService(
-                settings, repository, cluster, agents, liveness, restoreService::checkRestores, backgroundTasks, clock);
+                settings,
+                repository,
+                cluster,
+                agents,
+                liveness,
+                restoreService::checkRestores,
+                backgroundTasks,
+                retentionService,
+                clock);
     }
 
     /**
@@ -115,18 +137,24 @@ public final class Manager implements AutoCloseable {
         return restoreService;
     }
 
+    public RetentionService getRetentionService() {
+        return retentionService;
+    }
+
     public StatusService getStatusService() {
         return statusService;
     }
 
     /** Gives the repository to this manager's cluster, and returns the catalog's state after that. */
     public CatalogState adoptRepository(String actor) throws InterruptedException {
-        return repository
+        CatalogState adopted = repository
                 .getCatalog()
                 .append(
                         actor,
                         new OwnershipEvents.RepositoryAdopted(
                                 cluster.discoverNodes().getIdentity()));
+        retentionService.forgetFormerManagers(adopted);
+        return adopted;
     }
 
     /** Stops the manager. Its operations stay in the catalog, and another manager, or this one restarted, finishes them. */
@@ -147,6 +175,8 @@ public final class Manager implements AutoCloseable {
             runner.pollLeases();
             return OperationRunner.POLL_INTERVAL;
         });
+        backgroundTasks.startTask("policy", MAX_POLL_RETRY_DELAY, retentionService::publishPolicy);
+        backgroundTasks.startTask("damage", MAX_MAINTENANCE_RETRY_DELAY, this::propagateDamage);
         AtomicBoolean warmedUp = new AtomicBoolean();
         // Keeps TLS handshakes and dead connections out of a backup's time.
         backgroundTasks.startTask("connections", MAX_POLL_RETRY_DELAY, () -> {
@@ -164,7 +194,7 @@ public final class Manager implements AutoCloseable {
                     catalog,
                     new Cleanup(repository.getStore(), catalog, cleanupExecutor),
                     cluster,
-                    Optional.ofNullable(settings.retention()),
+                    retentionService,
                     runner.getManagerId());
             backgroundTasks.startTask("schedules", MAX_POLL_RETRY_DELAY, scheduler::startDueBackups);
             backgroundTasks.startTask("maintenance", MAX_MAINTENANCE_RETRY_DELAY, maintenance::runDueMaintenance);
@@ -184,6 +214,17 @@ public final class Manager implements AutoCloseable {
             liveness.unregisterManager();
         }
         return OperationRunner.POLL_INTERVAL;
+    }
+
+    /** A format 1 record marks only the backup that was verified, so the recorded objects are examined for all backups. */
+    private Duration propagateDamage() {
+        CatalogState state = repository.getCatalog().getCachedState();
+        if (state.owner() == null || !cluster.ownsRepository(state)) {
+            return OperationRunner.POLL_INTERVAL;
+        }
+        new DamageRecorder(repository.getStore(), repository.getCatalog())
+                .recordDamage(runner.getManagerId(), state.reuse().damagedKeys().keySet());
+        return DAMAGE_CHECK_INTERVAL;
     }
 
     private static ExecutorService createThreadPool(String nameFormat, int threadCount) {

@@ -4,7 +4,7 @@ import io.schemafence.manager.backup.BackupSettings;
 import io.schemafence.manager.cluster.AgentConnectionSettings;
 import io.schemafence.manager.schedule.BackupSchedule;
 import io.schemafence.repository.RepositorySettings;
-import io.schemafence.repository.retention.RetentionPolicy;
+import io.schemafence.repository.catalog.RetentionPolicy;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,14 @@
 package io.schemafence.agent.reuse;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemafence.agent.source.FilePosition;
 import io.schemafence.agent.source.Fingerprint;
+import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.Extent;
 import io.schemafence.protocol.format.PackCopy;
+import io.schemafence.protocol.format.UnusableObjects;
 import io.schemafence.repository.manifest.NumberedKey;
 import io.schemafence.repository.manifest.ObjectListing;
 import io.schemafence.repository.manifest.ReferencedObjects;
@@ -16,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Looks up stored entries and extents. It returns only what its {@link ReuseScope} permits. */
 public final class ReuseIndex {
@@ -27,12 +33,21 @@ public final class ReuseIndex {
     private final Map<NumberedKey, EntrySummary.PackUsage> packUsages = new HashMap<>();
     private final Set<NumberedKey> vanishedPacks = new HashSet<>();
 
+    private final Set<BlobReference> unusableBlobs;
+
     /** Of two equal entries in {@code baseEntries}, the first is used. */
     ReuseIndex(
             List<StoredEntry> baseEntries,
             ObjectListing listing,
             ResumableExtents resumableExtents,
-            List<PackCopy> storedCopies) {
+            List<PackCopy> storedCopies,
+            List<BlobReference> unreadableBlobs) {
+        unusableBlobs = new HashSet<>(unreadableBlobs);
+        // A cached segment is not read, so only the listing shows that it is gone.
+        StoredEntry.groupBySegment(baseEntries).keySet().stream()
+                .map(Segment::getIndex)
+                .filter(index -> !listing.containsBlob(index))
+                .forEach(unusableBlobs::add);
         storedCopies.forEach(copy -> copiedPacks.addSeries(copy.getSourcesList()));
         this.listing = listing;
         this.resumableExtents = resumableExtents;
@@ -60,6 +75,21 @@ public final class ReuseIndex {
     /** Returns the sparse packs whose live extents {@link #findResumableExtent} finds in a copy. */
     public ReferencedObjects getCopiedPacks() {
         return copiedPacks;
+    }
+
+    /** Returns the bases' objects that cannot be reused, other than the {@code knownKeys} that the catalog has recorded. */
+    public UnusableObjects findUnusableObjects(Set<String> knownKeys) {
+        Map<Boolean, List<String>> keysByNumbering = Stream.concat(
+                        vanishedPacks.stream().map(NumberedKey::toString),
+                        unusableBlobs.stream().map(BlobReference::getKey))
+                .filter(key -> !knownKeys.contains(key))
+                .collect(Collectors.partitioningBy(
+                        key -> NumberedKey.tryParse(key).isPresent()));
+        return UnusableObjects.newBuilder()
+                .addAllSeries(ReferencedObjects.ofKeys(requireNonNull(keysByNumbering.get(true)))
+                        .toSeries())
+                .addAllManifestKeys(keysByNumbering.get(false))
+                .build();
     }
 
     /** Returns what all base entries together use of each pack that entries can share. */

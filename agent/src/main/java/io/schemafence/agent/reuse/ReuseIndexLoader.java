@@ -1,5 +1,6 @@
 package io.schemafence.agent.reuse;
 
+import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.PackCopy;
 import io.schemafence.protocol.format.SegmentReference;
@@ -16,8 +17,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -45,13 +47,15 @@ public final class ReuseIndexLoader {
 
     /** A missing or corrupt manifest or segment is skipped, so that its files are uploaded again. */
     public ReuseIndex loadIndex(ReuseScope scope) {
+        List<BlobReference> unreadable = new CopyOnWriteArrayList<>();
         List<NodeManifest> bases = scope.baseManifests().stream()
                 .distinct()
-                .flatMap(reference -> readUnlessDamaged(() -> NodeManifests.read(store, reference)).stream())
+                .flatMap(reference ->
+                        readUnlessDamaged(reference, blob -> NodeManifests.read(store, blob), unreadable).stream())
                 .filter(manifest -> manifest.getHostId().equals(scope.hostId().toBytes()))
                 .toList();
         CompletableFuture<List<StoredEntry>> baseEntries =
-                CompletableFuture.supplyAsync(() -> listLiveEntries(bases), executor);
+                CompletableFuture.supplyAsync(() -> listLiveEntries(bases, unreadable), executor);
 
         Set<String> resumablePrefixes = scope.getResumablePrefixes();
         ObjectListing listing =
@@ -70,7 +74,7 @@ public final class ReuseIndexLoader {
                                 .flatMap(prefix -> listing.streamKeys(prefix + PackIndexes.PACK_KIND)))
                 .toList();
         ResumableExtents resumableExtents = new ResumableExtents(store, packIndexCache, listing, packs, executor);
-        return new ReuseIndex(baseEntries.join(), listing, resumableExtents, storedCopies);
+        return new ReuseIndex(baseEntries.join(), listing, resumableExtents, storedCopies, unreadable);
     }
 
     /** Keeps the index of a new pack, so that resuming from it takes no request. */
@@ -78,7 +82,7 @@ public final class ReuseIndexLoader {
         packIndexCache.putValue(packKey, frame);
     }
 
-    private List<StoredEntry> listLiveEntries(List<NodeManifest> bases) {
+    private List<StoredEntry> listLiveEntries(List<NodeManifest> bases, List<BlobReference> unreadable) {
         List<SegmentReference> references = bases.stream()
                 .flatMap(manifest -> manifest.getSegmentsList().stream())
                 .distinct()
@@ -88,7 +92,7 @@ public final class ReuseIndexLoader {
                 .collect(Collectors.toSet()));
         List<StoredEntry> entries = new ArrayList<>();
         for (SegmentReference reference : references) {
-            readUnlessDamaged(() -> segmentCache.getSegment(reference.getIndex()))
+            readUnlessDamaged(reference.getIndex(), segmentCache::getSegment, unreadable)
                     .ifPresent(segment -> SegmentReader.getLiveEntries(
                                     reference, segment.getEntries().size())
                             .stream()
@@ -97,10 +101,12 @@ public final class ReuseIndexLoader {
         return entries;
     }
 
-    private static <T> Optional<T> readUnlessDamaged(Supplier<T> read) {
+    private static <T> Optional<T> readUnlessDamaged(
+            BlobReference blob, Function<BlobReference, T> reader, List<BlobReference> unreadable) {
         try {
-            return Optional.of(read.get());
+            return Optional.of(reader.apply(blob));
         } catch (ObjectNotFoundException | CorruptObjectException e) {
+            unreadable.add(blob);
             LOG.warn("{}; the files that it describes are uploaded again", e.getMessage());
             return Optional.empty();
         }

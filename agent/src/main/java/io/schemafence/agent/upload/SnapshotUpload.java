@@ -86,7 +86,8 @@ final class SnapshotUpload implements EntryUploader.Listener {
                     List.copyOf(corruptSstables),
                     counters.uploadedBytes().get(),
                     counters.repackedBytes().get() + adoption.getAdoptedBytes(),
-                    RepackPlan.planCopies(scope, reuseIndex, changes.liveBytesByPack(), newEntries.getStoredEntries()));
+                    RepackPlan.planCopies(scope, reuseIndex, changes.liveBytesByPack(), newEntries.getStoredEntries()),
+                    reuseIndex.findUnusableObjects(scope.damagedKeys()));
         }
     }
 

@@ -8,6 +8,7 @@ import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.PackCopy;
 import io.schemafence.protocol.format.SegmentReference;
 import io.schemafence.protocol.format.TableFinding;
+import io.schemafence.protocol.format.UnusableObjects;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.repository.manifest.ReferencedObjects;
 import java.util.List;
@@ -19,7 +20,9 @@ public record UploadResult(
         List<TableFinding> corruptSstables,
         long uploadedBytes,
         long repackedBytes,
-        List<PackCopy> packCopies) {
+        List<PackCopy> packCopies,
+        UnusableObjects unusableObjects) {
+
     /** Returns this result without the entries and findings of {@code tableIds}. */
     public UploadResult omitTables(Set<TableId> tableIds) {
         return new UploadResult(
@@ -32,7 +35,8 @@ public record UploadResult(
                         .toList(),
                 uploadedBytes,
                 repackedBytes,
-                packCopies);
+                packCopies,
+                unusableObjects);
     }
 
     /** Returns the headers that the schema must describe. A legacy index has its own layout, and a restore rebuilds it. */
@@ -49,7 +53,8 @@ public record UploadResult(
         NodeManifest.Builder manifest = NodeManifest.newBuilder()
                 .addAllCorruptSstables(corruptSstables)
                 .setUploadedBytes(uploadedBytes)
-                .setRepackedBytes(repackedBytes);
+                .setRepackedBytes(repackedBytes)
+                .setUnusableObjects(unusableObjects);
         ReferencedObjects objects = new ReferencedObjects();
         StoredEntry.groupBySegment(entries).forEach((segment, entryBits) -> {
             entryBits.flip(0, segment.getEntries().size());

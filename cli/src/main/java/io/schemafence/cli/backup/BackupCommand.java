@@ -52,7 +52,7 @@ final class BackupCommand extends Subcommand {
         getOutput().printResult(backup, BackupText::renderSummary);
         return switch (backup.path("status").asText()) {
             case "restorable", "running" -> ExitCode.SUCCESS;
-            case "data_only", "incomplete" -> ExitCode.NOT_RESTORABLE;
+            case "data_only", "incomplete", "damaged" -> ExitCode.NOT_RESTORABLE;
             default -> ExitCode.FAILURE;
         };
     }

@@ -11,8 +11,9 @@ import io.schemafence.manager.restore.RestoreView;
 import io.schemafence.protocol.id.OperationId;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.repository.Repository;
-import io.schemafence.repository.backup.BackupView;
+import io.schemafence.repository.backup.BackupResolver;
 import io.schemafence.repository.backup.BackupViews;
+import io.schemafence.repository.backup.ResolvedBackup;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.Refusal;
@@ -31,15 +32,18 @@ final class ShowCommand extends Subcommand {
             getOutput().printResult(readRestore(id), RestoreText::renderSummary);
         } else {
             ApiCall call = ApiCall.of("GET", "backups", name);
-            getOutput()
-                    .printResult(addProgress(queryRepository(this::readBackup, call), call), BackupText::renderDetails);
+            JsonNode backup = addProgress(queryRepository(this::readBackup, call), call);
+            getOutput().printWarnings(backup);
+            getOutput().printResult(backup, BackupText::renderDetails);
         }
         return ExitCode.SUCCESS;
     }
 
-    private BackupView readBackup(Repository repository) {
+    private JsonNode readBackup(Repository repository) {
         CatalogState state = repository.getCatalog().read();
-        return BackupViews.showBackup(repository.getStore(), state, BackupViews.resolveBackup(state, name));
+        ResolvedBackup resolved = BackupResolver.resolveRestorable(state, name);
+        return ApiJson.addWarnings(
+                BackupViews.showBackup(repository.getStore(), state, resolved.backup()), resolved.warnings());
     }
 
     /** A read-only restore is not in the catalog: only its manager knows it. */

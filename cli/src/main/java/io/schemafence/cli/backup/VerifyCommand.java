@@ -10,7 +10,7 @@ import io.schemafence.cli.output.TextTable;
 import io.schemafence.manager.api.ApiJson;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.repository.Repository;
-import io.schemafence.repository.backup.BackupViews;
+import io.schemafence.repository.backup.BackupResolver;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.verify.BackupVerifier;
 import io.schemafence.repository.verify.VerifyOptions;
@@ -56,7 +56,7 @@ final class VerifyCommand extends Subcommand {
             VerifyReport report = new BackupVerifier(repository.getStore(), repository.getCatalog())
                     .verifyBackup(
                             "user:" + System.getProperty("user.name"),
-                            BackupViews.resolveBackup(repository.getCatalog().read(), backup),
+                            BackupResolver.resolveNewest(repository.getCatalog().read(), backup),
                             options);
             // A check that does not read everything can miss damage that an earlier one has recorded.
             BackupStatus status = repository

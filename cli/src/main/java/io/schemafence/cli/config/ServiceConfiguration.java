@@ -8,7 +8,7 @@ import io.schemafence.manager.cluster.AgentConnectionSettings;
 import io.schemafence.manager.schedule.BackupSchedule;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.protocol.tls.TlsFiles;
-import io.schemafence.repository.retention.RetentionPolicy;
+import io.schemafence.repository.catalog.RetentionPolicy;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;

@@ -38,9 +38,9 @@ final class ExpireCommand extends Subcommand {
             body.set("ids", JsonTrees.createArray(ids));
         }
         if (!dryRun && confirmation.needsPrompt("expire")) {
-            JsonNode plannedIds = client.sendRequest(
-                            expiry.withBody(body.deepCopy().put("dry_run", true)))
-                    .path("expired");
+            JsonNode plan = client.sendRequest(expiry.withBody(body.deepCopy().put("dry_run", true)));
+            getOutput().printWarnings(plan);
+            JsonNode plannedIds = plan.path("expired");
             if (!plannedIds.isEmpty()) {
                 confirmation.askUser(
                         getOutput(),
@@ -48,9 +48,11 @@ final class ExpireCommand extends Subcommand {
             }
             body.set("ids", plannedIds);
         }
+        JsonNode response = client.sendRequest(expiry.withBody(body));
+        getOutput().printWarnings(response);
         getOutput()
                 .printResult(
-                        client.sendRequest(expiry.withBody(body)),
+                        response,
                         result -> result.path("expired").isEmpty()
                                 ? "No backup is due to expire."
                                 : Formats.formatLines(dryRun ? "Would expire " : "Expired ", result.path("expired")));

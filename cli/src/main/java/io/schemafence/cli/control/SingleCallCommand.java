@@ -14,7 +14,9 @@ abstract class SingleCallCommand extends Subcommand {
     @Override
     public final Integer call() throws InterruptedException {
         ApiCall call = createCall();
-        getOutput().printResult(getClient().sendRequest(call), this::renderResponse);
+        JsonNode response = getClient().sendRequest(call);
+        getOutput().printWarnings(response);
+        getOutput().printResult(response, this::renderResponse);
         return ExitCode.SUCCESS;
     }
 }

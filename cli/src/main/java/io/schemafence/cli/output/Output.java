@@ -28,4 +28,9 @@ public record Output(PrintWriter stdout, PrintWriter stderr, boolean json) {
             stdout.println(JsonTrees.format(ApiException.createDocument(reasonCode, reason)));
         }
     }
+
+    /** Prints the elements of the field {@code warnings} of {@code result} as messages. */
+    public void printWarnings(JsonNode result) {
+        result.path("warnings").forEach(warning -> printMessage("warning: " + warning.asText()));
+    }
 }

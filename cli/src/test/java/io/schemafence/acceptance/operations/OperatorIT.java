@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Random;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -214,14 +215,12 @@ class OperatorIT {
     @Test
     void keepsReportingRecordedDamageUntilEverythingIsRead() {
         BackupId id = BackupId.parse(takeBackup());
+        String key = ObjectKeys.createBackupKey(id, "schema");
         try (Repository repository =
                 Repository.openForWriting(RepositorySettings.forDirectory(cluster.getRepositoryDirectory()))) {
             repository
                     .getCatalog()
-                    .append(
-                            "test",
-                            new DamageEvents.DamageFound(
-                                    id, new Damage(List.of(ObjectKeys.createBackupKey(id, "schema")), List.of())));
+                    .append("test", new DamageEvents.DamageFound(List.of(key), Map.of(id, Damage.ofAllTables(key))));
         }
         CommandResult presenceCheck = cluster.runCli("verify", id.value());
         assertThat(presenceCheck.exitCode()).isEqualTo(1);

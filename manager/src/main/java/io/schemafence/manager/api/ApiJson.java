@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializerBase;
 import io.schemafence.protocol.id.HostId;
@@ -24,6 +25,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
+import java.util.List;
 import java.util.Locale;
 
 /** The JSON form of the API and of {@code --json}: snake-case names, IDs as strings, times in UTC with milliseconds. */
@@ -95,5 +97,11 @@ public final class ApiJson {
                     : "Field '" + mapping.getPath().get(0).getFieldName() + "' has an invalid type or value";
         }
         return "The request body is not JSON: " + error.getOriginalMessage();
+    }
+
+    /** Returns the JSON object of {@code value}, with the field {@code warnings} unless that would be empty. */
+    public static JsonNode addWarnings(Object value, List<String> warnings) {
+        ObjectNode json = (ObjectNode) toTree(value);
+        return warnings.isEmpty() ? json : json.set("warnings", toTree(warnings));
     }
 }

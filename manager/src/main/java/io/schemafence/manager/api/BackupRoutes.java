@@ -2,6 +2,7 @@ package io.schemafence.manager.api;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.javalin.http.HandlerType;
 import io.javalin.http.HttpStatus;
 import io.schemafence.manager.Manager;
@@ -11,8 +12,10 @@ import io.schemafence.manager.history.SchemaHistory;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.Repository;
+import io.schemafence.repository.backup.BackupResolver;
 import io.schemafence.repository.backup.BackupView;
 import io.schemafence.repository.backup.BackupViews;
+import io.schemafence.repository.backup.ResolvedBackup;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.RetentionEvents;
 import java.io.IOException;
@@ -73,7 +76,12 @@ final class BackupRoutes {
 
     /** A long poll asks no other manager, so that a paused one cannot delay the result. */
     private Object showBackup(ApiRequest request) throws InterruptedException {
-        BackupId id = resolveId(request);
+        if (request.getId().equals(BackupViews.LATEST)) {
+            ResolvedBackup latest = resolveBackup(request);
+            return ApiJson.addWarnings(
+                    backups.awaitBackup(latest.backup().id(), request.getWaitTimeout()), latest.warnings());
+        }
+        BackupId id = BackupId.parse(request.getId());
         BackupView backup = backups.awaitBackup(id, request.getWaitTimeout());
         boolean runsElsewhere = backup.status() == BackupStatus.RUNNING && backup.step() == null;
         if (runsElsewhere
@@ -100,16 +108,14 @@ final class BackupRoutes {
         return backups.awaitBackup(id, waitTimeout);
     }
 
-    private Map<String, Object> setHold(ApiRequest request, boolean held) {
-        BackupId id = resolveId(request);
+    private JsonNode setHold(ApiRequest request, boolean held) {
+        ResolvedBackup resolved = resolveBackup(request);
+        BackupId id = resolved.backup().id();
         repository.getCatalog().append(request.actor(), new RetentionEvents.HoldChanged(id, held));
-        return Map.of("id", id, "held", held);
+        return ApiJson.addWarnings(Map.of("id", id, "held", held), resolved.warnings());
     }
 
-    private BackupId resolveId(ApiRequest request) {
-        return request.getId().equals(BackupViews.LATEST)
-                ? BackupViews.resolveBackup(repository.getCatalog().read(), BackupViews.LATEST)
-                        .id()
-                : BackupId.parse(request.getId());
+    private ResolvedBackup resolveBackup(ApiRequest request) {
+        return BackupResolver.resolveRestorable(repository.getCatalog().read(), request.getId());
     }
 }

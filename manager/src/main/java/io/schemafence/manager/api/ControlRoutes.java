@@ -3,13 +3,13 @@ package io.schemafence.manager.api;
 import io.javalin.http.HandlerType;
 import io.schemafence.manager.Manager;
 import io.schemafence.manager.history.AuditLog;
+import io.schemafence.manager.schedule.RetentionService;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ControlEvents;
 import io.schemafence.repository.retention.Expiry;
-import io.schemafence.repository.retention.RetentionPolicy;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -32,13 +32,14 @@ final class ControlRoutes {
     /** A null {@code ids} applies the retention policy. An empty list expires nothing. */
     record ExpiryBody(@Nullable List<String> ids, boolean dryRun) {}
 
-    record ExpiryResult(List<BackupId> expired, boolean dryRun) {}
+    record ExpiryResult(List<BackupId> expired, boolean dryRun, List<String> warnings) {}
 
     List<Route> getRoutes() {
         return List.of(
                 Route.of(HandlerType.PUT, "/schedule", this::setSchedulePause),
                 Route.of(HandlerType.PUT, "/rate-limit", this::setRateLimit),
                 Route.of(HandlerType.POST, "/expirations", this::expireBackups),
+                Route.of(HandlerType.DELETE, "/retention/managers/{id}", this::forgetManager),
                 Route.of(HandlerType.POST, "/repository/adopt", this::adoptRepository),
                 Route.of(HandlerType.GET, "/audit", this::readAuditLog, "limit", "before"));
     }
@@ -64,18 +65,27 @@ final class ControlRoutes {
         if (body.ids() != null) {
             List<BackupId> ids = body.ids().stream().map(BackupId::parse).toList();
             try {
-                return new ExpiryResult(expiry.expireBackups(request.actor(), ids, body.dryRun()), body.dryRun());
+                return new ExpiryResult(
+                        expiry.expireBackups(request.actor(), ids, body.dryRun()), body.dryRun(), List.of());
             } catch (CatalogRefusalException e) {
                 // A client repeats a request whose response it has lost.
                 if (body.dryRun() || !haveExpired(ids, catalog.read())) {
                     throw e;
                 }
-                return new ExpiryResult(ids, false);
+                return new ExpiryResult(ids, false, List.of());
             }
         }
-        RetentionPolicy policy = manager.getSettings().retention();
+        RetentionService retention = manager.getRetentionService();
+        List<BackupId> expired = retention.applyPolicies(request.actor(), body.dryRun());
         return new ExpiryResult(
-                policy == null ? List.of() : expiry.applyPolicy(request.actor(), policy, body.dryRun()), body.dryRun());
+                expired,
+                body.dryRun(),
+                retention.findMismatch(catalog.getCachedState()).stream().toList());
+    }
+
+    private Map<String, String> forgetManager(ApiRequest request) {
+        manager.getRetentionService().forgetManager(request.actor(), request.getId());
+        return Map.of("forgotten", request.getId());
     }
 
     private static boolean haveExpired(List<BackupId> ids, CatalogState state) {

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.protocol.agent.StartAttemptRequest;
 import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.protocol.format.ObjectSeries;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.SavedNode;
 import io.schemafence.protocol.format.SchemaReference;
@@ -15,6 +17,7 @@ import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupParameters;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ReuseSources;
+import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.store.CorruptObjectException;
 import io.schemafence.repository.store.ObjectNotFoundException;
 import java.time.Duration;
@@ -26,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +47,8 @@ final class BackupContext {
     private final Duration retention;
     private final Map<BackupId, Map<ByteString, BlobReference>> pinnedNodeManifests = new HashMap<>();
     private final List<SchemaReference> pinnedSchemas = new ArrayList<>();
+    private final Set<String> suspectKeys = ConcurrentHashMap.newKeySet();
+    private final List<ObjectSeries> suspectSeries = new ArrayList<>();
 
     /**
      * Reads the root manifests of the pinned backups.
@@ -86,10 +92,36 @@ final class BackupContext {
 
     /** Returns the newest pinned schema if it is still stored intact, after loading it. Any thread may call this. */
     Optional<SchemaReference> findReusableSchema() {
-        Optional<SchemaReference> reference =
-                pinnedSchemas.stream().findFirst().filter(dependencies.schemas()::isIntact);
+        Optional<SchemaReference> reference = pinnedSchemas.stream().findFirst().filter(this::isSchemaReusable);
         reference.ifPresent(dependencies.schemas()::read);
         return reference;
+    }
+
+    /** Notes the objects of earlier backups that a node could not reuse. */
+    void addSuspectObjects(NodeManifest manifest) {
+        suspectSeries.addAll(manifest.getUnusableObjects().getSeriesList());
+        suspectKeys.addAll(manifest.getUnusableObjects().getManifestKeysList());
+    }
+
+    /** Returns the objects of earlier backups that this run found missing or unreadable. */
+    ReferencedObjects getSuspectObjects() {
+        ReferencedObjects objects = ReferencedObjects.ofKeys(suspectKeys);
+        objects.addSeries(suspectSeries);
+        return objects;
+    }
+
+    private boolean isSchemaReusable(SchemaReference schema) {
+        List<String> keys = schema.getLayersList().stream()
+                .map(layer -> layer.getDefinitions().getKey())
+                .toList();
+        if (keys.stream().anyMatch(state.reuse().damagedKeys()::containsKey)) {
+            return false;
+        }
+        boolean intact = dependencies.schemas().isIntact(schema);
+        if (!intact) {
+            suspectKeys.addAll(keys);
+        }
+        return intact;
     }
 
     /** Returns the operator's current cap on each node's upload rate, or 0 for none. */
@@ -159,6 +191,7 @@ final class BackupContext {
                 pinnedSchemas.add(manifest.getSchema());
             }
         } catch (ObjectNotFoundException | CorruptObjectException e) {
+            suspectKeys.add(pinned.requireResult().rootManifest().getKey());
             LOGGER.warn("Backup {} reuses nothing of backup {}: {}", id, pinned.id(), e.getMessage());
         }
     }

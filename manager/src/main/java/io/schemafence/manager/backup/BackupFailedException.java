@@ -1,14 +1,15 @@
 package io.schemafence.manager.backup;
 
 import io.schemafence.repository.catalog.Reason;
+import io.schemafence.repository.catalog.ReasonCode;
 
 /** A backup has nothing to commit. */
 final class BackupFailedException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
-    private final String reasonCode;
+    private final ReasonCode reasonCode;
 
-    BackupFailedException(String reasonCode, String message) {
+    BackupFailedException(ReasonCode reasonCode, String message) {
         super(message);
         this.reasonCode = reasonCode;
     }

@@ -16,8 +16,11 @@ import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.Reason;
+import io.schemafence.repository.catalog.ReasonCode;
+import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.StoreException;
+import io.schemafence.repository.verify.DamageRecorder;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.Collections;
@@ -31,8 +34,6 @@ import org.slf4j.LoggerFactory;
 
 /** Steps 1 and 7 of a backup: the catalog records that start and end it. It uses only its caller's thread. */
 public final class BackupLifecycle {
-    /** The reason code of a cancelled backup. */
-    public static final String CANCELLED = "cancelled";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(BackupLifecycle.class);
     /** A run that the store interrupts is resumed, until this many have been. */
@@ -112,7 +113,8 @@ public final class BackupLifecycle {
             NodeGroup nodes = new NodeGroup(context);
             participants = nodes::getMembers;
             progress.trackNodes(context.loop, nodes);
-            commitBackup(new BackupProcedure(context, nodes, progress).runBackup(members), progress);
+            BackupOutcome outcome = new BackupProcedure(context, nodes, progress).runBackup(members);
+            commitBackup(outcome, context.getSuspectObjects(), progress);
         } catch (CatalogRefusalException e) {
             LOGGER.info("Stopped running {}: {}", id, e.getMessage());
         } catch (RuntimeException e) {
@@ -142,15 +144,21 @@ public final class BackupLifecycle {
         CatalogState cancelled = catalog.append(
                 actor,
                 state -> new BackupEvents.BackupAborted(
-                        state.getBackup(id).id(), null, new Reason(CANCELLED, "Cancelled by " + actor), partialNodes));
+                        state.getBackup(id).id(),
+                        null,
+                        new Reason(ReasonCode.CANCELLED, "Cancelled by " + actor),
+                        partialNodes));
         releaseNodes(id, members);
         return cancelled;
     }
 
-    private void commitBackup(BackupOutcome outcome, BackupProgress progress) {
+    private void commitBackup(BackupOutcome outcome, ReferencedObjects suspectObjects, BackupProgress progress) {
         progress.beginStep("commit");
+        // This precedes the commit, because later backups reuse this one and so cannot notice the same objects.
+        DamageRecorder recorder = new DamageRecorder(dependencies.store(), catalog);
+        recorder.recordDamage(managerId, suspectObjects);
         BlobReference rootManifest = dependencies.rootManifests().writeManifest(outcome.manifest());
-        catalog.append(managerId, outcome.createCommit(managerId, rootManifest));
+        recorder.appendCommit(outcome.createCommit(managerId, rootManifest));
         progress.beginStep("done");
         LOGGER.info(
                 "Backup {} is {} ({})",
@@ -172,7 +180,7 @@ public final class BackupLifecycle {
         LOGGER.error("Backup {} failed", id, failure);
         Reason reason = failure instanceof BackupFailedException e
                 ? e.getReason()
-                : new Reason(storeFailed ? "repository_error" : "internal_error", failure.toString());
+                : new Reason(storeFailed ? ReasonCode.REPOSITORY_ERROR : ReasonCode.INTERNAL_ERROR, failure.toString());
         catalog.append(managerId, new BackupEvents.BackupAborted(id, managerId, reason, getHostIds(members)));
     }
 

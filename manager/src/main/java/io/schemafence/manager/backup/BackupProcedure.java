@@ -3,7 +3,7 @@ package io.schemafence.manager.backup;
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.protocol.format.SchemaReference;
 import io.schemafence.protocol.plugin.ClusterMember;
-import io.schemafence.repository.catalog.BackupStatus;
+import io.schemafence.repository.catalog.ReasonCode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -26,7 +26,7 @@ final class BackupProcedure {
     private CompletableFuture<Optional<SchemaReference>> reusableSchema;
     private Optional<Duration> barrierStartTime = Optional.empty();
     /** Kept across rounds, so that a fault while a late node is being added cannot cost the status. */
-    private Optional<BackupOutcome> restorableOutcome = Optional.empty();
+    private Optional<BackupOutcome> finalOutcome = Optional.empty();
 
     BackupProcedure(BackupContext context, NodeGroup nodes, BackupProgress progress) {
         this.context = context;
@@ -94,9 +94,14 @@ final class BackupProcedure {
 
     private FencedSnapshots.Proof storeSchema(ProvenSchema proven) throws InterruptedException {
         try {
-            proven.metadata().checkSelection(context.parameters.selection());
+            // A table that one team has dropped must not stop a schedule that names other tables too.
+            if (context.parameters.slot() == null) {
+                proven.metadata().checkSelection(context.parameters.selection());
+            } else {
+                proven.metadata().checkAnyTableMatches(context.parameters.selection());
+            }
         } catch (IllegalArgumentException e) {
-            throw new BackupFailedException("no_matching_tables", String.valueOf(e.getMessage()));
+            throw new BackupFailedException(ReasonCode.NO_MATCHING_TABLES, String.valueOf(e.getMessage()));
         }
         loop.runUntil(reusableSchema::isDone);
         SchemaReference reference = context.dependencies
@@ -118,22 +123,19 @@ final class BackupProcedure {
             List<StoredNode> stored =
                     nodes.awaitManifests(fenced.snapshots(), fenced.createFinishArguments(saveNodeSchemas));
 
+            stored.forEach(node -> context.addSuspectObjects(node.manifest()));
             BackupOutcome outcome = BackupOutcome.decideOutcome(
                     assembler.assembleManifest(stored, nodes.explainMissingNodes(), List.of()),
                     requireAllReplicas,
-                    fenced.barrierFailure());
-            if (outcome.status() == BackupStatus.RESTORABLE && !stored.isEmpty()) {
-                restorableOutcome = Optional.of(outcome);
+                    fenced);
+            if (outcome.isFinal(requireAllReplicas) && !stored.isEmpty()) {
+                finalOutcome = Optional.of(outcome);
             }
             if (nodes.hasSnapshotOutside(fenced.snapshots())) {
                 return Optional.empty();
             }
-            if (restorableOutcome.isPresent()) {
-                return restorableOutcome;
-            }
-            if (outcome.status() == BackupStatus.DATA_ONLY && !saveNodeSchemas) {
-                saveNodeSchemas = true;
-                continue;
+            if (finalOutcome.isPresent()) {
+                return finalOutcome;
             }
             if (outcome.lacksCoverage(false)
                     && nodes.repeatProvisionalSnapshots(

@@ -31,18 +31,28 @@ record CapturedMetadata(ClusterSchema schema, CaptureSchemaResponse response) {
 
     /** Throws {@link IllegalArgumentException} if {@code selection}, or one of its include globs, matches no table. */
     void checkSelection(TableSelection selection) {
-        if (selection.isWholeCluster()) {
-            return;
-        }
-        List<String> unmatched = selection.findUnmatchedIncludes(schema.getTablesList().stream()
-                .map(table -> table.getKeyspace() + "." + table.getName())
-                .toList());
+        List<String> unmatched = findUnmatchedIncludes(selection);
         if (!unmatched.isEmpty()) {
             throw new IllegalArgumentException("No table matches the include glob " + String.join(", ", unmatched));
         }
-        if (schema.getTablesList().stream()
-                .noneMatch(table -> selection.matches(table.getKeyspace(), table.getName()))) {
-            throw new IllegalArgumentException("The exclude globs leave no table");
+        checkAnyTableMatches(selection);
+    }
+
+    /** Throws {@link IllegalArgumentException} if {@code selection} matches no table. */
+    void checkAnyTableMatches(TableSelection selection) {
+        if (!selection.isWholeCluster()
+                && schema.getTablesList().stream()
+                        .noneMatch(table -> selection.matches(table.getKeyspace(), table.getName()))) {
+            throw new IllegalArgumentException("The include globs " + selection.includes() + " and the exclude globs "
+                    + selection.excludes() + " leave no table");
         }
+    }
+
+    List<String> findUnmatchedIncludes(TableSelection selection) {
+        return selection.includes().isEmpty()
+                ? List.of()
+                : selection.findUnmatchedIncludes(schema.getTablesList().stream()
+                        .map(table -> table.getKeyspace() + "." + table.getName())
+                        .toList());
     }
 }

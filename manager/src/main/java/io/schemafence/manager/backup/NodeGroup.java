@@ -9,6 +9,7 @@ import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.PlacementHistory;
 import io.schemafence.repository.backup.BackupView;
+import io.schemafence.repository.catalog.ReasonCode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -191,7 +192,7 @@ final class NodeGroup {
 
     BackupFailedException createNoNodeFailure() {
         return new BackupFailedException(
-                "no_node_saved",
+                ReasonCode.NO_NODE_SAVED,
                 "No node could be saved: "
                         + explainMissingNodes().values().stream()
                                 .distinct()

@@ -21,6 +21,7 @@ import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.backup.RootManifests;
+import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.cql.SystemKeyspaces;
 import java.util.Collection;
 import java.util.Collections;
@@ -101,7 +102,7 @@ final class RootManifestAssembler {
             NodeState state = statesByAttemptId.get(manifest.getAttemptId());
             if (state == null || !state.getHostId().equals(manifest.getHostId()) || !isCheckedAgainstSchema(manifest)) {
                 throw new BackupFailedException(
-                        "invalid_node_manifest",
+                        ReasonCode.INVALID_NODE_MANIFEST,
                         "Node manifest " + node.reference().getKey()
                                 + " is not covered by the backup's barrier and schema");
             }

@@ -12,6 +12,7 @@ import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.repository.Repository;
+import io.schemafence.repository.backup.BackupResolver;
 import io.schemafence.repository.backup.BackupView;
 import io.schemafence.repository.backup.BackupViews;
 import io.schemafence.repository.backup.RootManifests;
@@ -46,7 +47,8 @@ public final class SchemaHistory {
     public record SchemaComparison(BackupId from, BackupId to, List<SchemaDifference> differences) {}
 
     public SchemaView showSchema(String backupName) {
-        BackupEntry backup = BackupViews.resolveBackup(repository.getCatalog().read(), backupName);
+        BackupEntry backup =
+                BackupResolver.resolveNewest(repository.getCatalog().read(), backupName);
         ClusterSchema schema = readSchema(backup);
         return new SchemaView(
                 backup.id(),
@@ -57,8 +59,8 @@ public final class SchemaHistory {
 
     public SchemaComparison compareSchemas(String fromName, String toName) {
         CatalogState state = repository.getCatalog().read();
-        BackupEntry from = BackupViews.resolveBackup(state, fromName);
-        BackupEntry to = BackupViews.resolveBackup(state, toName);
+        BackupEntry from = BackupResolver.resolveNewest(state, fromName);
+        BackupEntry to = BackupResolver.resolveNewest(state, toName);
         return new SchemaComparison(from.id(), to.id(), SchemaDiff.compare(readSchema(from), readSchema(to)));
     }
 

@@ -11,8 +11,9 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.schemafence.manager.status.SystemStatus;
-import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.protocol.id.BackupId;
 import io.schemafence.repository.catalog.BackupEntry;
+import io.schemafence.repository.catalog.BackupHistory;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.RestoreEntry;
@@ -23,6 +24,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
@@ -47,6 +49,20 @@ public final class ManagerMetrics {
     public synchronized String scrapeMetrics(SystemStatus status, CatalogState state, Instant certificateExpiry) {
         updateBackupGauges(state);
         updateLastBackupGauges(state);
+        setGauges(
+                "table_backup_age_seconds",
+                "Age of the newest restorable backup of a table that its newest backup cannot restore",
+                status.repository().outdatedTables(),
+                table -> Tags.of(
+                        "table",
+                        table.table(),
+                        "reason_code",
+                        table.reasonCode().toString()),
+                table -> computeAge(Optional.ofNullable(table.newestRestorableId())
+                        .map(BackupId::parse)
+                        .flatMap(state::findBackup)
+                        .map(backup -> backup.start().time())
+                        .orElse(null)));
         updateNodeGauges(status.nodes());
         setGauges(
                 "task_consecutive_failures",
@@ -83,8 +99,9 @@ public final class ManagerMetrics {
     private void updateBackupGauges(CatalogState state) {
         setGauge(
                 "restorable_backup_age_seconds",
-                "Age of the snapshots of the newest restorable backup of the whole cluster",
-                computeAge(state.findNewestRestorable(TableSelection.ALL)
+                "Age of the snapshots of the newest backup of the cluster, for tables without table_backup_age_seconds",
+                computeAge(new BackupHistory(state)
+                        .findNewestOfCluster(BackupEntry::hasRestorableTables)
                         .map(backup -> backup.start().time())
                         .orElse(null)));
         List<BackupStatus> statuses =

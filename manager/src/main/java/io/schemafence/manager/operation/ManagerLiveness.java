@@ -78,11 +78,11 @@ public final class ManagerLiveness {
 
     /** Returns this manager and the others, by name. */
     public List<ManagerStatus> listManagers() {
-        Map<String, Boolean> aliveByName = new TreeMap<>(Map.of(getName(managerId), true));
+        Map<String, Boolean> aliveByName = new TreeMap<>(Map.of(Heartbeats.getManagerName(managerId), true));
         heartbeats
                 .readVersions()
                 .forEach((sender, version) -> aliveByName.merge(
-                        getName(sender),
+                        Heartbeats.getManagerName(sender),
                         countSilentPolls(sender, version, 0) < UNRESPONSIVE_POLL_COUNT,
                         Boolean::logicalOr));
         return aliveByName.entrySet().stream()
@@ -121,7 +121,8 @@ public final class ManagerLiveness {
     /** Removes the heartbeats of earlier processes with this manager's name, whose leases need no timeout. */
     private void removePredecessors() {
         for (String sender : heartbeats.readVersions().keySet()) {
-            if (!sender.equals(managerId) && getName(sender).equals(getName(managerId))) {
+            if (!sender.equals(managerId)
+                    && Heartbeats.getManagerName(sender).equals(Heartbeats.getManagerName(managerId))) {
                 predecessors.add(sender);
                 heartbeats.removeSender(sender);
             }
@@ -133,9 +134,5 @@ public final class ManagerLiveness {
         return previous != null && previous.version().equals(version)
                 ? previous.silentPollCount() + elapsedPollCount
                 : 0;
-    }
-
-    private static String getName(String managerId) {
-        return managerId.substring(0, Math.max(0, managerId.lastIndexOf(INSTANCE_SEPARATOR)));
     }
 }

@@ -12,6 +12,8 @@ import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.catalog.BackupEntry;
+import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.repository.manifest.NodeManifestReader;
 import io.schemafence.repository.manifest.NodeManifests;
@@ -19,6 +21,8 @@ import io.schemafence.repository.pack.PackReader;
 import io.schemafence.repository.schema.HeaderCheck;
 import io.schemafence.repository.schema.SchemaStore;
 import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.verify.BackupDamage;
+import io.schemafence.repository.verify.DamageScanner;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -55,6 +59,11 @@ public final class BackupReader {
         Map<String, Boolean> matchesByKeyspace = new HashMap<>(Map.of(SystemKeyspaces.AUTH, true));
         return schemas.readKeyspaces(
                 root.getSchema(), keyspace -> matchesByKeyspace.computeIfAbsent(keyspace, selection::mayMatchKeyspace));
+    }
+
+    /** Returns which tables the recorded damage affects now, on which nodes. */
+    public BackupDamage readDamage(CatalogState state, BackupEntry backup) {
+        return DamageScanner.readDamage(store, state, backup);
     }
 
     ClusterSchema readSchemaOfNode(RootManifest root, HostId hostId) {

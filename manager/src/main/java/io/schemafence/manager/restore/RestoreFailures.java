@@ -1,6 +1,7 @@
 package io.schemafence.manager.restore;
 
 import io.schemafence.repository.catalog.Reason;
+import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.catalog.RestoreEntry;
 import io.schemafence.repository.catalog.RestorePhase;
 import java.util.Optional;
@@ -10,10 +11,10 @@ final class RestoreFailures {
     private RestoreFailures() {}
 
     static Reason describeCancellation(RestoreEntry restore, String actor) {
-        return describeFailure(restore, "cancelled", "Cancelled by " + actor);
+        return describeFailure(restore, ReasonCode.CANCELLED, "Cancelled by " + actor);
     }
 
-    static Reason describeFailure(RestoreEntry restore, String code, String cause) {
+    static Reason describeFailure(RestoreEntry restore, ReasonCode code, String cause) {
         if (restore.progress().phase() == RestorePhase.PREPARING) {
             return new Reason(code, cause + ". Nothing was changed.");
         }

@@ -14,6 +14,7 @@ import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.catalog.RecordHeader;
 import io.schemafence.repository.catalog.Refusal;
 import io.schemafence.repository.catalog.RestoreEntry;
@@ -199,12 +200,12 @@ public final class RestoreLifecycle implements PendingNodeFiller.Restores {
                 log.isReadOnly() && isBackupExpired(restore.backupId())
                         ? RestoreFailures.describeFailure(
                                 restore,
-                                "backup_expired",
+                                ReasonCode.BACKUP_EXPIRED,
                                 "Backup " + restore.backupId()
                                         + " expired during the read-only restore, which does not pin it: "
                                         + failure.getMessage())
                         : RestoreFailures.describeFailure(
-                                restore, "restore_failed", String.valueOf(failure.getMessage())));
+                                restore, ReasonCode.RESTORE_FAILED, String.valueOf(failure.getMessage())));
     }
 
     private void recordDamage(RestoreLog log, List<String> objectKeys) {

@@ -35,13 +35,16 @@ import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.schema.Grants;
 import io.schemafence.protocol.schema.SchemaDescription;
-import io.schemafence.repository.backup.BackupViews;
+import io.schemafence.repository.backup.BackupResolver;
+import io.schemafence.repository.backup.ResolvedBackup;
 import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ClusterIdentity;
+import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.catalog.RestoreEntry;
+import io.schemafence.repository.verify.BackupDamage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -147,14 +150,18 @@ final class RestorePreparation {
         }
     }
 
-    private static BackupEntry findBackup(CatalogState catalog, RestoreRequest request) {
-        BackupEntry backup = BackupViews.resolveBackup(catalog, request.backup());
+    private BackupEntry findBackup(CatalogState catalog, RestoreRequest request) {
+        ResolvedBackup resolved = BackupResolver.resolveBackup(catalog, request.backup(), request.toSelection());
+        resolved.warnings().forEach(findings::addWarning);
+        BackupEntry backup = resolved.backup();
         boolean isDataOnly = backup.requireResult().status() == BackupStatus.DATA_ONLY;
         if (isDataOnly && request.schemaFrom() == null) {
             throw new RestoreRefusedException("Backup " + backup.id() + " is data_only, so it has no proven schema;"
                     + " choose one with --schema-from newest, --schema-from HOST_ID or --schema-from target");
         }
-        if (!isDataOnly && request.schemaFrom() != null) {
+        boolean hasMismatch =
+                backup.requireResult().unrestorableTables().reasonsByGlob().containsValue(ReasonCode.HEADER_MISMATCH);
+        if (!isDataOnly && !hasMismatch && request.schemaFrom() != null) {
             throw new RestoreRefusedException(
                     "Backup " + backup.id() + " has a proven schema; --schema-from is only for data_only backups");
         }
@@ -162,13 +169,14 @@ final class RestorePreparation {
     }
 
     private RestoreSource readSource() throws InterruptedException {
+        BackupDamage damage = reader.readDamage(catalog, backup);
         String choice = request.schemaFrom();
         if (choice == null) {
-            return new RestoreSource(backup, root, reader.readProvenSchema(root, request.toSelection()));
+            return new RestoreSource(backup, root, reader.readProvenSchema(root, request.toSelection()), damage);
         }
         ClusterSchema newest = reader.readNewestSchema(root);
         if (choice.equals(RestoreRequest.NEWEST_SCHEMA)) {
-            return new RestoreSource(backup, root, newest);
+            return new RestoreSource(backup, root, newest, damage);
         }
         List<String> keyspaces = newest.getKeyspacesList().stream()
                 .map(KeyspaceDefinition::getName)
@@ -179,7 +187,8 @@ final class RestorePreparation {
                 choice.equals(RestoreRequest.TARGET_SCHEMA)
                         ? SchemaChoice.adoptTargetSchema(
                                 schema.describeSchema(keyspaces).getSchema(), newest)
-                        : reader.readSchemaOfNode(root, HostId.parse(choice)));
+                        : reader.readSchemaOfNode(root, HostId.parse(choice)),
+                damage);
         SchemaChoice.checkNoTableIsOmitted(source, newest, request, findings);
         return source;
     }

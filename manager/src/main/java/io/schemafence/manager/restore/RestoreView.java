@@ -5,6 +5,7 @@ import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.repository.catalog.Reason;
+import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.catalog.RecordHeader;
 import io.schemafence.repository.catalog.RestoreEntry;
 import io.schemafence.repository.catalog.RestoreNode;
@@ -90,7 +91,7 @@ public record RestoreView(
                         .orElse(null),
                 progress.stallReason(),
                 failure.map(Reason::message).orElse(null),
-                failure.map(Reason::code).orElse(null),
+                failure.map(Reason::code).map(ReasonCode::toString).orElse(null),
                 progress.warnings());
     }
 

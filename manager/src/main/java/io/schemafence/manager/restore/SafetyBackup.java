@@ -43,7 +43,7 @@ final class SafetyBackup {
                 .toList();
         for (int attempt = 1; ; attempt++) {
             BackupEntry backup = runBackup(deriveId(attempt), new TableSelection(globs, List.of()));
-            if (backup.isRestorable()) {
+            if (backup.holdsAllRows()) {
                 return backup.id();
             }
             if (attempt == MAX_ATTEMPT_COUNT) {

@@ -8,12 +8,9 @@ import io.schemafence.repository.catalog.RecordHeader;
 import io.schemafence.repository.cleanup.Cleanup;
 import io.schemafence.repository.cleanup.CleanupOptions;
 import io.schemafence.repository.cleanup.CleanupReport;
-import io.schemafence.repository.retention.Expiry;
-import io.schemafence.repository.retention.RetentionPolicy;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,12 +27,14 @@ public final class RepositoryMaintenance {
     private final Catalog catalog;
     private final Cleanup cleanup;
     private final Cluster cluster;
-    private final Optional<RetentionPolicy> retention;
+    private final RetentionService retention;
     private final String managerId;
     private int duePollCount;
+    private long examinedPosition = -1;
+    private boolean due;
 
     public RepositoryMaintenance(
-            Catalog catalog, Cleanup cleanup, Cluster cluster, Optional<RetentionPolicy> retention, String managerId) {
+            Catalog catalog, Cleanup cleanup, Cluster cluster, RetentionService retention, String managerId) {
         this.catalog = catalog;
         this.cleanup = cleanup;
         this.cluster = cluster;
@@ -46,28 +45,27 @@ public final class RepositoryMaintenance {
     /** Does the work that is due, and returns the delay after which to call this again. */
     public Duration runDueMaintenance() throws InterruptedException {
         CatalogState state = catalog.getCachedState();
-        duePollCount = isDue(state) ? duePollCount + 1 : 0;
+        if (state.position() != examinedPosition) {
+            due = isDue(state);
+            examinedPosition = state.position();
+        }
+        duePollCount = due ? duePollCount + 1 : 0;
         if (duePollCount > (hasEndedNewestBackup(state) ? 0 : STANDBY_POLL_COUNT)) {
             // A cluster that only restores from the repository must not apply its own policy to it.
             if (state.acceptsCluster(cluster.identifyCluster(cluster.readMembers(), state.owner()))) {
-                List<BackupId> expired = retention
-                        .map(policy -> new Expiry(catalog).applyPolicy(managerId, policy, false))
-                        .orElse(List.of());
+                List<BackupId> expired = retention.applyPolicies(managerId, false);
                 CleanupReport report = cleanup.run(managerId, CleanupOptions.DEFAULT);
                 LOGGER.info("Expired backups {}; {}", expired, report);
             }
-            // A failure skips this, so that the next call repeats the work and the failures are consecutive.
-            duePollCount = 0;
+            // A failure skips this, so that the next call repeats the work and the failures are consecutive. Work that
+            // changed nothing, as while a manager has not published its policy, is repeated only after a delay.
+            duePollCount = catalog.getCachedState().position() == state.position() ? -STANDBY_POLL_COUNT : 0;
         }
         return POLL_INTERVAL;
     }
 
     private boolean isDue(CatalogState state) {
-        return !state.schedulePaused()
-                && (!state.cleanup().pendingBackups().isEmpty()
-                        || retention
-                                .filter(policy -> !policy.selectExpired(state).isEmpty())
-                                .isPresent());
+        return !state.schedulePaused() && (!state.cleanup().pendingBackups().isEmpty() || retention.isExpiryDue(state));
     }
 
     private boolean hasEndedNewestBackup(CatalogState state) {

@@ -1,6 +1,5 @@
 package io.schemafence.manager.schedule;
 
-import io.schemafence.manager.backup.BackupLifecycle;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.RecordHeader;
@@ -55,11 +54,12 @@ final class SlotSelection {
                 : futureTime;
     }
 
-    /** An operator who cancels a backup does not expect it to start again before the next slot. */
+    /** A backup that failed for a permanent reason, such as a cancellation, is not started again before the next slot. */
     private static boolean isRetryDue(SlotState last, CatalogState state, Instant now) {
         Optional<BackupEntry> attempt = state.findBackup(last.backupId());
-        if (attempt.flatMap(BackupEntry::findReason)
-                .filter(reason -> reason.code().equals(BackupLifecycle.CANCELLED))
+        if (attempt.filter(backup -> !backup.isCommitted())
+                .flatMap(BackupEntry::findReason)
+                .filter(reason -> !reason.code().isTransient())
                 .isPresent()) {
             return false;
         }

@@ -10,6 +10,7 @@ import io.schemafence.manager.status.SystemStatus.NodeStatus;
 import io.schemafence.manager.status.SystemStatus.Problem;
 import io.schemafence.protocol.id.OperationId;
 import io.schemafence.protocol.plugin.NodeState;
+import io.schemafence.repository.catalog.BackupHistory;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ClusterIdentity;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /** Decides which facts need an operator's attention, and names the remedy for each. */
@@ -114,6 +116,22 @@ final class StatusProblems {
                         "Start it; a manager that was removed is forgotten after an hour"));
     }
 
+    void addRetentionMismatch(String description) {
+        addProblem(
+                "retention_mismatch",
+                description,
+                "Give all managers the same retention settings and restart them; for one that was removed, run `schemafence retention forget MANAGER`");
+    }
+
+    void checkTables(List<SystemStatus.OutdatedTable> tables) {
+        tables.forEach(table -> addProblem(
+                "table_not_restorable",
+                "The newest backup cannot restore " + table.table() + " (" + table.reasonCode()
+                        + "). The newest without that problem: "
+                        + Objects.requireNonNullElse(table.newestRestorableId(), "none"),
+                "Run `schemafence list`, then `schemafence show` for the newest backup's reason"));
+    }
+
     void checkTasks(List<SystemStatus.TaskStatus> tasks) {
         tasks.stream()
                 .filter(task -> task.consecutiveFailureCount() >= REPORTED_FAILURE_COUNT)
@@ -199,7 +217,8 @@ final class StatusProblems {
 
     /** The newest slot that began at least {@code deadline} ago must have a restorable backup by now. */
     private void checkSchedule(BackupSchedule schedule, CatalogState state, Duration deadline) {
-        Optional<Instant> newestStart = state.findNewestRestorable(schedule.selection())
+        Optional<Instant> newestStart = new BackupHistory(state)
+                .findNewestOfSelection(schedule.selection())
                 .map(backup -> backup.start().time());
         schedule.findSlotStart(now.minus(deadline))
                 .filter(slotStart -> newestStart.orElse(Instant.MIN).isBefore(slotStart))

@@ -10,20 +10,18 @@ import io.schemafence.manager.cluster.ClusterView;
 import io.schemafence.manager.cluster.GrpcAgentClient;
 import io.schemafence.manager.operation.ManagerLiveness;
 import io.schemafence.manager.restore.RestoreHealth;
+import io.schemafence.manager.schedule.RetentionService;
 import io.schemafence.manager.status.SystemStatus.CmsStatus;
 import io.schemafence.manager.status.SystemStatus.NodeStatus;
 import io.schemafence.manager.status.SystemStatus.Problem;
 import io.schemafence.manager.status.SystemStatus.RepositoryStatus;
 import io.schemafence.manager.status.SystemStatus.ScheduleStatus;
 import io.schemafence.protocol.id.HostId;
-import io.schemafence.protocol.id.OperationId;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.TaskState;
-import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.protocol.task.BackgroundTasks;
 import io.schemafence.repository.Repository;
-import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.store.StoreException;
 import java.io.IOException;
@@ -54,6 +52,7 @@ public final class StatusService {
     private final ManagerLiveness liveness;
     private final RestoreCheck restoreCheck;
     private final BackgroundTasks backgroundTasks;
+    private final RetentionService retention;
     private final Clock clock;
 
     public StatusService(
@@ -64,6 +63,7 @@ public final class StatusService {
             ManagerLiveness liveness,
             RestoreCheck restoreCheck,
             BackgroundTasks backgroundTasks,
+            RetentionService retention,
             Clock clock) {
         this.settings = settings;
         this.repository = repository;
@@ -72,6 +72,7 @@ public final class StatusService {
         this.liveness = liveness;
         this.restoreCheck = restoreCheck;
         this.backgroundTasks = backgroundTasks;
+        this.retention = retention;
         this.clock = clock;
     }
 
@@ -83,6 +84,7 @@ public final class StatusService {
         try {
             state = Optional.of(repository.getCatalog().read());
             managers = liveness.listManagers();
+            retention.findMismatch(state.get()).ifPresent(problems::addRetentionMismatch);
 
         } catch (StoreException e) {
             problems.addRepositoryFailure(e);
@@ -105,6 +107,8 @@ public final class StatusService {
                 "this manager", readCertificateExpiry(settings.agents().tls().certificate()));
         state.ifPresent(current -> problems.checkBackups(
                 current, settings.schedules(), settings.backup().deadline()));
+        RepositoryStatus repositoryStatus = BackupAges.describeRepository(state.isPresent(), knownState, now);
+        problems.checkTables(repositoryStatus.outdatedTables());
         List<Problem> found = problems.getProblems();
         return new SystemStatus(
                 found.isEmpty(),
@@ -113,7 +117,7 @@ public final class StatusService {
                 nodes,
                 cms,
                 managers,
-                describeRepository(state.isPresent(), knownState, now),
+                repositoryStatus,
                 describeSchedules(knownState, now),
                 tasks);
     }
@@ -196,19 +200,6 @@ public final class StatusService {
         List<NodeStatus> members = nodes.stream().filter(NodeStatus::cmsMember).toList();
         int aliveCount = (int) members.stream().filter(NodeStatus::alive).count();
         return new CmsStatus(members.size(), aliveCount, aliveCount > members.size() / 2);
-    }
-
-    private static RepositoryStatus describeRepository(boolean reachable, CatalogState state, Instant now) {
-        Optional<BackupEntry> newest = state.findNewestRestorable(TableSelection.ALL);
-        return new RepositoryStatus(
-                reachable,
-                state.backups().size(),
-                state.leases().keySet().stream().map(OperationId::value).toList(),
-                newest.map(backup -> backup.id().value()).orElse(null),
-                newest.map(backup ->
-                                Duration.between(backup.start().time(), now).toSeconds())
-                        .orElse(null),
-                state.rateLimitBytesPerSecond());
     }
 
     private List<ScheduleStatus> describeSchedules(CatalogState state, Instant now) {

@@ -1,6 +1,7 @@
 package io.schemafence.manager.status;
 
 import io.schemafence.manager.operation.ManagerLiveness;
+import io.schemafence.repository.catalog.ReasonCode;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -50,14 +51,26 @@ public record SystemStatus(
     /** The Cluster Metadata Service. {@code quorum} is whether a majority of its members is up. */
     public record CmsStatus(int memberCount, int aliveCount, boolean quorum) {}
 
-    /** The age of the newest restorable backup is measured from its start, which precedes all of its snapshots. */
+    /**
+     * Ages are measured from a backup's start, which precedes all of its snapshots.
+     *
+     * @param newestRestorableId the newest backup of the cluster that is restorable except for {@code outdatedTables}
+     */
     public record RepositoryStatus(
             boolean reachable,
             int backupCount,
             List<String> runningOperations,
             @Nullable String newestRestorableId,
             @Nullable Long newestRestorableAgeSeconds,
+            List<OutdatedTable> outdatedTables,
             @Nullable Long rateLimitBytesPerSecond) {}
+
+    /** A table, or a glob of tables, that its newest backup cannot restore, with the newest backup without that problem. */
+    public record OutdatedTable(
+            String table,
+            ReasonCode reasonCode,
+            @Nullable String newestRestorableId,
+            @Nullable Long newestRestorableAgeSeconds) {}
 
     /** One configured schedule. */
     public record ScheduleStatus(

@@ -182,7 +182,17 @@ paths:
           description: The expired backups
           content:
             application/json:
-              schema: {type: object, properties: {expired: {$ref: "#/components/schemas/Strings"}, dry_run: {type: boolean}}}
+              schema: {type: object, properties: {expired: {$ref: "#/components/schemas/Strings"}, dry_run: {type: boolean}, warnings: {$ref: "#/components/schemas/Strings"}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /api/v1/retention/managers/{id}:
+    parameters: [{$ref: "#/components/parameters/Id"}]
+    delete:
+      operationId: forgetManager
+      summary: Stop applying the retention policy of the removed manager with this name
+      responses:
+        "200":
+          description: The manager's name
+          content: {application/json: {schema: {type: object, properties: {forgotten: {type: string}}}}}
         default: {$ref: "#/components/responses/Failure"}
   /api/v1/cleanups/{id}:
     parameters: [{$ref: "#/components/parameters/Id"}]
@@ -315,7 +325,7 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/Restore"}}}
     Hold:
       description: The backup's new state
-      content: {application/json: {schema: {type: object, properties: {id: {type: string}, held: {type: boolean}}}}}
+      content: {application/json: {schema: {type: object, properties: {id: {type: string}, held: {type: boolean}, warnings: {$ref: "#/components/schemas/Strings"}}}}}
     Failure:
       description: >-
         400 invalid request, 401 no valid token, 403 read-only token, 404 not found, 409 refused in the current state,
@@ -358,6 +368,7 @@ components:
         nodes: {type: array, items: {$ref: "#/components/schemas/BackupNode"}}
         keyspace_coverage: {type: array, items: {$ref: "#/components/schemas/KeyspaceCoverage"}}
         table_problems: {type: array, items: {$ref: "#/components/schemas/TableProblem"}}
+        warnings: {$ref: "#/components/schemas/Strings"}
         dropped_tables: {$ref: "#/components/schemas/Strings"}
         table_id: {type: string}
         definition_hash: {type: string}
@@ -539,7 +550,15 @@ components:
         running_operations: {$ref: "#/components/schemas/Strings"}
         newest_restorable_id: {type: [string, "null"]}
         newest_restorable_age_seconds: {type: [integer, "null"], format: int64}
+        outdated_tables: {type: array, items: {$ref: "#/components/schemas/OutdatedTable"}}
         rate_limit_bytes_per_second: {type: [integer, "null"], format: int64}
+    OutdatedTable:
+      type: object
+      properties:
+        table: {type: string, description: A table or a glob that its newest backup cannot restore}
+        reason_code: {type: string}
+        newest_restorable_id: {type: [string, "null"]}
+        newest_restorable_age_seconds: {type: [integer, "null"], format: int64}
     ScheduleStatus:
       type: object
       properties:

@@ -9,10 +9,13 @@ function renderAnswer(repository, backups) {
   if (!newest) {
     return [createHtml('h2', { class: 'status failed' }, 'No restorable backup of the whole cluster')];
   }
+  const outdatedTables = newest.status === 'restorable' ? [] : repository.outdated_tables.map(entry => entry.table);
+  const omittedTables = [...outdatedTables, ...newest.excludes];
+  const exceptions = omittedTables.length > 0 ? `, except ${omittedTables.join(', ')}` : '';
   return [
-    createHtml('h2', { class: 'status restorable' }, `Restorable to ${formatTime(newest.started_at)}`),
+    createHtml('h2', { class: 'status restorable' }, `Restorable to ${formatTime(newest.started_at)}${exceptions}`),
     createHtml('p', {}, `The snapshots are ${formatSeconds(repository.newest_restorable_age_seconds)} old.`),
-    createHtml('code', {}, `schemafence restore ${newest.id}`),
+    createHtml('code', {}, `schemafence restore ${newest.id}${outdatedTables.map(table => ` --exclude '${table}'`).join('')}`),
   ];
 }
 

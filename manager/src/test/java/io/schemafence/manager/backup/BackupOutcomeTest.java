@@ -26,6 +26,8 @@ import io.schemafence.protocol.plugin.PlacementHistory;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.Reason;
+import io.schemafence.repository.catalog.ReasonCode;
+import io.schemafence.repository.catalog.UnrestorableTables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -76,19 +78,26 @@ class BackupOutcomeTest {
     }
 
     @Test
-    void headerMismatchGivesDataOnlyAndClaimsNoSchemaEpoch() {
+    void headerMismatchMakesOnlyItsTableUnrestorable() {
         manifests.forEach(manifest -> manifest.addHeaderMismatches(createFinding(ORDERS)));
+
         BackupOutcome outcome = decideOutcome(false);
-        assertThat(outcome.status()).isEqualTo(BackupStatus.DATA_ONLY);
-        assertThat(outcome.reason()).isEqualTo(new Reason("header_mismatch", "Table shop.orders: detail"));
-        assertThat(outcome.createCommit("manager", BlobReference.getDefaultInstance())
-                        .result()
-                        .schemaEpoch())
-                .isNull();
+
+        assertThat(outcome.status()).isEqualTo(BackupStatus.INCOMPLETE);
+        assertThat(outcome.reason()).isEqualTo(new Reason(ReasonCode.HEADER_MISMATCH, "Table shop.orders: detail"));
+        assertThat(outcome.unrestorableTables().reasonsByGlob())
+                .isEqualTo(Map.of("shop.orders", ReasonCode.HEADER_MISMATCH));
     }
 
     @Test
-    void droppedAndFillingTablesAreMarkedWithoutDecidingTheStatus() {
+    void insufficientCoverageOfEveryKeyspaceLeavesNoTableRestorable() {
+        manifests.subList(1, 3).clear();
+        assertThat(decideOutcome(false).unrestorableTables())
+                .isEqualTo(UnrestorableTables.ofAllTables(ReasonCode.INSUFFICIENT_COVERAGE));
+    }
+
+    @Test
+    void unfinishedTableDecidesTheStatusAndDroppedTableDoesNot() {
         TableDefinition dropped = createTable(2, "dropped");
         manifests
                 .get(0)
@@ -96,7 +105,9 @@ class BackupOutcomeTest {
                 .addHeaderMismatches(createFinding(dropped))
                 .addFillingTables(createFinding(ORDERS));
         BackupOutcome outcome = decideOutcome(false);
-        assertThat(outcome.status()).isEqualTo(BackupStatus.RESTORABLE);
+        assertThat(outcome.status()).isEqualTo(BackupStatus.INCOMPLETE);
+        assertThat(outcome.unrestorableTables().reasonsByGlob())
+                .isEqualTo(Map.of("shop.orders", ReasonCode.RESTORE_UNFINISHED));
         assertThat(outcome.manifest().getTableProblemsList())
                 .allMatch(TableProblem::getPreventsRestore)
                 .map(TableProblem::getTable)
@@ -109,7 +120,7 @@ class BackupOutcomeTest {
         assertThat(decideOutcome(false).status()).isEqualTo(BackupStatus.RESTORABLE);
         assertThat(decideOutcome(true).status()).isEqualTo(BackupStatus.INCOMPLETE);
         manifests.get(1).setNodeReady(false);
-        assertThat(decideOutcome(false).reason().code()).isEqualTo("corrupt_source_file");
+        assertThat(decideOutcome(false).reason().code()).isEqualTo(ReasonCode.CORRUPT_SOURCE_FILE);
     }
 
     @Test
@@ -131,7 +142,11 @@ class BackupOutcomeTest {
         FencedSnapshots fenced = new FencedSnapshots(
                 snapshots,
                 new CapturedMetadata(
-                        ClusterSchema.newBuilder().addTables(ORDERS).build(), capture.build()),
+                        ClusterSchema.newBuilder()
+                                .addTables(ORDERS)
+                                .addTables(createTable(3, "items"))
+                                .build(),
+                        capture.build()),
                 Optional.of(new FencedSnapshots.Proof(
                         BarrierProof.newBuilder().setEpoch(10).build(), SCHEMA)),
                 "",
@@ -142,7 +157,7 @@ class BackupOutcomeTest {
         return BackupOutcome.decideOutcome(
                 new RootManifestAssembler(ID, TableSelection.ALL, fenced).assembleManifest(nodes, Map.of(), List.of()),
                 requireAllReplicas,
-                "");
+                fenced);
     }
 
     private static TableFinding createFinding(TableDefinition table) {

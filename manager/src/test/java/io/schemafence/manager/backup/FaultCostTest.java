@@ -17,6 +17,7 @@ import io.schemafence.repository.catalog.BackupResult;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.Coverage;
+import io.schemafence.repository.catalog.ReasonCode;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
@@ -177,11 +178,13 @@ class FaultCostTest {
     }
 
     @Test
-    void truncationsThatNeverReachOneNodeGiveADataOnlyBackup() throws InterruptedException {
+    void truncationsThatNeverReachOneNodeMakeTheTableUnrestorable() throws InterruptedException {
         nodes.forEach(node -> node.snapshotMillis = 2_000);
         truncateRepeatedly(nodes.subList(1, nodes.size()));
         BackupEntry backup = runBackup();
-        assertThat(backup.getStatus()).isEqualTo(BackupStatus.DATA_ONLY);
+        assertThat(backup.getStatus()).isEqualTo(BackupStatus.INCOMPLETE);
+        assertThat(backup.getUnrestorableTables().findReason("shop.table_0"))
+                .contains(ReasonCode.TRUNCATED_DURING_SNAPSHOT);
         assertThat(backup.findReason().orElseThrow().message()).contains("shop.table_0", "truncated");
     }
 

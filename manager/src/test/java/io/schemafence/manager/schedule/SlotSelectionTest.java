@@ -3,7 +3,6 @@ package io.schemafence.manager.schedule;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.schemafence.manager.backup.BackupLifecycle;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.selection.TableSelection;
@@ -13,6 +12,7 @@ import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.Pins;
 import io.schemafence.repository.catalog.Reason;
+import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.catalog.ScheduleSlot;
 import io.schemafence.repository.store.MemoryObjectStore;
 import java.time.Clock;
@@ -43,23 +43,23 @@ class SlotSelectionTest {
     void backupThatOutlastsSlotsIsFollowedByOneBackup() {
         BackupId id = startBackup();
         assertThat(findDueTime(Duration.ofMinutes(190))).isEmpty();
-        abortBackup(id, "no_node_saved");
+        abortBackup(id, ReasonCode.NO_NODE_SAVED);
         assertThat(findDueTime(Duration.ofMinutes(190))).contains(SLOT_START.plus(Duration.ofHours(3)));
     }
 
     @Test
     void failedBackupIsRetriedAfterAGrowingDelay() {
-        abortBackup(startBackup(), "no_node_saved");
+        abortBackup(startBackup(), ReasonCode.NO_NODE_SAVED);
         assertThat(findDueTime(Duration.ofSeconds(4))).isEmpty();
         assertThat(findDueTime(Duration.ofSeconds(5))).contains(SLOT_START);
-        abortBackup(startBackup(), "no_node_saved");
+        abortBackup(startBackup(), ReasonCode.NO_NODE_SAVED);
         assertThat(findDueTime(Duration.ofSeconds(9))).isEmpty();
         assertThat(findDueTime(Duration.ofSeconds(10))).contains(SLOT_START);
     }
 
     @Test
     void cancelledBackupIsNotRetried() {
-        abortBackup(startBackup(), BackupLifecycle.CANCELLED);
+        abortBackup(startBackup(), ReasonCode.CANCELLED);
         assertThat(findDueTime(Duration.ofMinutes(59))).isEmpty();
         assertThat(findDueTime(Duration.ofHours(1))).isPresent();
     }
@@ -80,7 +80,7 @@ class SlotSelectionTest {
 
     @Test
     void slotFromAClockThatWasAheadDoesNotSuspendTheSchedule() {
-        abortBackup(startBackup(), BackupLifecycle.CANCELLED);
+        abortBackup(startBackup(), ReasonCode.CANCELLED);
         Duration skew = Duration.ofDays(-30);
         assertThat(findDueTime(skew)).isEmpty();
         assertThat(findDueTime(skew.plusMinutes(60))).isEmpty();
@@ -110,7 +110,7 @@ class SlotSelectionTest {
         return id;
     }
 
-    private void abortBackup(BackupId id, String reasonCode) {
-        catalog.append("test", new BackupEvents.BackupAborted(id, null, new Reason(reasonCode, reasonCode), List.of()));
+    private void abortBackup(BackupId id, ReasonCode reasonCode) {
+        catalog.append("test", new BackupEvents.BackupAborted(id, null, new Reason(reasonCode, "injected"), List.of()));
     }
 }

@@ -11,6 +11,7 @@ import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.CatalogRecord;
+import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.catalog.RestoreEvents;
 import io.schemafence.repository.catalog.RetentionEvents;
 import io.schemafence.repository.catalog.ScheduleSlot;
@@ -122,7 +123,7 @@ public final class PromiseChecker extends ForwardingObjectStore {
             checkCommit(commit);
         } else if (event instanceof BackupEvents.BackupAborted abort) {
             verify(runningBackups.remove(abort.id()), "invalid record: %s ended twice", abort.id());
-            verify(!abort.reason().code().equals("internal_error"), "%s failed with %s", abort.id(), abort.reason());
+            verify(abort.reason().code() != ReasonCode.INTERNAL_ERROR, "%s failed with %s", abort.id(), abort.reason());
         } else if (event instanceof RetentionEvents.BackupsExpired expiry) {
             checkExpiry(expiry, record.header().actor());
         } else if (event instanceof RetentionEvents.HoldChanged hold) {

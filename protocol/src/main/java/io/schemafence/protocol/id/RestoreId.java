@@ -17,6 +17,10 @@ public record RestoreId(String value) implements OperationId, Comparable<Restore
         return new RestoreId(text);
     }
 
+    public static boolean isValid(String text) {
+        return PATTERN.matcher(text).matches();
+    }
+
     public static RestoreId generate() {
         return generate(Instant.now(), IdText.RANDOM);
     }

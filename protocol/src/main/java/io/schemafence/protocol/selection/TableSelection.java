@@ -48,7 +48,7 @@ public record TableSelection(List<String> includes, List<String> excludes) {
     /** Returns the include globs that match none of {@code qualifiedNames}, each a {@code keyspace.table}. */
     public List<String> findUnmatchedIncludes(Collection<String> qualifiedNames) {
         return includes.stream()
-                .filter(glob -> qualifiedNames.stream().noneMatch(name -> matchesGlob(glob, name)))
+                .filter(glob -> qualifiedNames.stream().noneMatch(name -> Globs.matchesGlob(glob, name)))
                 .toList();
     }
 
@@ -70,30 +70,6 @@ public record TableSelection(List<String> includes, List<String> excludes) {
     }
 
     private static boolean matchesAnyGlob(List<String> globs, String name) {
-        return globs.stream().anyMatch(glob -> matchesGlob(glob, name));
-    }
-
-    /** Backtracks only to the last star, so no glob takes exponential time as it can in a regular expression. */
-    private static boolean matchesGlob(String glob, String name) {
-        int globIndex = 0;
-        int nameIndex = 0;
-        int starIndex = -1;
-        int starMatchEnd = 0;
-        while (nameIndex < name.length()) {
-            boolean inGlob = globIndex < glob.length();
-            if (inGlob && glob.charAt(globIndex) == '*') {
-                starIndex = globIndex++;
-                starMatchEnd = nameIndex;
-            } else if (inGlob && (glob.charAt(globIndex) == '?' || glob.charAt(globIndex) == name.charAt(nameIndex))) {
-                globIndex++;
-                nameIndex++;
-            } else if (starIndex >= 0) {
-                globIndex = starIndex + 1;
-                nameIndex = ++starMatchEnd;
-            } else {
-                return false;
-            }
-        }
-        return glob.chars().skip(globIndex).allMatch(character -> character == '*');
+        return globs.stream().anyMatch(glob -> Globs.matchesGlob(glob, name));
     }
 }

@@ -24,6 +24,7 @@ import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.Coverage;
 import io.schemafence.repository.catalog.Reason;
+import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.catalog.RecordHeader;
 import io.schemafence.repository.catalog.Refusal;
 import io.schemafence.repository.catalog.ScheduleSlot;
@@ -105,7 +106,7 @@ public final class BackupViews {
                 backup.id().value(),
                 backup.getStatus(),
                 reason.map(Reason::message).orElse(null),
-                reason.map(Reason::code).orElse(null),
+                reason.map(Reason::code).map(ReasonCode::toString).orElse(null),
                 backup.start().time(),
                 Optional.ofNullable(backup.end()).map(RecordHeader::time).orElse(null),
                 result.map(BackupResult::schemaEpoch).map(Epoch::value).orElse(null),

@@ -1,7 +1,12 @@
 package io.schemafence.repository.catalog;
 
 import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.protocol.selection.TableSet;
+import io.schemafence.repository.cql.SystemKeyspaces;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +46,46 @@ public record BackupEntry(
 
     public boolean isRestorable() {
         return getStatus() == BackupStatus.RESTORABLE;
+    }
+
+    /** Returns whether a restore requested this backup of the tables that it replaces. Its actor is the restore's ID. */
+    public boolean isSafetyBackup() {
+        return RestoreId.isValid(start.actor());
+    }
+
+    /** Returns whether the backup holds all that the cluster held, which in an unfinished table is not every row. */
+    public boolean holdsAllRows() {
+        return isCommitted()
+                && damage == null
+                && getUnrestorableTables().reasonsByGlob().values().stream()
+                        .allMatch(reason -> reason == ReasonCode.RESTORE_UNFINISHED);
+    }
+
+    /** Returns the tables that an ended backup did not save whole, or that are damaged. */
+    public UnrestorableTables getUnrestorableTables() {
+        UnrestorableTables tables = result == null ? UnrestorableTables.NONE : result.unrestorableTables();
+        if (endReason != null && tables.isEmpty()) {
+            tables = UnrestorableTables.ofAllTables(endReason.code());
+        }
+        return damage == null ? tables : tables.merge(damage.tables());
+    }
+
+    /** Returns the user tables for which this backup is restorable: it holds the table whole, or none had that name. */
+    public TableSet getRestorableTables() {
+        Set<String> globs = isCommitted() ? getUnrestorableTables().getGlobs() : Set.of(TableSet.ALL_TABLES);
+        return TableSet.of(parameters.selection())
+                .subtractGlobs(globs.stream()
+                        .filter(glob -> !SystemKeyspaces.contains(glob.substring(0, Math.max(0, glob.indexOf('.')))))
+                        .toList());
+    }
+
+    public boolean hasRestorableTables() {
+        return !getRestorableTables().isEmpty();
+    }
+
+    /** Returns whether this backup is known to be restorable for all of {@code tables}. */
+    public boolean restoresTables(TableSet tables) {
+        return tables.isSubsetOf(List.of(getRestorableTables()));
     }
 
     /**

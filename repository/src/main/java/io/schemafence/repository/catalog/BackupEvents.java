@@ -28,6 +28,7 @@ public final class BackupEvents {
      * @param savedNodes the nodes whose manifests the root manifest names
      * @param sessions the upload sessions whose objects it references other than through a pinned backup; each must be
      *     open or pinned
+     * @param damage null unless the backup has reused an object that was found damaged while it ran
      */
     public record BackupCommitted(
             BackupId id,
@@ -35,7 +36,8 @@ public final class BackupEvents {
             BackupResult result,
             @Nullable Reason reason,
             List<HostId> savedNodes,
-            List<SessionId> sessions)
+            List<SessionId> sessions,
+            @Nullable Damage damage)
             implements CatalogEvent {
         public BackupCommitted {
             savedNodes = savedNodes.stream().sorted().toList();
@@ -46,6 +48,21 @@ public final class BackupEvents {
         public BackupCommitted(
                 BackupId id, String managerId, BackupResult result, @Nullable Reason reason, List<HostId> savedNodes) {
             this(id, managerId, result, reason, savedNodes, List.of());
+        }
+
+        /** Creates the commit of an undamaged backup. */
+        public BackupCommitted(
+                BackupId id,
+                String managerId,
+                BackupResult result,
+                @Nullable Reason reason,
+                List<HostId> savedNodes,
+                List<SessionId> sessions) {
+            this(id, managerId, result, reason, savedNodes, sessions, null);
+        }
+
+        public BackupCommitted withDamage(@Nullable Damage newDamage) {
+            return new BackupCommitted(id, managerId, result, reason, savedNodes, sessions, newDamage);
         }
     }
 

@@ -63,7 +63,9 @@ final class BackupFormat {
                     .put("missing_nodes", listOf(MISSING_HOST), result.missingNodes())
                     .put("total_bytes", LONG, result.totalBytes())
                     .put("uploaded_bytes", LONG, result.uploadedBytes())
-                    .put("repacked_bytes", LONG, result.repackedBytes()),
+                    .put("repacked_bytes", LONG, result.repackedBytes())
+                    .put("unrestorable_tables", CommonFormat.UNRESTORABLE_TABLES, result.unrestorableTables())
+                    .put("roles_incomplete", BOOLEAN, result.rolesIncomplete()),
             fields -> new BackupResult(
                     fields.get("root_manifest", BLOB),
                     fields.get("status", STATUS),
@@ -72,7 +74,10 @@ final class BackupFormat {
                     fields.get("missing_nodes", listOf(MISSING_HOST)),
                     fields.get("total_bytes", LONG),
                     fields.get("uploaded_bytes", LONG),
-                    fields.get("repacked_bytes", LONG)));
+                    fields.get("repacked_bytes", LONG),
+                    fields.getOrDefault(
+                            "unrestorable_tables", CommonFormat.UNRESTORABLE_TABLES, UnrestorableTables.NONE),
+                    fields.getOrDefault("roles_incomplete", BOOLEAN, false)));
 
     static final StoredType<BackupEntry> ENTRY = StoredType.ofObject(
             (backup, fields) -> fields.put("id", BACKUP_ID, backup.id())
@@ -129,14 +134,16 @@ final class BackupFormat {
                                     .put("result", RESULT, event.result())
                                     .put("reason", REASON, event.reason())
                                     .put("saved_nodes", listOf(HOST_ID), event.savedNodes())
-                                    .put("sessions", listOf(SESSION_ID), event.sessions()),
+                                    .put("sessions", listOf(SESSION_ID), event.sessions())
+                                    .put("damage", DamageFormat.DAMAGE, event.damage()),
                             fields -> new BackupEvents.BackupCommitted(
                                     fields.get("id", BACKUP_ID),
                                     fields.get("manager_id", TEXT),
                                     fields.get("result", RESULT),
                                     fields.getOrNull("reason", REASON),
                                     fields.get("saved_nodes", listOf(HOST_ID)),
-                                    fields.getOrDefault("sessions", listOf(SESSION_ID), List.of()))),
+                                    fields.getOrDefault("sessions", listOf(SESSION_ID), List.of()),
+                                    fields.getOrNull("damage", DamageFormat.DAMAGE))),
                     BackupRules::validateCommit,
                     BackupRules::applyCommit),
             new EventType<>(

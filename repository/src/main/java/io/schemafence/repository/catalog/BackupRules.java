@@ -66,11 +66,13 @@ final class BackupRules {
         next.graph = next.graph.addBackup(id, next.sessions.extendPins(pins, event.sessions()));
         updateMembers(next, event);
         releasePartialUploads(next, backup, pins, Set.copyOf(result.getMissingHostIds()));
-        if (result.status() == BackupStatus.RESTORABLE) {
+        BackupEntry committed =
+                backup.withEnd(next.header, result, event.reason()).withDamage(event.damage());
+        if (SlotState.isSatisfiedBy(committed, next.before.listBackups())) {
             next.slots.replaceAll((name, slot) ->
                     slot.backupId().equals(id) ? new SlotState(slot.time(), id, slot.attemptCount(), true) : slot);
         }
-        endBackup(next, backup.withEnd(next.header, result, event.reason()), result.getMissingHostIds());
+        endBackup(next, committed, result.getMissingHostIds());
     }
 
     static void validateAbort(CatalogState state, BackupEvents.BackupAborted event) {

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param restores the running restores and the most recent finished ones, in the order of their starts
  * @param leases one for each running operation
  * @param slots by schedule name
+ * @param managerPolicies by manager name
  * @param rateLimitBytesPerSecond 0 or null for no cap
  */
 public record CatalogState(
@@ -43,6 +44,7 @@ public record CatalogState(
         Map<RestoreId, RestoreEntry> restores,
         Map<OperationId, Lease> leases,
         Map<String, SlotState> slots,
+        Map<String, ManagerPolicy> managerPolicies,
         boolean schedulePaused,
         @Nullable Long rateLimitBytesPerSecond,
         ReuseState reuse,
@@ -56,6 +58,7 @@ public record CatalogState(
             Map.of(),
             Map.of(),
             List.of(),
+            Map.of(),
             Map.of(),
             Map.of(),
             Map.of(),
@@ -74,6 +77,7 @@ public record CatalogState(
         restores = copyInOrder(restores);
         leases = copyInOrder(leases);
         slots = copyInOrder(slots);
+        managerPolicies = copyInOrder(managerPolicies);
     }
 
     /**

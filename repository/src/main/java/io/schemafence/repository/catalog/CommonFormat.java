@@ -41,9 +41,14 @@ final class CommonFormat {
             fields -> new RecordHeader(
                     fields.get("position", LONG), fields.get("time", INSTANT), fields.get("actor", TEXT)));
 
+    private static final StoredType<ReasonCode> REASON_CODE = TEXT.convert(ReasonCode::toString, ReasonCode::parse);
+
+    static final StoredType<UnrestorableTables> UNRESTORABLE_TABLES =
+            StoredType.mapOf(TEXT, REASON_CODE).convert(UnrestorableTables::reasonsByGlob, UnrestorableTables::new);
+
     static final StoredType<Reason> REASON = StoredType.ofObject(
-            (reason, fields) -> fields.put("code", TEXT, reason.code()).put("message", TEXT, reason.message()),
-            fields -> new Reason(fields.get("code", TEXT), fields.get("message", TEXT)));
+            (reason, fields) -> fields.put("code", REASON_CODE, reason.code()).put("message", TEXT, reason.message()),
+            fields -> new Reason(fields.get("code", REASON_CODE), fields.get("message", TEXT)));
 
     static final StoredType<TableSelection> SELECTION = StoredType.ofObject(
             (selection, fields) -> fields.put("includes", listOf(TEXT), selection.includes())

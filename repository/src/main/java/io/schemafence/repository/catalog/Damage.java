@@ -1,33 +1,32 @@
 package io.schemafence.repository.catalog;
 
-import io.schemafence.protocol.id.TableId;
+import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What is missing or corrupt in a committed backup.
+ * What is known to be missing or corrupt in a committed backup.
  *
- * @param keys the objects; later backups do not reuse them
- * @param tableIds the tables known to be affected
+ * @param firstKey one of the objects; {@link ReuseState#damagedKeys} holds those of all backups once
+ * @param tables the tables of which some replica's files are affected
  */
-public record Damage(List<String> keys, List<TableId> tableIds) {
-    public Damage {
-        keys = keys.stream().distinct().sorted().toList();
-        tableIds = tableIds.stream().distinct().sorted().toList();
-        if (keys.isEmpty()) {
-            throw new IllegalArgumentException("keys must not be empty");
-        }
+public record Damage(String firstKey, UnrestorableTables tables) {
+    /** Returns damage whose tables are unknown. */
+    public static Damage ofAllTables(String firstKey) {
+        return new Damage(firstKey, UnrestorableTables.ofAllTables(ReasonCode.OBJECTS_DAMAGED));
     }
 
-    /** Returns the union of both damages. */
-    public Damage merge(Damage other) {
-        return new Damage(
-                Stream.concat(keys.stream(), other.keys.stream()).toList(),
-                Stream.concat(tableIds.stream(), other.tableIds.stream()).toList());
+    /** Returns the union of this damage and {@code earlier}. */
+    public Damage merge(@Nullable Damage earlier) {
+        return earlier == null
+                ? this
+                : new Damage(Collections.min(List.of(firstKey, earlier.firstKey)), tables.merge(earlier.tables));
     }
 
     Reason toReason() {
         return new Reason(
-                "objects_damaged", "Missing or corrupt objects: " + keys.size() + ", the first being " + keys.get(0));
+                ReasonCode.OBJECTS_DAMAGED,
+                "Objects are missing or corrupt, the first being " + firstKey + ". Affected tables: "
+                        + tables.getGlobs());
     }
 }

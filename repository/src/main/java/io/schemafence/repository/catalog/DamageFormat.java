@@ -1,28 +1,38 @@
 package io.schemafence.repository.catalog;
 
 import static io.schemafence.repository.catalog.CommonFormat.BACKUP_ID;
-import static io.schemafence.repository.catalog.CommonFormat.TABLE_ID;
 import static io.schemafence.repository.catalog.StoredType.TEXT;
 import static io.schemafence.repository.catalog.StoredType.listOf;
 
+import io.schemafence.protocol.id.BackupId;
 import java.util.List;
+import java.util.Map;
 
 /** The stored form of damage and its events. */
 final class DamageFormat {
+    /** Format 1 has no table names, so its damage applies to all tables. */
     static final StoredType<Damage> DAMAGE = StoredType.ofObject(
-            (damage, fields) -> fields.put("keys", listOf(TEXT), damage.keys())
-                    .put("table_ids", listOf(TABLE_ID), damage.tableIds()),
-            fields -> new Damage(fields.get("keys", listOf(TEXT)), fields.get("table_ids", listOf(TABLE_ID))));
+            (damage, fields) -> fields.put("keys", listOf(TEXT), List.of(damage.firstKey()))
+                    .put("tables", CommonFormat.UNRESTORABLE_TABLES, damage.tables()),
+            fields -> new Damage(
+                    fields.get("keys", listOf(TEXT)).stream()
+                            .findFirst()
+                            .orElseThrow(() -> new IllegalArgumentException("keys must not be empty")),
+                    fields.getOrDefault(
+                            "tables",
+                            CommonFormat.UNRESTORABLE_TABLES,
+                            UnrestorableTables.ofAllTables(ReasonCode.OBJECTS_DAMAGED))));
+
+    private static final StoredType<Map<BackupId, Damage>> DAMAGE_BY_BACKUP = StoredType.mapOf(BACKUP_ID, DAMAGE);
 
     static final List<EventType<?>> EVENT_TYPES = List.of(
             new EventType<>(
                     "damage_found",
                     DamageEvents.DamageFound.class,
                     StoredType.ofObject(
-                            (event, fields) ->
-                                    fields.put("id", BACKUP_ID, event.id()).put("damage", DAMAGE, event.damage()),
-                            fields -> new DamageEvents.DamageFound(
-                                    fields.get("id", BACKUP_ID), fields.get("damage", DAMAGE))),
+                            (event, fields) -> fields.put("keys", listOf(TEXT), event.keys())
+                                    .put("backups", DAMAGE_BY_BACKUP, event.backups()),
+                            DamageFormat::readDamageFound),
                     DamageRules::validateDamage,
                     DamageRules::applyDamage),
             new EventType<>(
@@ -35,4 +45,17 @@ final class DamageFormat {
                     DamageRules::applyClearing));
 
     private DamageFormat() {}
+
+    /** A format 1 record describes one backup. */
+    private static DamageEvents.DamageFound readDamageFound(StoredFields fields) {
+        BackupId id = fields.getOrNull("id", BACKUP_ID);
+        if (id == null) {
+            return new DamageEvents.DamageFound(
+                    fields.get("keys", listOf(TEXT)), fields.get("backups", DAMAGE_BY_BACKUP));
+        }
+        StoredType<List<String>> damagedKeys = StoredType.ofObject(
+                (keys, damage) -> damage.put("keys", listOf(TEXT), keys), damage -> damage.get("keys", listOf(TEXT)));
+        return new DamageEvents.DamageFound(
+                fields.get("damage", damagedKeys), Map.of(id, fields.get("damage", DAMAGE)));
+    }
 }

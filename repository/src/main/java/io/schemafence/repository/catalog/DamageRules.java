@@ -5,14 +5,15 @@ final class DamageRules {
     private DamageRules() {}
 
     static void validateDamage(CatalogState state, DamageEvents.DamageFound event) {
-        state.getBackup(event.id()).requireResult();
+        event.backups().keySet().forEach(id -> state.getBackup(id).requireResult());
     }
 
     static void applyDamage(Transition next, DamageEvents.DamageFound event) {
-        BackupEntry backup = next.before.getBackup(event.id());
-        Damage known = backup.damage();
-        next.backups.put(backup.id(), backup.withDamage(known == null ? event.damage() : known.merge(event.damage())));
-        event.damage().keys().forEach(key -> next.damagedKeys.put(key, next.header.position()));
+        event.backups().forEach((id, damage) -> {
+            BackupEntry backup = next.before.getBackup(id);
+            next.backups.put(id, backup.withDamage(damage.merge(backup.damage())));
+        });
+        event.keys().forEach(key -> next.damagedKeys.put(key, next.header.position()));
     }
 
     static void validateClearing(CatalogState state, DamageEvents.DamageCleared event) {

@@ -51,6 +51,11 @@ public final class Heartbeats {
                 .toList());
     }
 
+    /** Returns the name in a manager's ID, which is the name, a hyphen and a token of one process. */
+    public static String getManagerName(String managerId) {
+        return managerId.substring(0, Math.max(0, managerId.lastIndexOf('-')));
+    }
+
     private static String parseSender(String key) {
         return key.substring(PREFIX.length(), Math.max(PREFIX.length(), key.lastIndexOf(VERSION_SEPARATOR)));
     }

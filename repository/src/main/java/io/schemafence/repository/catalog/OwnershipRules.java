@@ -3,7 +3,7 @@ package io.schemafence.repository.catalog;
 /** Validates and applies what records say about the cluster that owns the repository. */
 final class OwnershipRules {
     private static final Reason ADOPTED =
-            new Reason("repository_adopted", "The repository was adopted while the backup ran");
+            new Reason(ReasonCode.REPOSITORY_ADOPTED, "The repository was adopted while the backup ran");
 
     private OwnershipRules() {}
 
@@ -18,7 +18,9 @@ final class OwnershipRules {
                 .distinct()
                 .flatMap(selection -> next.before.findNewestRestorable(selection).stream())
                 .forEach(backup -> next.holds.add(backup.id()));
+        new BackupHistory(next.before).listNewestOfEachTable().forEach(backup -> next.holds.add(backup.id()));
         next.owner = event.cluster();
+        next.managerPolicies.clear();
         // Host IDs repeat across clusters, so nothing that the old cluster stored is offered for reuse.
         next.memberSince.clear();
     }

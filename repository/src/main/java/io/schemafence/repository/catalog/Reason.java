@@ -1,7 +1,7 @@
 package io.schemafence.repository.catalog;
 
 /** Why an operation did not fully succeed: a stable {@code code} for programs and a {@code message} for people. */
-public record Reason(String code, String message) {
+public record Reason(ReasonCode code, String message) {
     private static final int MAX_MESSAGE_LENGTH = 4_000;
 
     /** Truncates the message, since every checkpoint repeats it. */

@@ -5,6 +5,7 @@ import java.util.Locale;
 /** Why the catalog's state does not allow a request. */
 public enum Refusal {
     NOT_FOUND,
+    AMBIGUOUS_LATEST,
     DUPLICATE_ID,
     NOT_RUNNING,
     STILL_RUNNING,

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 /** Validates and applies the records of repairs. */
 final class RepairRules {
     private static final Reason REPAIRED =
-            new Reason("repository_error", "The catalog lost records and was repaired while the backup ran");
+            new Reason(ReasonCode.REPOSITORY_ERROR, "The catalog lost records and was repaired while the backup ran");
 
     private RepairRules() {}
 

@@ -23,4 +23,10 @@ public final class RetentionEvents {
      * @param full whether it examined every object, not only those of the backups that had changed
      */
     public record CleanupFinished(long position, boolean full, long deletedObjectCount) implements CatalogEvent {}
+
+    /** Replaces the policy of one manager. It applies until it is removed or the repository is adopted. */
+    public record ManagerPolicyPublished(String managerName, ManagerPolicy policy) implements CatalogEvent {}
+
+    /** Removes the policy of a manager that no longer exists. */
+    public record ManagerPolicyRemoved(String managerName) implements CatalogEvent {}
 }

@@ -2,14 +2,61 @@ package io.schemafence.repository.catalog;
 
 import static io.schemafence.repository.catalog.CommonFormat.BACKUP_ID;
 import static io.schemafence.repository.catalog.StoredType.BOOLEAN;
+import static io.schemafence.repository.catalog.StoredType.INTEGER;
 import static io.schemafence.repository.catalog.StoredType.LONG;
+import static io.schemafence.repository.catalog.StoredType.TEXT;
 import static io.schemafence.repository.catalog.StoredType.listOf;
 
+import java.time.ZoneId;
 import java.util.List;
 
 /** The stored form of the events that keep, expire and clean up backups. */
 final class RetentionFormat {
+    private static final StoredType<ZoneId> ZONE = TEXT.convert(ZoneId::getId, ZoneId::of);
+
+    private static final StoredType<RetentionPolicy> RETENTION = StoredType.ofObject(
+            (policy, fields) -> fields.put("last", INTEGER, policy.last())
+                    .put("hourly", INTEGER, policy.hourly())
+                    .put("daily", INTEGER, policy.daily())
+                    .put("weekly", INTEGER, policy.weekly())
+                    .put("monthly", INTEGER, policy.monthly())
+                    .put("time_zone", ZONE, policy.zone()),
+            fields -> new RetentionPolicy(
+                    fields.get("last", INTEGER),
+                    fields.get("hourly", INTEGER),
+                    fields.get("daily", INTEGER),
+                    fields.get("weekly", INTEGER),
+                    fields.get("monthly", INTEGER),
+                    fields.get("time_zone", ZONE)));
+
+    static final StoredType<ManagerPolicy> MANAGER_POLICY = StoredType.ofObject(
+            (policy, fields) -> fields.put("published", BOOLEAN, policy.published())
+                    .put("retention", RETENTION, policy.retention())
+                    .put("schedule_names", listOf(TEXT), policy.scheduleNames()),
+            fields -> new ManagerPolicy(
+                    fields.get("published", BOOLEAN),
+                    fields.getOrNull("retention", RETENTION),
+                    fields.get("schedule_names", listOf(TEXT))));
+
     static final List<EventType<?>> EVENT_TYPES = List.of(
+            new EventType<>(
+                    "manager_policy_published",
+                    RetentionEvents.ManagerPolicyPublished.class,
+                    StoredType.ofObject(
+                            (event, fields) -> fields.put("manager_name", TEXT, event.managerName())
+                                    .put("policy", MANAGER_POLICY, event.policy()),
+                            fields -> new RetentionEvents.ManagerPolicyPublished(
+                                    fields.get("manager_name", TEXT), fields.get("policy", MANAGER_POLICY))),
+                    (state, event) -> {},
+                    (next, event) -> next.managerPolicies.put(event.managerName(), event.policy())),
+            new EventType<>(
+                    "manager_policy_removed",
+                    RetentionEvents.ManagerPolicyRemoved.class,
+                    StoredType.ofObject(
+                            (event, fields) -> fields.put("manager_name", TEXT, event.managerName()),
+                            fields -> new RetentionEvents.ManagerPolicyRemoved(fields.get("manager_name", TEXT))),
+                    (state, event) -> {},
+                    (next, event) -> next.managerPolicies.remove(event.managerName())),
             new EventType<>(
                     "backups_expired",
                     RetentionEvents.BackupsExpired.class,

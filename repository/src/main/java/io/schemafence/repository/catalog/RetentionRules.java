@@ -1,5 +1,7 @@
 package io.schemafence.repository.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemafence.protocol.id.BackupId;
 import java.util.Set;
 import java.util.TreeSet;
@@ -7,7 +9,19 @@ import java.util.stream.Stream;
 
 /** Validates and applies the records of holds, expiry and cleanup. */
 final class RetentionRules {
+    private static final int RECENT_BACKUP_COUNT = 24;
+
     private RetentionRules() {}
+
+    /** Format 1 stores no policies. The managers that committed its recent backups count as unpublished, even while down. */
+    static void applyUpgrade(Transition next) {
+        ReuseState.sortNewestFirst(next.before.listBackups()).stream()
+                .filter(BackupEntry::isCommitted)
+                .limit(RECENT_BACKUP_COUNT)
+                .map(backup ->
+                        Heartbeats.getManagerName(requireNonNull(backup.end()).actor()))
+                .forEach(name -> next.managerPolicies.put(name, ManagerPolicy.UNPUBLISHED));
+    }
 
     static void validateHold(CatalogState state, RetentionEvents.HoldChanged event) {
         state.getBackup(event.id());

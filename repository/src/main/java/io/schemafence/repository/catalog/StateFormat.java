@@ -14,6 +14,8 @@ import static io.schemafence.repository.catalog.StoredType.TEXT;
 import static io.schemafence.repository.catalog.StoredType.listOf;
 import static io.schemafence.repository.catalog.StoredType.mapOf;
 
+import java.util.Map;
+
 /** The stored form of the catalog's state, which is the content of a checkpoint. */
 final class StateFormat {
     static final StoredType<LogState> LOG = StoredType.ofObject(
@@ -66,6 +68,7 @@ final class StateFormat {
                     .put("restores", mapOf(RESTORE_ID, RestoreFormat.ENTRY), state.restores())
                     .put("leases", mapOf(OPERATION_ID, ControlFormat.LEASE), state.leases())
                     .put("slots", mapOf(TEXT, BackupFormat.SLOT_STATE), state.slots())
+                    .put("manager_policies", mapOf(TEXT, RetentionFormat.MANAGER_POLICY), state.managerPolicies())
                     .put("schedule_paused", BOOLEAN, state.schedulePaused())
                     .put("rate_limit_bytes_per_second", LONG, state.rateLimitBytesPerSecond())
                     .put("reuse", REUSE, state.reuse())
@@ -82,6 +85,7 @@ final class StateFormat {
                     fields.get("restores", mapOf(RESTORE_ID, RestoreFormat.ENTRY)),
                     fields.get("leases", mapOf(OPERATION_ID, ControlFormat.LEASE)),
                     fields.get("slots", mapOf(TEXT, BackupFormat.SLOT_STATE)),
+                    fields.getOrDefault("manager_policies", mapOf(TEXT, RetentionFormat.MANAGER_POLICY), Map.of()),
                     fields.get("schedule_paused", BOOLEAN),
                     fields.getOrNull("rate_limit_bytes_per_second", LONG),
                     fields.get("reuse", REUSE),

@@ -24,6 +24,7 @@ final class Transition {
     final Map<RestoreId, RestoreEntry> restores;
     final Map<OperationId, Lease> leases;
     final Map<String, SlotState> slots;
+    final Map<String, ManagerPolicy> managerPolicies;
     final Map<BackupId, Pins> pins;
     final Map<HostId, Long> memberSince;
     final List<PartialUpload> partialUploads;
@@ -66,6 +67,10 @@ final class Transition {
         endedSinceFullCleanup = before.cleanup().endedSinceFullCleanup();
         schedulePaused = before.schedulePaused();
         rateLimitBytesPerSecond = before.rateLimitBytesPerSecond();
+        managerPolicies = new TreeMap<>(before.managerPolicies());
+        if (before.log().minWriterVersion() == 1 && log.minWriterVersion() > 1) {
+            RetentionRules.applyUpgrade(this);
+        }
     }
 
     CatalogState toState() {
@@ -78,6 +83,7 @@ final class Transition {
                 restores,
                 leases,
                 slots,
+                managerPolicies,
                 schedulePaused,
                 rateLimitBytesPerSecond,
                 new ReuseState(pins, memberSince, partialUploads, damagedKeys),

@@ -10,6 +10,7 @@ import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoreErrorKind;
 import io.schemafence.repository.store.StoreException;
+import io.schemafence.repository.verify.DamageRecorder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -59,6 +60,9 @@ public final class Cleanup {
             return report;
         } catch (UnreadableManifestException e) {
             if (catalog.read().getProtectedBackups().contains(e.getBackupId())) {
+                if (!options.dryRun()) {
+                    new DamageRecorder(store, catalog).recordCause(actor, e);
+                }
                 throw e;
             }
             // The backup has expired since, and a concurrent cleanup has deleted it.

@@ -5,6 +5,7 @@ import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.ObjectSeries;
 import io.schemafence.protocol.format.PackCopy;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +26,12 @@ public final class ReferencedObjects {
         manifest.getPackCopiesList().stream()
                 .flatMap(copy -> NumberedKey.tryParse(copy.getKey()).stream())
                 .forEach(key -> objects.getNumbers(key.prefix()).clear(key.number()));
+        return objects;
+    }
+
+    public static ReferencedObjects ofKeys(Collection<String> keys) {
+        ReferencedObjects objects = new ReferencedObjects();
+        keys.forEach(objects::add);
         return objects;
     }
 

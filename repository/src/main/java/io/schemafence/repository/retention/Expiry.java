@@ -4,6 +4,7 @@ import io.schemafence.protocol.id.BackupId;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.RetentionEvents;
+import io.schemafence.repository.catalog.RetentionPolicy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -26,9 +27,9 @@ public final class Expiry {
         return expireSelected(actor, state -> ids.stream().distinct().toList(), dryRun);
     }
 
-    /** Expires what the policy does not keep in the state directly before the record, and returns the IDs. */
+    /** Expires what {@link Retention#selectExpired} selects in the state directly before the record, and returns the IDs. */
     public List<BackupId> applyPolicy(String actor, RetentionPolicy policy, boolean dryRun) {
-        return expireSelected(actor, policy::selectExpired, dryRun);
+        return expireSelected(actor, state -> Retention.selectExpired(state, policy), dryRun);
     }
 
     private List<BackupId> expireSelected(

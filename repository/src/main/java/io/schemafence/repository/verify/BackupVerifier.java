@@ -1,9 +1,7 @@
 package io.schemafence.repository.verify;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.RootManifest;
@@ -14,26 +12,20 @@ import io.schemafence.protocol.id.HostId;
 import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.Catalog;
-import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.CatalogRefusalException;
-import io.schemafence.repository.catalog.Damage;
-import io.schemafence.repository.catalog.DamageEvents;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.pack.Blobs;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoreException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 
 /** Verifies committed backups from the repository alone, and keeps their {@code damaged} status current. */
 public final class BackupVerifier {
-    private static final int CONCURRENT_NODES = 8;
+
     private static final int CONCURRENT_READS = 16;
 
     private final ObjectStore store;
@@ -45,13 +37,34 @@ public final class BackupVerifier {
     }
 
     /**
-     * Verifies {@code backup}. Damage is recorded in the catalog under the name {@code actor}, and recorded damage is
-     * cleared if a run that reads everything finds none.
+     * Verifies {@code backup}. Damage is recorded for every backup that it affects, under the name {@code actor}. If a run
+     * that reads everything finds none, the damage of this and every other recovered backup is cleared.
      *
      * @throws StoreException if the store fails, which says nothing about the backup
      * @throws CatalogRefusalException if the backup is not committed, or expired while it was verified
      */
     public VerifyReport verifyBackup(String actor, BackupEntry backup, VerifyOptions options) {
+        VerifyReport report = checkBackup(backup, options);
+        DamageRecorder recorder = new DamageRecorder(store, catalog);
+        try {
+            if (!report.intact()) {
+                catalog.read().getBackup(backup.id());
+                recorder.recordDamage(actor, Lists.transform(report.problems(), DamagedObject::key));
+            } else if (backup.damage() != null && options.readsEverything()) {
+                VerifyOptions presenceCheck = new VerifyOptions(false, 100, Optional.empty());
+                recorder.clearRecoveredBackups(
+                        actor,
+                        other -> other.id().equals(backup.id())
+                                || checkBackup(other, presenceCheck).intact());
+            }
+            return report;
+        } catch (StoreException e) {
+            return report.withCatalogError(String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** Verifies {@code backup} like {@link #verifyBackup}, but writes nothing. */
+    public VerifyReport checkBackup(BackupEntry backup, VerifyOptions options) {
         Findings findings = new Findings();
         BlobReference rootReference = backup.requireResult().rootManifest();
         Optional<RootManifest> root = findings.readOrRecord(null, () -> RootManifests.read(store, rootReference));
@@ -59,15 +72,12 @@ public final class BackupVerifier {
                 root.map(manifest -> selectNodes(manifest, options)).orElse(List.of());
         findings.objectCount.add(1L + nodes.size());
         root.ifPresent(manifest -> verifySchema(manifest.getSchema(), findings));
+        for (BlobReference blob : root.map(RootManifests::listRoleBlobs).orElse(List.of())) {
+            findings.runCheck(null, () -> Blobs.read(store, blob));
+        }
         verifyNodes(nodes, options, findings);
 
         List<DamagedObject> problems = findings.listDamagedObjects();
-        String catalogError = null;
-        try {
-            createEvent(backup, problems, options).ifPresent(event -> catalog.append(actor, event));
-        } catch (StoreException e) {
-            catalogError = e.getMessage();
-        }
         return new VerifyReport(
                 backup.id(),
                 problems.isEmpty(),
@@ -76,7 +86,7 @@ public final class BackupVerifier {
                 findings.objectCount.sum(),
                 findings.readBytes.sum(),
                 problems,
-                catalogError);
+                null);
     }
 
     private static List<SavedNode> selectNodes(RootManifest root, VerifyOptions options) {
@@ -100,43 +110,17 @@ public final class BackupVerifier {
     }
 
     private void verifyNodes(List<SavedNode> nodes, VerifyOptions options, Findings findings) {
-        ExecutorService nodeExecutor = Executors.newFixedThreadPool(CONCURRENT_NODES);
+
         ExecutorService readExecutor = Executors.newFixedThreadPool(CONCURRENT_READS);
         try {
-            List<CompletableFuture<Void>> results = new ArrayList<>();
-            for (SavedNode node : nodes) {
+            NodeTasks.runForEach(nodes, node -> {
                 HostId hostId = HostId.fromBytes(node.getNode().getHostId());
-                results.add(CompletableFuture.runAsync(
-                        () -> findings.readOrRecord(hostId, () -> NodeManifests.read(store, node.getManifest()))
-                                .ifPresent(manifest -> new NodeVerifier(store, hostId, findings, readExecutor)
-                                        .verifyManifest(manifest, options)),
-                        nodeExecutor));
-            }
-            results.forEach(CompletableFuture::join);
-        } catch (CompletionException e) {
-            Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
-            throw e;
+                findings.readOrRecord(hostId, () -> NodeManifests.read(store, node.getManifest()))
+                        .ifPresent(manifest -> new NodeVerifier(store, hostId, findings, readExecutor)
+                                .verifyManifest(manifest, options));
+            });
         } finally {
-            nodeExecutor.shutdownNow();
             readExecutor.shutdownNow();
         }
-    }
-
-    private static Optional<CatalogEvent> createEvent(
-            BackupEntry backup, List<DamagedObject> problems, VerifyOptions options) {
-        Damage recorded = backup.damage();
-        if (problems.isEmpty()) {
-            return recorded != null && options.readsEverything()
-                    ? Optional.of(new DamageEvents.DamageCleared(backup.id()))
-                    : Optional.empty();
-        }
-        Damage found = new Damage(
-                Lists.transform(problems, DamagedObject::key),
-                problems.stream()
-                        .flatMap(problem -> problem.tableIds().stream())
-                        .toList());
-        return recorded != null && recorded.merge(found).equals(recorded)
-                ? Optional.empty()
-                : Optional.of(new DamageEvents.DamageFound(backup.id(), found));
     }
 }

@@ -67,12 +67,16 @@ final class NodeVerifier {
         }
         readBatch();
         if (options.readData()) {
-            NodeSchema schema = manifest.getNodeSchema();
-            List<Extent> extents = Stream.concat(Stream.of(schema.getSchema()), schema.getRawFilesList().stream())
-                    .flatMap(file -> file.getExtentsList().stream())
-                    .toList();
-            findings.runCheck(hostId, () -> new PackReader(store).verifyExtents(extents));
+            findings.runCheck(hostId, () -> new PackReader(store).verifyExtents(listSchemaExtents(manifest)));
         }
+    }
+
+    /** Returns the extents of the node's own schema, which no entry references. */
+    static List<Extent> listSchemaExtents(NodeManifest manifest) {
+        NodeSchema schema = manifest.getNodeSchema();
+        return Stream.concat(Stream.of(schema.getSchema()), schema.getRawFilesList().stream())
+                .flatMap(file -> file.getExtentsList().stream())
+                .toList();
     }
 
     private static ReferencedObjects samplePacks(ReferencedObjects referenced, VerifyOptions options) {

@@ -19,4 +19,8 @@ public record VerifyReport(
         long objectCount,
         long readBytes,
         List<DamagedObject> problems,
-        @Nullable String catalogError) {}
+        @Nullable String catalogError) {
+    VerifyReport withCatalogError(String error) {
+        return new VerifyReport(id, intact, nodeCount, fileCount, objectCount, readBytes, problems, error);
+    }
+}

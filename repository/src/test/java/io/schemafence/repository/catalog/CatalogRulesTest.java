@@ -15,6 +15,7 @@ import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.store.ObjectKeys;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -138,7 +139,7 @@ class CatalogRulesTest {
         BackupId damaged = fixture.takeBackup(ALL);
         fixture.takeBackup(ALL);
         String key = ObjectKeys.createNodeKey(HOSTS.get(0), damaged, "pack");
-        assertThat(fixture.append(new DamageEvents.DamageFound(damaged, new Damage(List.of(key), List.of())))
+        assertThat(fixture.append(new DamageEvents.DamageFound(List.of(key), Map.of(damaged, Damage.ofAllTables(key))))
                         .getBackup(damaged)
                         .getStatus())
                 .isEqualTo(BackupStatus.DAMAGED);

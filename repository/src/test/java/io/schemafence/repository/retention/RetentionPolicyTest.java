@@ -11,6 +11,7 @@ import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogFixture;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.RetentionEvents;
+import io.schemafence.repository.catalog.RetentionPolicy;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneId;

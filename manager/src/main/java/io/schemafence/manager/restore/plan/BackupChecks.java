@@ -10,8 +10,8 @@ import io.schemafence.protocol.format.KeyspaceCoverage;
 import io.schemafence.protocol.format.SavedNode;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TableProblem;
+import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
-import io.schemafence.repository.catalog.Damage;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -48,16 +48,14 @@ final class BackupChecks {
         source.root().getTableProblemsList().stream()
                 .filter(problem -> tableIds.contains(problem.getTableId()))
                 .forEach(this::checkProblem);
-        Damage damage = source.damage();
-        if (damage != null) {
-            Set<TableId> damagedIds = Set.copyOf(damage.tableIds());
-            findings.addWarning(
-                    "Backup " + source.id() + " is damaged; the restore fails if it needs a damaged object");
-            tables.stream()
-                    .filter(table -> damagedIds.contains(TableId.fromBytes(table.getId())))
-                    .forEach(table -> findings.addProblem("Table " + TableName.of(table)
-                            + " is damaged in this backup, whose damaged objects include "
-                            + damage.keys().get(0) + "; use another backup or --exclude it"));
+        tables.forEach(this::checkDamage);
+    }
+
+    private void checkDamage(TableDefinition table) {
+        Set<HostId> hostIds = source.damage().getDamagedHosts(TableId.fromBytes(table.getId()));
+        if (!hostIds.isEmpty()) {
+            findings.addProblem("Table " + TableName.of(table) + " is damaged in this backup, on the nodes " + hostIds
+                    + "; use another backup or --exclude it");
         }
     }
 

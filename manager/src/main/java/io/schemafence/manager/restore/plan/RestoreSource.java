@@ -5,8 +5,7 @@ import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.repository.catalog.BackupEntry;
-import io.schemafence.repository.catalog.Damage;
-import org.jspecify.annotations.Nullable;
+import io.schemafence.repository.verify.BackupDamage;
 
 /**
  * A committed backup, as a restore reads it.
@@ -14,12 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param schema the proven schema, or the one that the operator chose; its table IDs are those of the backup's files
  */
 public record RestoreSource(
-        BackupId id,
-        BlobReference rootReference,
-        RootManifest root,
-        ClusterSchema schema,
-        @Nullable Damage damage) {
-    public RestoreSource(BackupEntry entry, RootManifest root, ClusterSchema schema) {
-        this(entry.id(), entry.requireResult().rootManifest(), root, schema, entry.damage());
+        BackupId id, BlobReference rootReference, RootManifest root, ClusterSchema schema, BackupDamage damage) {
+    public RestoreSource(BackupEntry entry, RootManifest root, ClusterSchema schema, BackupDamage damage) {
+        this(entry.id(), entry.requireResult().rootManifest(), root, schema, damage);
     }
 }

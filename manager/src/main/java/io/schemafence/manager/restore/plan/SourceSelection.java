@@ -220,9 +220,11 @@ public final class SourceSelection {
             findings.addProblem("--dropped: no selected table was dropped during backup " + source.id());
         }
         new TableSelection(request.excludes(), List.of())
-                .findUnmatchedIncludes(allNames)
-                .forEach(glob ->
-                        findings.addProblem("--exclude " + glob + " matches no table of backup " + source.id()));
+                .findUnmatchedIncludes(allNames).stream()
+                        .filter(glob -> !saved.excludes().contains(glob)
+                                && !saved.includes().contains(glob))
+                        .forEach(glob -> findings.addProblem(
+                                "--exclude " + glob + " matches no table of backup " + source.id()));
         request.renames().keySet().stream()
                 .filter(name -> !usedRenames.contains(name))
                 .forEach(name -> findings.addProblem(

@@ -19,6 +19,7 @@ import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.schema.SchemaChange;
+import io.schemafence.repository.verify.BackupDamage;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -128,7 +129,11 @@ class RestorePlannerTest {
     private RestorePlan planRestore(RestoreRequest request, TableDefinition... targetTables) {
         findings = new Findings();
         RestoreSource source = new RestoreSource(
-                BACKUP_ID, BlobReference.getDefaultInstance(), root.build(), createSchema(ITEMS, ORDERS), null);
+                BACKUP_ID,
+                BlobReference.getDefaultInstance(),
+                root.build(),
+                createSchema(ITEMS, ORDERS),
+                new BackupDamage());
         RestoreTarget target =
                 new RestoreTarget(createSchema(targetTables), targetNodes, Set.of("6.0-alpha2"), Set.of(), Set.of());
         return new RestorePlanner(ID, request, target, findings)

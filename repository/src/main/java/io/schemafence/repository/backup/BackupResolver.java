@@ -1,0 +1,130 @@
+package io.schemafence.repository.backup;
+
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.protocol.selection.TableSet;
+import io.schemafence.repository.catalog.BackupEntry;
+import io.schemafence.repository.catalog.BackupHistory;
+import io.schemafence.repository.catalog.CatalogRefusalException;
+import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.Refusal;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Resolves a backup ID or {@code latest}. Each method throws {@link CatalogRefusalException} if there is no such backup. */
+public final class BackupResolver {
+    private BackupResolver() {}
+
+    /**
+     * Returns the backup from which to restore {@code selection}: for {@code latest}, the newest in which all of those tables
+     * are restorable. It is refused if a later backup has superseded it for only some of them, because either choice would
+     * return old data or omit a table.
+     */
+    public static ResolvedBackup resolveBackup(CatalogState state, String idOrLatest, TableSelection selection) {
+        if (!idOrLatest.equals(BackupViews.LATEST)) {
+            return resolveId(state, idOrLatest);
+        }
+        BackupHistory history = new BackupHistory(state);
+        TableSet requested = TableSet.of(selection);
+        Optional<BackupEntry> complete = history.findNewest(backup -> backup.restoresTables(requested));
+        // A schedule of a few tables does not supersede another schedule that still runs.
+        boolean isStillScheduled = complete.filter(backup -> history.getScheduledSelections()
+                        .containsValue(backup.parameters().selection()))
+                .isPresent();
+        List<BackupEntry> newer = listNewer(history, complete, requested);
+        for (BackupEntry backup : newer) {
+            if ((!isStillScheduled || selectsAll(backup, requested))
+                    && backup.getRestorableTables().mayOverlap(requested)) {
+                throw createAmbiguity(backup, complete, requested);
+            }
+        }
+        return addWarning(complete.orElseThrow(() -> createNotFound(selection)), newer);
+    }
+
+    /** Returns the backup to show or hold: for {@code latest}, the newest restorable backup of the cluster. */
+    public static ResolvedBackup resolveRestorable(CatalogState state, String idOrLatest) {
+        return resolveInCluster(state, idOrLatest, BackupEntry::isRestorable);
+    }
+
+    /** Returns the backup to inspect: for {@code latest}, the newest backup of the cluster with a restorable table. */
+    public static BackupEntry resolveNewest(CatalogState state, String idOrLatest) {
+        return resolveInCluster(state, idOrLatest, BackupEntry::hasRestorableTables)
+                .backup();
+    }
+
+    private static ResolvedBackup resolveInCluster(
+            CatalogState state, String idOrLatest, Predicate<BackupEntry> filter) {
+        if (!idOrLatest.equals(BackupViews.LATEST)) {
+            return resolveId(state, idOrLatest);
+        }
+        BackupHistory history = new BackupHistory(state);
+        BackupEntry backup = history.findNewestOfCluster(filter).orElseThrow(() -> createNotFound(TableSelection.ALL));
+        return addWarning(backup, listNewer(history, Optional.of(backup), TableSet.of(TableSelection.ALL)));
+    }
+
+    private static ResolvedBackup resolveId(CatalogState state, String id) {
+        return new ResolvedBackup(state.getBackup(BackupId.parse(id)), List.of());
+    }
+
+    /** Returns the backups after {@code chosen} that select all requested tables, or are scheduled and select some. */
+    private static List<BackupEntry> listNewer(
+            BackupHistory history, Optional<BackupEntry> chosen, TableSet requested) {
+        long position = chosen.map(backup -> backup.start().position()).orElse(0L);
+        return history.listNewestFirst().stream()
+                .filter(backup -> backup.start().position() > position)
+                .filter(backup -> backup.parameters().slot() == null
+                        ? selectsAll(backup, requested)
+                        : TableSet.of(backup.parameters().selection()).mayOverlap(requested))
+                .toList();
+    }
+
+    private static boolean selectsAll(BackupEntry backup, TableSet requested) {
+        return requested.isSubsetOf(List.of(TableSet.of(backup.parameters().selection())));
+    }
+
+    private static ResolvedBackup addWarning(BackupEntry chosen, List<BackupEntry> newer) {
+        return new ResolvedBackup(
+                chosen,
+                newer.stream()
+                        .limit(1)
+                        .map(backup -> "latest is backup " + chosen.id() + ", started at "
+                                + chosen.start().time() + ". The newer backup " + backup.id()
+                                + backup.findReason()
+                                        .map(reason -> " is " + backup.getStatus() + ": " + reason.message())
+                                        .orElse(" holds only some of the tables"))
+                        .toList());
+    }
+
+    private static CatalogRefusalException createAmbiguity(
+            BackupEntry partial, Optional<BackupEntry> complete, TableSet requested) {
+        TableSet restorable = partial.getRestorableTables();
+        boolean includesAll = requested.isSubsetOf(List.of(new TableSet(restorable.includes(), List.of())));
+        String options = Stream.concat(
+                        includesAll
+                                ? Stream.empty()
+                                : restorable.includes().stream().map(glob -> "--include '" + glob + "'"),
+                        restorable.excludes().stream()
+                                .filter(glob -> TableSet.of(glob).mayOverlap(requested))
+                                .map(glob -> "--exclude '" + glob + "'"))
+                .collect(Collectors.joining(" "));
+        return new CatalogRefusalException(
+                Refusal.AMBIGUOUS_LATEST,
+                "The newest backup, " + partial.id() + ", restores only some of the requested tables"
+                        + partial.findReason()
+                                .map(reason -> " (" + reason.code() + ")")
+                                .orElse("") + "; select those with " + options + ". "
+                        + complete.map(backup -> "The newest backup that restores all of them is " + backup.id()
+                                        + ", started at " + backup.start().time() + "; name it by its ID")
+                                .orElse("No backup restores all of them"));
+    }
+
+    private static CatalogRefusalException createNotFound(TableSelection selection) {
+        return new CatalogRefusalException(
+                Refusal.NOT_FOUND,
+                "The repository holds no restorable backup of "
+                        + (selection.isWholeCluster() ? "the whole cluster" : "the selected tables"));
+    }
+}

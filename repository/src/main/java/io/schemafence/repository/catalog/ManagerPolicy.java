@@ -1,0 +1,18 @@
+package io.schemafence.repository.catalog;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of one manager's configuration that decides what may expire.
+ *
+ * @param published false for a manager that is known only by its heartbeat or by its format 1 records
+ * @param retention null keeps every backup
+ */
+public record ManagerPolicy(boolean published, @Nullable RetentionPolicy retention, List<String> scheduleNames) {
+    public static final ManagerPolicy UNPUBLISHED = new ManagerPolicy(false, null, List.of());
+
+    public ManagerPolicy {
+        scheduleNames = scheduleNames.stream().sorted().toList();
+    }
+}

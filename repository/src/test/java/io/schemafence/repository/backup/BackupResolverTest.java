@@ -1,0 +1,70 @@
+package io.schemafence.repository.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.catalog.HistoryFixture;
+import io.schemafence.repository.catalog.ReasonCode;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class BackupResolverTest {
+    private static final TableSelection ORDERS = new TableSelection(List.of("shop.orders"), List.of());
+    private static final TableSelection WITHOUT_ORDERS = new TableSelection(List.of(), List.of("shop.orders"));
+
+    private final HistoryFixture history = new HistoryFixture();
+    private final BackupId whole = history.addHourly(Map.of());
+
+    @Test
+    void eachTableResolvesToItsOwnNewestRestorableBackup() {
+        BackupId partial = history.addHourly(Map.of("shop.orders", ReasonCode.HEADER_MISMATCH));
+
+        assertThat(resolveLatest(WITHOUT_ORDERS))
+                .isEqualTo(new ResolvedBackup(history.getState().getBackup(partial), List.of()));
+        assertPassesOver(resolveLatest(ORDERS), partial);
+        assertThatThrownBy(() -> resolveLatest(TableSelection.ALL))
+                .hasMessageContainingAll(whole.value(), partial.value(), "--exclude 'shop.orders'");
+        assertPassesOver(BackupResolver.resolveRestorable(history.getState(), "latest"), partial);
+        assertThat(BackupResolver.resolveNewest(history.getState(), "latest").id())
+                .isEqualTo(partial);
+    }
+
+    @Test
+    void backupWithoutRestorableTablesIsPassedOverWithAWarning() {
+        BackupId useless = history.addHourly(Map.of("*.*", ReasonCode.INSUFFICIENT_COVERAGE));
+        assertPassesOver(resolveLatest(TableSelection.ALL), useless);
+    }
+
+    @Test
+    void narrowedScheduleSupersedesItsEarlierBackupsButAnotherScheduleDoesNot() {
+        BackupId other = history.addScheduled("orders", ORDERS);
+        assertPassesOver(resolveLatest(TableSelection.ALL), other);
+
+        BackupId narrowed = history.addScheduled("hourly", WITHOUT_ORDERS);
+        assertThatThrownBy(() -> resolveLatest(TableSelection.ALL))
+                .hasMessageContainingAll(whole.value(), narrowed.value());
+        assertThat(BackupResolver.resolveRestorable(history.getState(), "latest")
+                        .backup()
+                        .id())
+                .isEqualTo(narrowed);
+    }
+
+    @Test
+    void safetyBackupIsNeverLatest() {
+        history.addManual(RestoreId.generate().value(), ORDERS);
+        assertThat(resolveLatest(ORDERS).backup().id()).isEqualTo(whole);
+    }
+
+    private void assertPassesOver(ResolvedBackup resolved, BackupId newer) {
+        assertThat(resolved.backup().id()).isEqualTo(whole);
+        assertThat(resolved.warnings()).singleElement().asString().contains(newer.value());
+    }
+
+    private ResolvedBackup resolveLatest(TableSelection selection) {
+        return BackupResolver.resolveBackup(history.getState(), "latest", selection);
+    }
+}
