@@ -45,8 +45,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Follows docs/install.md with the distribution, an encrypted S3 repository, and three running nodes that have password
- * authentication, two data directories and no plugin.
+ * Follows docs/install.md with the distribution, an encrypted S3 repository, and three running stock nodes that have
+ * password authentication, two data directories, both SSTable formats and no plugin.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class InstallIT {
@@ -68,7 +68,9 @@ class InstallIT {
         dataDirectory = FIXTURE.createDirectory();
         CompletableFuture<TestCluster> startingCluster = FIXTURE.startClusterAsync(settings -> settings.cmsCount(1)
                 .disableServices()
-                .configureEachNode((number, node) -> node.pluginEnabled(false)
+                .configureEachNode((number, node) -> node.useStockSettings()
+                        .pluginEnabled(false)
+                        .putYaml("sstable", Map.of("selected_format", number == 2 ? "bti" : "big"))
                         .putYaml("authenticator", "PasswordAuthenticator")
                         .putYaml("authorizer", "CassandraAuthorizer")
                         .putYaml(

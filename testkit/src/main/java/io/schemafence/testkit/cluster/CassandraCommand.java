@@ -12,48 +12,21 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the configuration files and the command line that start Cassandra from its Maven jars. */
 final class CassandraCommand {
-    private static final List<String> OPENED_PACKAGES = List.of(
-            "java.base/java.io",
-            "java.base/java.lang",
-            "java.base/java.lang.module",
-            "java.base/java.lang.ref",
-            "java.base/java.lang.reflect",
-            "java.base/java.math",
-            "java.base/java.net",
-            "java.base/java.nio",
-            "java.base/java.util",
-            "java.base/java.util.concurrent",
-            "java.base/java.util.concurrent.atomic",
-            "java.base/jdk.internal.loader",
-            "java.base/jdk.internal.math",
-            "java.base/jdk.internal.misc",
-            "java.base/jdk.internal.module",
-            "java.base/jdk.internal.ref",
-            "java.base/jdk.internal.reflect",
-            "java.base/jdk.internal.util",
-            "java.base/sun.nio.ch",
-            "java.management/com.sun.jmx.remote.security",
-            "java.management.rmi/com.sun.jmx.remote.internal.rmi",
-            "java.rmi/sun.rmi.registry",
-            "java.rmi/sun.rmi.server",
-            "java.rmi/sun.rmi.transport.tcp",
-            "java.sql/java.sql",
-            "jdk.compiler/com.sun.tools.javac.file",
-            "jdk.management/com.sun.management.internal",
-            "jdk.unsupported/sun.misc");
-
     private final Path directory;
     private final NodeSettings settings;
+    private final NodeDefaults defaults;
     private final Installation installation = Installation.getCurrent();
 
     CassandraCommand(Path directory, NodeSettings settings) {
         this.directory = directory;
         this.settings = settings;
+        defaults = settings.stock() ? NodeDefaults.STOCK : NodeDefaults.TUNED;
     }
 
     void writeConfiguration() throws IOException {
@@ -77,9 +50,8 @@ final class CassandraCommand {
                 "-Dcassandra.skip_wait_for_gossip_to_settle=0",
                 "-Dcassandra.ring_delay_ms=1000",
                 "-Dcassandra.superuser_setup_delay_ms=0",
-                "-Dcassandra.shutdown_announce_in_ms=0",
-                "-Dcassandra.commitlog.ignorereplayerrors=true",
-                "-Dcassandra.memtable_row_overhead_computation_step=2000"));
+                "-Dcassandra.shutdown_announce_in_ms=0"));
+        flags.addAll(defaults.daemonFlags());
         // Cassandra's own JMX server binds 127.0.0.1. The JVM's binds the node's address, so all nodes use one port.
         flags.addAll(List.of(
                 "-Djava.rmi.server.hostname=" + settings.address(),
@@ -102,7 +74,7 @@ final class CassandraCommand {
                 installation.getClasspath("cassandra"),
                 installation.getClasspath("testnode")));
         List<String> command = new ArrayList<>(List.of(Installation.getJavaExecutable()));
-        OPENED_PACKAGES.forEach(name -> command.add("--add-opens=" + name + "=ALL-UNNAMED"));
+        command.addAll(defaults.moduleFlags());
         command.add("-Dcassandra.storagedir=" + directory.resolve("storage"));
         command.addAll(jvmFlags);
         command.addAll(List.of("-cp", String.join(File.pathSeparator, classpath), mainClass));
@@ -142,15 +114,7 @@ final class CassandraCommand {
                                 settings.address(), settings.ports().storage()))
                         ? "1s"
                         : "600s");
-        yaml.put("progress_barrier_backoff", "100ms");
-        yaml.put("cms_commit_retry_initial_delay", "200ms");
-        yaml.put("cms_commit_retry_max_delay", "2s");
-        yaml.put("internode_timeout", false);
-        yaml.put("cursor_compaction_enabled", false);
-        yaml.put("metadata_snapshot_frequency", Integer.MAX_VALUE);
-        yaml.put("materialized_views_enabled", true);
-        yaml.put("user_defined_functions_enabled", true);
-        yaml.put("dynamic_data_masking_enabled", true);
+        yaml.putAll(new TreeMap<>(defaults.yaml()));
         yaml.putAll(settings.yaml());
         return yaml;
     }

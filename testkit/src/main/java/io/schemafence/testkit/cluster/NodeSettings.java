@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param extraClasspath entries that precede Cassandra's jars
  * @param yaml top-level keys of cassandra.yaml that replace the defaults; a value may be null
  * @param pluginEnabled whether the plugin loads by {@code -javaagent}
+ * @param stock whether the node has the JVM options and settings of Cassandra's own distribution
  */
 public record NodeSettings(
         String address,
@@ -31,7 +32,8 @@ public record NodeSettings(
         List<String> jvmFlags,
         List<String> extraClasspath,
         Map<String, @Nullable Object> yaml,
-        boolean pluginEnabled) {
+        boolean pluginEnabled,
+        boolean stock) {
     public static final String DEFAULT_DATACENTER = "datacenter1";
 
     public NodeSettings {
@@ -64,6 +66,7 @@ public record NodeSettings(
         private final List<String> extraClasspath = new ArrayList<>();
         private final Map<String, @Nullable Object> yaml = new LinkedHashMap<>();
         private boolean pluginEnabled = true;
+        private boolean stock;
 
         private Builder(String address, String seedAddress) {
             this.address = address;
@@ -143,6 +146,19 @@ public record NodeSettings(
             return addJvmFlags("-Dcassandra.skip_sync=true").putYaml("commitlog_sync", "batch");
         }
 
+        /**
+         * Discards the flags and YAML keys that were set so far, and gives the node the JVM options and settings of
+         * Cassandra's own distribution. Off by default, because such a node starts slowly, needs more memory and has
+         * the defects that docs/install.md lists. Turn it on for tests of faults that tuned nodes hide. See
+         * journal/stock-nodes.md.
+         */
+        public Builder useStockSettings() {
+            jvmFlags.clear();
+            yaml.clear();
+            stock = true;
+            return profile(JvmProfile.STANDARD).heap("1g").addJvmFlags("-XX:ActiveProcessorCount=4");
+        }
+
         public NodeSettings build() {
             return new NodeSettings(
                     address,
@@ -156,7 +172,8 @@ public record NodeSettings(
                     jvmFlags,
                     extraClasspath,
                     yaml,
-                    pluginEnabled);
+                    pluginEnabled,
+                    stock);
         }
     }
 }
