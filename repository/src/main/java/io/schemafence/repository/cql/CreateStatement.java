@@ -123,7 +123,7 @@ final class CreateStatement {
         return declared;
     }
 
-    private static boolean isCompact(TableDefinition table) {
+    static boolean isCompact(TableDefinition table) {
         return table.getFlagsList().contains("DENSE") || !table.getFlagsList().contains("COMPOUND");
     }
 

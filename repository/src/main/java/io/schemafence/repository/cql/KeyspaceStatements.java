@@ -27,9 +27,16 @@ public final class KeyspaceStatements {
         String name = quoteIdentifier(keyspace.getName());
         StringBuilder create = new StringBuilder("CREATE KEYSPACE IF NOT EXISTS " + name + " WITH replication = ")
                 .append(CqlText.renderMap(keyspace.getReplicationMap()));
-        new TreeMap<>(keyspace.getOptionsMap())
-                .forEach((option, value) -> create.append(" AND " + option + " = " + value));
-        List<String> statements = new ArrayList<>(List.of(create.toString()));
+        List<String> statements = new ArrayList<>();
+        new TreeMap<>(keyspace.getOptionsMap()).forEach((option, value) -> {
+            // Cassandra cannot parse its own rendering of a CREATE KEYSPACE whose fast_path is a map.
+            if (value.startsWith("{")) {
+                statements.add("ALTER KEYSPACE " + name + " WITH " + option + " = " + value);
+            } else {
+                create.append(" AND " + option + " = " + value);
+            }
+        });
+        statements.add(0, create.toString());
         statements.addAll(CqlText.renderAnnotations("KEYSPACE " + name, NONE, keyspace.getAnnotations()));
         return statements;
     }
@@ -67,10 +74,16 @@ public final class KeyspaceStatements {
         DataType type = definition.getType();
         String name = qualifyName(keyspace, type.getName());
         List<String> statements = new ArrayList<>();
-        statements.add(IntStream.range(0, type.getFieldNamesCount())
+        List<String> fields = IntStream.range(0, type.getFieldNamesCount())
                 .mapToObj(index ->
                         quoteIdentifier(type.getFieldNames(index)) + " " + CqlTypes.render(type.getParameters(index)))
-                .collect(joining(",\n    ", "CREATE TYPE IF NOT EXISTS " + name + " (\n    ", "\n)")));
+                .toList();
+        List<String> initialFields =
+                StatementSize.splitDeclarations(name, fields, field -> field).get(0);
+        statements.add(
+                "CREATE TYPE IF NOT EXISTS " + name + " (\n    " + String.join(",\n    ", initialFields) + "\n)");
+        fields.subList(initialFields.size(), fields.size())
+                .forEach(field -> statements.add("ALTER TYPE " + name + " ADD IF NOT EXISTS " + field));
         statements.addAll(CqlText.renderAnnotations("TYPE " + name, NONE, definition.getAnnotations()));
         new TreeMap<>(definition.getFieldAnnotationsMap())
                 .forEach((field, annotations) -> statements.addAll(

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Generates the statements that give a table or view its definition. A table can need several: it is created with its
@@ -23,6 +24,8 @@ import java.util.TreeMap;
  * nodes log their own rendering of CREATE TABLE, which does not escape those, and then cannot replay it.
  */
 public final class TableStatements {
+    private static final String FAST_PATH = "fast_path";
+
     private TableStatements() {}
 
     /**
@@ -30,8 +33,8 @@ public final class TableStatements {
      * gets its definition's ID unless that is empty.
      */
     public static List<String> renderCreation(TableDefinition table, List<TableDefinition> views) {
-        TableDefinition initial =
-                deriveInitialDefinition(selectEarlyViews(table, views).isEmpty() ? table : removeStaticColumns(table));
+        TableDefinition initial = limitToOneStatement(
+                deriveInitialDefinition(selectEarlyViews(table, views).isEmpty() ? table : removeStaticColumns(table)));
         List<String> statements = new ArrayList<>(List.of(CreateStatement.renderTable(initial)));
         statements.addAll(renderRemainingCreation(initial, table, views));
         return statements;
@@ -88,6 +91,17 @@ public final class TableStatements {
         Map<String, ColumnDefinition> liveColumns = new HashMap<>();
         current.getColumnsList().forEach(column -> liveColumns.put(column.getName(), column));
         Set<String> droppedNames = getDroppedNames(current);
+        List<ColumnDefinition> absentColumns = deriveInitialDefinition(expected).getColumnsList().stream()
+                .filter(column -> !isKey(column)
+                        && !liveColumns.containsKey(column.getName())
+                        && !droppedNames.contains(column.getName()))
+                .toList();
+        for (List<ColumnDefinition> columns : splitColumns(alter, expected, absentColumns)) {
+            statements.add(columns.stream()
+                    .map(column -> CreateStatement.renderColumn(expected, column))
+                    .collect(Collectors.joining(", ", alter + " ADD (", ")")));
+        }
+        absentColumns.forEach(column -> liveColumns.put(column.getName(), column));
         for (DroppedColumnDefinition dropped : expected.getDroppedColumnsList()) {
             if (!droppedNames.contains(dropped.getName())) {
                 liveColumns.remove(dropped.getName());
@@ -108,6 +122,10 @@ public final class TableStatements {
                         + quoteIdentifier(column.getName()));
             }
             statements.addAll(renderColumnDetails(expected, existing, column));
+        }
+        if (hasFastPathMap(expected) && !hasFastPathMap(current)) {
+            statements.add(
+                    alter + " WITH " + FAST_PATH + " = " + expected.getOptions().getLiteralsOrThrow(FAST_PATH));
         }
         statements.addAll(CqlText.renderAnnotations(
                 "TABLE " + qualifyName(expected),
@@ -167,13 +185,38 @@ public final class TableStatements {
         return statements;
     }
 
-    /** Returns the result of CREATE TABLE. A key column that has a dropped column's name gets a temporary one. */
+    /** Removes the columns that do not fit into CREATE TABLE, unless the table is one that accepts no further column. */
+    private static TableDefinition limitToOneStatement(TableDefinition table) {
+        TableDefinition.Builder limited = table.toBuilder()
+                .clearColumns()
+                .addAllColumns(table.getColumnsList().stream()
+                        .filter(TableStatements::isKey)
+                        .toList());
+        List<List<ColumnDefinition>> groups = splitColumns(
+                CreateStatement.renderTable(limited.build()),
+                table,
+                table.getColumnsList().stream().filter(column -> !isKey(column)).toList());
+        return groups.size() <= 1 || CreateStatement.isCompact(table)
+                ? table
+                : limited.addAllColumns(groups.get(0)).build();
+    }
+
+    private static List<List<ColumnDefinition>> splitColumns(
+            String fixedText, TableDefinition table, List<ColumnDefinition> columns) {
+        return StatementSize.splitDeclarations(
+                fixedText, columns, column -> CreateStatement.renderColumn(table, column));
+    }
+
+    /** Returns the table before any drop. A key column that has a dropped column's name gets a temporary one. */
     private static TableDefinition deriveInitialDefinition(TableDefinition table) {
         Set<String> droppedNames = getDroppedNames(table);
         Set<String> usedNames = new HashSet<>(droppedNames);
         table.getColumnsList().forEach(column -> usedNames.add(column.getName()));
         TableDefinition.Builder initial = table.toBuilder().clearColumns().clearDroppedColumns();
         initial.getAnnotationsBuilder().clearSecurityLabel();
+        if (hasFastPathMap(table)) {
+            initial.getOptionsBuilder().removeLiterals(FAST_PATH);
+        }
         for (ColumnDefinition column : table.getColumnsList()) {
             ColumnDefinition.Builder plain =
                     column.toBuilder().clearMask().clearConstraints().clearAnnotations();
@@ -193,6 +236,11 @@ public final class TableStatements {
                     .setType(dropped.getType()));
         }
         return initial.build();
+    }
+
+    /** Cassandra cannot parse its own rendering of a CREATE TABLE with such an option. */
+    private static boolean hasFastPathMap(TableDefinition table) {
+        return table.getOptions().getLiteralsOrDefault(FAST_PATH, "").startsWith("{");
     }
 
     private static Set<String> getDroppedNames(TableDefinition table) {

@@ -11,6 +11,7 @@ import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.id.TableId;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Chars;
@@ -57,6 +58,24 @@ class CqlGenerationTest {
             assertThat(TableStatements.renderRemainingCreation(stateAfterEachStatement.get(index), expected, List.of()))
                     .isEqualTo(statements.subList(index + 1, statements.size()));
         }
+    }
+
+    @Test
+    void wideTableIsCreatedByStatementsThatTheLogAccepts() {
+        List<String> names = IntStream.range(0, 2_000)
+                .mapToObj(index -> "column_with_a_rather_long_name_" + index)
+                .toList();
+
+        List<String> statements =
+                TableStatements.renderCreation(createTable("id", names, List.of("id", "old")), List.of());
+
+        assertThat(statements)
+                .hasSizeLessThan(10)
+                .allSatisfy(statement -> assertThat(statement).hasSizeLessThan(32_767));
+        assertThat(String.join(";", statements))
+                .containsSubsequence(names.stream().map(name -> name + " int").toList())
+                .containsSubsequence(
+                        "PRIMARY KEY ((id_key))", " id int, old int)", "DROP id ", "DROP old ", "RENAME id_key TO id");
     }
 
     @Test

@@ -17,8 +17,22 @@ import java.util.function.Function;
 final class KeyspaceMembers {
     private KeyspaceMembers() {}
 
-    /** Returns {@code expected} without the members whose names or signatures {@code present} has. */
+    /** Returns {@code expected} without the members that {@code present} has. A type whose creation was interrupted stays. */
     static KeyspaceDefinition subtractPresent(KeyspaceDefinition expected, KeyspaceDefinition present) {
+        KeyspaceDefinition.Builder missing = subtractByName(expected, present).toBuilder();
+        // The plan is refused if a type that existed before has fewer fields.
+        forEachDifference(
+                expected.getTypesList(), present.getTypesList(), KeyspaceMembers::getTypeName, (saved, existing) -> {
+                    if (existing.getType().getFieldNamesCount()
+                            < saved.getType().getFieldNamesCount()) {
+                        missing.addTypes(saved);
+                    }
+                });
+        return missing.build();
+    }
+
+    /** Returns {@code expected} without the members whose names or signatures {@code present} has. */
+    static KeyspaceDefinition subtractByName(KeyspaceDefinition expected, KeyspaceDefinition present) {
         return expected.toBuilder()
                 .clearTypes()
                 .addAllTypes(

@@ -165,6 +165,9 @@ public final class SourceSelection {
         TableDefinition.Builder target = table.toBuilder()
                 .setKeyspace(targetName.substring(0, dotIndex))
                 .setName(targetName.substring(dotIndex + 1));
+        target.getOptionsBuilder()
+                .putAllLiterals(
+                        FastPathMapping.renameDatacenters(table.getOptions().getLiteralsMap(), request.datacenters()));
         if (!target.getName().equals(table.getName())) {
             target.getIndexesBuilderList().forEach(index -> index.setName(target.getName() + "_" + index.getName()));
         }
@@ -184,9 +187,15 @@ public final class SourceSelection {
             findings.addProblem("Nothing can be restored into the system keyspace " + targetName);
         }
         keyspacesByTargetName.merge(
-                targetName, keyspace.toBuilder().setName(targetName).build(), (present, added) -> {
+                targetName,
+                keyspace.toBuilder()
+                        .setName(targetName)
+                        .putAllOptions(
+                                FastPathMapping.renameDatacenters(keyspace.getOptionsMap(), request.datacenters()))
+                        .build(),
+                (present, added) -> {
                     KeyspaceMembers.checkCompatibility(added, present, findings);
-                    KeyspaceDefinition missing = KeyspaceMembers.subtractPresent(added, present);
+                    KeyspaceDefinition missing = KeyspaceMembers.subtractByName(added, present);
                     return present.toBuilder()
                             .addAllTypes(missing.getTypesList())
                             .addAllFunctions(missing.getFunctionsList())
