@@ -69,3 +69,31 @@ loaded machine, one run each:
 | 100 tables, each after all nodes have applied the last | 39 s | 0 of 15 failed; slowest 4.1 s |
 
 The second is used if the target has any table that the restore does not concern, and the first otherwise.
+
+## Bulk entries only where no other table exists
+
+The round trip of point 3 compared definitions, and a definition does not show everything. A `CHECK balance >= 0` keeps
+its text but loses its parsed constant (CASSANDRA-21818), so restoring ten tables made a node reject valid writes to
+an eleventh with "Invalid comparison with null". Any such check can only find the losses that we have thought of. So the plugin
+now commits a bulk entry only if every user table of the metadata that the entry succeeds belongs to the restore, which
+is atomic with the commit. A constraint rules bulk entries out there too. This replaces the batches of 100 above.
+
+That makes a restore into a live cluster a stream of ordinary statements, and those hurt other clients in a way that our
+tuned nodes had hidden. A node outside the CMS forwards a statement to a member. If the member loses the race for the
+epoch, it sleeps a random 0 to 10 s (`cms_commit_retry_initial_delay` is 5 s, doubled), and the statement times out at 10 s.
+Test nodes set that delay to 200 ms.
+
+Four stock nodes, three of them CMS members, restoring 100 tables while the fourth adds a column half a second after
+each previous one. One run each, on a machine with other load:
+
+| Variant | Restore | Other client's statements | Slowest |
+| --- | --- | --- | --- |
+| Each member's forwarded commits finish before our next request | 222 s | 44, half of them over 4 s | 10.2 s |
+| That, and each member's delay lowered to 50 ms during the restore | 94 s | 70, half of them under 0.9 s | 1.9 s |
+
+The first guess was that yielding would do, since a race should be as short as one Paxos round. It is not: a member tells
+the others of its entry only after it has applied it, which includes flushes, so for most of the time they propose an
+epoch that is taken. Replicating our entries early would shrink that window but not close it, and was not built.
+The delay is a setting that Cassandra lets operators change at run time. The plugin puts it back 30 s after the restore's last call.
+
+The price is speed: about a second per table in that run, for its creation and the removal of its mark.

@@ -125,7 +125,7 @@ class LiveRestoreIT {
     }
 
     @Test
-    void bulkCreationRevertsNoConcurrentSchemaChangeAndSurvivesACrash() {
+    void creationRevertsNoConcurrentSchemaChangeAndSurvivesACrash() {
         createAndBackUpKeyspace("many");
         cluster.executeDdl(IntStream.range(0, 10)
                 .mapToObj(index -> "CREATE TABLE many.table_" + index + " (id int PRIMARY KEY)")
@@ -153,7 +153,8 @@ class LiveRestoreIT {
         assertThat(cluster.executeCql("SELECT kind FROM system_views.cluster_metadata_log")
                         .map(row -> row.getString(0))
                         .all())
-                .contains("FORCE_SNAPSHOT");
+                .contains("SCHEMA_CHANGE")
+                .doesNotContain("FORCE_SNAPSHOT");
         cluster.getNodes().forEach(CassandraNode::kill);
         cluster.start();
         cluster.awaitConnectivity();

@@ -1,11 +1,15 @@
 package io.schemafence.plugin.ddl;
 
+import com.google.protobuf.ByteString;
+import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.schema.SchemaChange;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.apache.cassandra.exceptions.ExceptionCode;
 import org.apache.cassandra.metrics.TCMMetrics;
 import org.apache.cassandra.schema.Keyspaces;
+import org.apache.cassandra.schema.SchemaConstants;
 import org.apache.cassandra.schema.SchemaTransformation;
 import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.tcm.ClusterMetadata;
@@ -33,20 +37,30 @@ final class BulkCommit {
     /**
      * Commits the changes of some or all keyspaces. Returns false if none is known to be committed, and the caller must
      * commit them one by one.
+     *
+     * @param restoredTableIds the only user tables that the cluster may have; if empty, nothing is committed
      */
-    boolean tryCommit(List<SchemaChange> changes, Epoch agreedEpoch) {
+    boolean tryCommit(List<SchemaChange> changes, Epoch agreedEpoch, Set<ByteString> restoredTableIds) {
+        if (restoredTableIds.isEmpty() || hasOtherUserTables(ClusterMetadata.current(), restoredTableIds)) {
+            return false;
+        }
         // Parsing is the slow part, and needs no lock.
         return commitDrafts(
                 SchemaDraft.groupByKeyspace(changes).stream()
                         .map(keyspaceChanges -> SchemaDraft.createDraft(ClusterMetadata.current(), keyspaceChanges))
                         .toList(),
-                agreedEpoch);
+                agreedEpoch,
+                restoredTableIds);
     }
 
-    private synchronized boolean commitDrafts(List<SchemaDraft> allDrafts, Epoch agreedEpoch) {
+    private synchronized boolean commitDrafts(
+            List<SchemaDraft> allDrafts, Epoch agreedEpoch, Set<ByteString> restoredTableIds) {
         List<SchemaDraft> drafts = allDrafts;
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
             ClusterMetadata base = ClusterMetadataService.instance().log().waitForHighestConsecutive();
+            if (hasOtherUserTables(base, restoredTableIds)) {
+                return false;
+            }
             drafts = drafts.stream()
                     .map(draft -> draft.rebaseOnto(base))
                     .filter(SchemaDraft::isChanged)
@@ -71,6 +85,13 @@ final class BulkCommit {
             drafts = drafts.subList(0, (drafts.size() + 1) / 2);
         }
         return false;
+    }
+
+    private static boolean hasOtherUserTables(ClusterMetadata metadata, Set<ByteString> restoredTableIds) {
+        return metadata.schema.getKeyspaces().stream()
+                .filter(keyspace -> !SchemaConstants.isSystemKeyspace(keyspace.name))
+                .flatMap(keyspace -> keyspace.tables.stream())
+                .anyMatch(table -> !restoredTableIds.contains(SchemaConverter.convertId(table.id)));
     }
 
     /** A lagging node skips the entries before a snapshot, which Accord and range movements must observe. */

@@ -6,15 +6,21 @@ import io.schemafence.protocol.schema.DefinitionDigest;
 import io.schemafence.protocol.schema.SchemaChange;
 import org.apache.cassandra.cql3.QueryProcessor;
 import org.apache.cassandra.cql3.statements.schema.AlterSchemaStatement;
+import org.apache.cassandra.db.TypeSizes;
 import org.apache.cassandra.exceptions.InvalidRequestException;
+import org.apache.cassandra.schema.Keyspaces;
 import org.apache.cassandra.schema.SchemaConstants;
 import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.service.ClientState;
+import org.apache.cassandra.tcm.ClusterMetadata;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a schema change may run, whichever way it is then committed. */
 final class ChangeRules {
     private static final SchemaConverter CONVERTER = new SchemaConverter();
+
+    /** Cassandra logs a statement with {@code writeUTF}, and asserts that its length fits a signed short. */
+    private static final int MAX_STATEMENT_BYTES = TypeSizes.class.desiredAssertionStatus() ? 32_767 : 65_535;
 
     private ChangeRules() {}
 
@@ -57,6 +63,18 @@ final class ChangeRules {
             statement.validate(client);
         }
         return statement;
+    }
+
+    /** Returns the schema after {@code statement}, which was prepared from {@code cql}. Rejects one that cannot be logged. */
+    static Keyspaces applyStatement(AlterSchemaStatement statement, String cql, ClusterMetadata metadata) {
+        Keyspaces keyspaces = statement.apply(metadata);
+        // Other nodes log their own rendering of CREATE TABLE, which exists only after its application.
+        int bytes = Math.max(TypeSizes.encodedUTF8Length(cql), TypeSizes.encodedUTF8Length(statement.cql()));
+        if (bytes > MAX_STATEMENT_BYTES) {
+            throw new InvalidRequestException(
+                    "a statement has " + bytes + " bytes, but the metadata log accepts at most " + MAX_STATEMENT_BYTES);
+        }
+        return keyspaces;
     }
 
     static String describeRejection(SchemaChange change, RuntimeException cause) {

@@ -3,8 +3,10 @@ package io.schemafence.plugin.ddl;
 import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
 import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
 import io.schemafence.protocol.schema.SchemaChange;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.apache.cassandra.exceptions.RequestValidationException;
 import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.tcm.Epoch;
@@ -13,15 +15,14 @@ import org.apache.cassandra.tcm.Epoch;
 final class SchemaChanges {
     /** A bulk entry sends the whole metadata to every node, which a few statements do not justify. */
     private static final int MIN_BULK_STATEMENT_COUNT = 8;
-    /** Bounds the duration of a request whose changes are committed one statement at a time. */
-    private static final int MAX_INDIVIDUAL_CHANGE_COUNT = 50;
+    /** After this long a request starts no further change, so that the caller lets the other nodes catch up. */
+    private static final Duration MAX_INDIVIDUAL_COMMIT_TIME = Duration.ofSeconds(1);
 
     private final BulkCommit bulkCommit = new BulkCommit();
 
-    ApplySchemaChangesResponse applyChanges(ApplySchemaChangesRequest request) {
-        List<String> rejections = request.getDryRun()
-                ? validateChanges(request.getChangesList())
-                : commitChanges(request.getChangesList(), Epoch.create(request.getAgreedEpoch()));
+    ApplySchemaChangesResponse applyChanges(ApplySchemaChangesRequest request) throws InterruptedException {
+        List<String> rejections =
+                request.getDryRun() ? validateChanges(request.getChangesList()) : commitChanges(request);
         return ApplySchemaChangesResponse.newBuilder()
                 .addAllRejections(rejections)
                 .build();
@@ -34,21 +35,29 @@ final class SchemaChanges {
         }
     }
 
-    private List<String> commitChanges(List<SchemaChange> changes, Epoch agreedEpoch) {
+    private List<String> commitChanges(ApplySchemaChangesRequest request) throws InterruptedException {
+        List<SchemaChange> changes = request.getChangesList();
         requireCmsMember();
         try {
             if (changes.stream().mapToInt(SchemaChange::getStatementsCount).sum() >= MIN_BULK_STATEMENT_COUNT
-                    && bulkCommit.tryCommit(changes, agreedEpoch)) {
+                    && bulkCommit.tryCommit(
+                            changes,
+                            Epoch.create(request.getAgreedEpoch()),
+                            Set.copyOf(request.getBulkTableIdsList()))) {
                 return List.of();
             }
         } catch (RequestValidationException e) {
             return List.of(describeRejection(e));
         }
-        for (SchemaChange change : changes.subList(0, Math.min(changes.size(), MAX_INDIVIDUAL_CHANGE_COUNT))) {
+        long startNanos = System.nanoTime();
+        for (SchemaChange change : changes) {
             try {
                 StatementCommit.commitChange(change);
             } catch (RequestValidationException e) {
                 return List.of(ChangeRules.describeRejection(change, e));
+            }
+            if (System.nanoTime() - startNanos > MAX_INDIVIDUAL_COMMIT_TIME.toNanos()) {
+                break;
             }
         }
         return List.of();

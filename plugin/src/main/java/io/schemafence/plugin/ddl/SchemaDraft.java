@@ -63,8 +63,10 @@ final class SchemaDraft {
                 ? Keyspaces.none()
                 : Keyspaces.of(keyspace.withSwapped(table == null ? Tables.none() : Tables.of(table)));
         for (String cql : change.getStatementsList()) {
-            visible = ChangeRules.prepareStatement(change, cql)
-                    .apply(new ClusterMetadata(base.partitioner, base.directory, new DistributedSchema(visible)));
+            visible = ChangeRules.applyStatement(
+                    ChangeRules.prepareStatement(change, cql),
+                    cql,
+                    new ClusterMetadata(base.partitioner, base.directory, new DistributedSchema(visible)));
         }
         keyspace = visible.get(keyspaceName).orElseThrow();
         tables.remove(change.getTableName());

@@ -7,6 +7,7 @@ import java.util.Map;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.io.util.DataInputBuffer;
 import org.apache.cassandra.io.util.DataOutputBuffer;
+import org.apache.cassandra.schema.ColumnMetadata;
 import org.apache.cassandra.schema.KeyspaceMetadata;
 import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.tcm.serialization.Version;
@@ -15,8 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Checks that other nodes can read a cluster metadata back unchanged. Cassandra 6.0-alpha2 cannot deserialize a masked
- * column, omits {@code auto_repair} and miscalculates the size of some constraints. An unreadable log entry would stop
- * every node from following the log.
+ * column, omits {@code auto_repair}, miscalculates the size of some constraints and loses the constant of others
+ * (CASSANDRA-21818). An unreadable log entry would stop every node from following the log.
  */
 final class SerializationCheck {
     private static final Logger LOGGER = LoggerFactory.getLogger(SerializationCheck.class);
@@ -35,6 +36,12 @@ final class SerializationCheck {
 
     private static boolean survivesRoundTrip(KeyspaceMetadata keyspace, Version version) {
         try (DataOutputBuffer output = new DataOutputBuffer()) {
+            // The lost constant is a derived field, which no comparison of definitions sees.
+            if (keyspace.tables.stream()
+                    .flatMap(table -> table.columns().stream())
+                    .anyMatch(ColumnMetadata::hasConstraint)) {
+                throw new IOException("a column has a constraint");
+            }
             KeyspaceMetadata.serializer.serialize(keyspace, output, version);
             KeyspaceMetadata copy =
                     KeyspaceMetadata.serializer.deserialize(new DataInputBuffer(output.buffer(), false), version);

@@ -28,10 +28,12 @@ final class StatementCommit {
 
     private StatementCommit() {}
 
-    static synchronized void commitChange(SchemaChange change) {
+    static synchronized void commitChange(SchemaChange change) throws InterruptedException {
         SchemaChange guard = change;
         for (String cql : change.getStatementsList()) {
-            if (!commitStatement(new GuardedStatement(guard, ChangeRules.prepareStatement(change, cql), cql))) {
+            GuardedStatement statement = new GuardedStatement(guard, ChangeRules.prepareStatement(change, cql), cql);
+            ForwardedCommits.awaitCompletion();
+            if (!commitStatement(statement)) {
                 return;
             }
             if (change.getPrecondition() != Precondition.NONE) {
@@ -75,7 +77,7 @@ final class StatementCommit {
                     change, metadata.schema.getTableMetadata(change.getKeyspace(), change.getTableName()))) {
                 throw new InvalidRequestException(PRECONDITION_FALSE);
             }
-            return statement.apply(metadata);
+            return ChangeRules.applyStatement(statement, text, metadata);
         }
 
         @Override

@@ -37,6 +37,11 @@ final class TableInspector {
         LogCatchUp.awaitEpoch(request.getMinimumEpoch(), WAIT_TIMEOUT);
         // Cassandra publishes an epoch before it revokes the grants of dropped tables and adds the indexes of new ones.
         ClusterMetadataService.instance().log().waitForHighestConsecutive();
+        if (ClusterMetadata.current().isCMSMember()) {
+            // A restore inspects every node before and between its schema changes.
+            ForwardedCommits.shortenBackoff();
+            ForwardedCommits.awaitCompletion();
+        }
         List<ColumnFamilyStore> stores = findStores(request.getTableIdsList());
         if (request.getAwaitBuilds()) {
             waitUntil(() -> inspectStores(stores).getPendingBuildsCount() == 0
