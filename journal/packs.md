@@ -107,7 +107,7 @@ and 240 backups with 24 retained gave 1.22. In `many-tables`, the backup after a
 
 The rule has two costs. A pack can become due in a backup that has nothing else to upload: one such backup repacked 20 MB, and
 took 1.8 s instead of 0.6 s. And a pack's age comes from its backup's ID, which an API client may choose. I overlooked that,
-and an ID whose digits were no date failed later backups until `a24f136`. An ID in the future still postpones repacking.
+and an ID whose digits were no date failed later backups until `a24f136`. [background-repacking.md](background-repacking.md) removes both costs.
 
 ## The metadata of small images
 

@@ -16,7 +16,7 @@ machine. Throughput was limited by MinIO and is not compared.
 | SDK with its `apache5` client and a precomputed CRC32C header (commit 9350db6) | 3.38 (2.99 to 3.60) | 11.5 |
 | Only 128 KiB socket writes | 2.73 (2.69 to 2.89) | 9.6 |
 | Only an unsigned payload | 1.95 (1.73 to 2.02) | 7.8 |
-| Both (chosen) | **1.38** (1.04 to 1.42) | 6.9 |
+| Both (chosen for 0.1.0, since removed) | **1.38** (1.04 to 1.42) | 6.9 |
 
 Downloads took 1.0 to 1.2 in every variant. Over HTTPS, in one run each, an upload took 2.06 with the SDK's client and
 1.47 with the chosen one. Content that is streamed, so that the SDK must frame it and append the checksum, costs 0.3 more
@@ -32,6 +32,34 @@ is that proxies are set by JVM properties and not by `HTTPS_PROXY`.
 
 I expected the small writes to be the larger cost. They were the smaller one.
 
+## Back to the SDK's transport
+
+Both changes above, and the in-place framing of [upload-speed.md](upload-speed.md), are removed (last in `632743b`). The
+adapter dropped `Expect: 100-continue`, so a server that refused a 16 MiB PUT after its headers broke the write: the agent
+made 12 attempts and reported an unknown outcome in place of `AccessDenied`. It also ignored `HTTPS_PROXY`.
+
+The workload is the one above, with MinIO on tmpfs: three alternating JVMs for each row, at a load average of 110 to 120
+on 32 cores. The SDK rows include the [concurrency limit](saturated-store.md); its own cost was not separated.
+
+| Client | CPU s/GB | First GB of a new JVM | MB/s |
+| --- | --- | --- | --- |
+| Own, HTTPS | 1.55 (1.37 to 1.56) | 6.2 | 517 (337 to 626) |
+| SDK, HTTPS | 1.81 (1.80 to 1.85) | 6.5 | 322 (264 to 474) |
+| Own, HTTP | 1.23 (1.12 to 1.28) | 2.7 | 572 (526 to 970) |
+| SDK, HTTP | 2.37 (2.31 to 2.38) | 6.3 | 337 (318 to 465) |
+
+The SDK was slower in all six pairs, on a machine with no idle core. At 56 MB/s a node, the difference is 0.015 core over
+HTTPS and 0.06 over HTTP, where the SDK always signs the payload. Benchmarks over HTTP show the larger cost. Correct
+errors are worth more than that.
+
+I expected the stock client to follow `HTTPS_PROXY` by itself. Its source says otherwise: `ProxyConfiguration` has one
+scheme, `http` by default, that selects the variable, and it matches a `NO_PROXY` entry against the whole host name.
+`S3Transport` therefore has the SDK parse the endpoint's variable, and passes the result back as an HTTP proxy with
+subdomain patterns. The SDK builds its STS and SSO clients itself, so those read only `HTTP_PROXY`.
+
+Adding the `sso` module without its transitive dependencies compiled and then failed with a `NoClassDefFoundError`: it
+needs `aws-json-protocol`, which S3 does not. Only the test through the real command showed that.
+
 ## No multipart uploads
 
 Every object is one PUT, and a large file is a sequence of packs. That removes four of the S3 failure cases by
@@ -46,6 +74,7 @@ and they hide whether an earlier attempt may have landed, which decides between 
 
 A request that takes four times the recent average of its class is sent again, and the first answer wins. The number of
 concurrent duplicates is bounded (one for large transfers), so a store that is slow for everyone gets little extra load.
+A large PUT is hedged only when none is sending: see [saturated-store.md](saturated-store.md).
 Hedging a PUT has a trap: the loser still holds the caller's buffer after `put` returns, and the agent refills that buffer,
 so the loser could store *other bytes* under the same key. Its stream therefore fails as soon as the call has returned.
 Tests show that a stalled request is bypassed. [worst-case.md](worst-case.md) has the effect on whole backups

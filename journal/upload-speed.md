@@ -37,8 +37,8 @@ seconds per GB, as the range of alternating JVMs. Compare only within a group, s
 | The same, read from the cache (chosen) | 2 | 3.1 to 3.2 | 2.4 to 2.6 | 921 to 971 |
 
 **Framing.** Streamed packs have no precomputed checksum, so the SDK frames them as `aws-chunked`, and allocates and copies
-each chunk. Garbage collection alone took 0.2 CPU s per GB. `ChunkedPayloadStream` writes the same bytes in place, and a
-test compares them with the SDK's.
+each chunk. Garbage collection alone took 0.2 CPU s per GB. `ChunkedPayloadStream` wrote the same bytes in place, until
+[the SDK's transport replaced it](s3-client.md).
 
 **SHA-256.** Only C2 uses the SHA instructions: with C1 alone an upload costs 14 CPU s per GB. C2 selects methods by call
 count, and 128 KiB per call makes few calls. The agent now hashes 13 MB in small blocks when it starts.

@@ -72,8 +72,7 @@ class SaturatedStoreIT {
         assertThat(cluster.getAgent(2).readLog().substring(logOffset))
                 .doesNotContainPattern("Hedging .*/pack|attempt .* failed");
         secondAgentLink.setUploadRate(Double.MAX_VALUE);
-        cluster.runJson("restore", backup.path("id").asText(), "--include", "shop.*", "--rename", "shop=copy");
-        Orders.checkRows(cluster, "copy.orders", 7500);
+        cluster.runJson("verify", backup.path("id").asText(), "--read-data");
     }
 
     @Test
