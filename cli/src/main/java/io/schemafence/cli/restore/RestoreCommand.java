@@ -13,6 +13,7 @@ import io.schemafence.cli.output.ProgressLine;
 import io.schemafence.manager.restore.RestoreView;
 import io.schemafence.manager.restore.plan.RestoreRequest;
 import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.protocol.selection.TableSelection;
 import java.io.IOException;
 import java.time.Duration;
@@ -122,7 +123,7 @@ final class RestoreCommand extends Subcommand {
         Map<String, Integer> factors = new LinkedHashMap<>();
         parsePairs("--replication", replication).forEach((datacenter, factor) -> {
             if (!factor.matches("[0-9]{1,4}")) {
-                throw new IllegalArgumentException("--replication factor '" + factor + "' is not a positive integer");
+                throw new InvalidInputException("--replication factor '" + factor + "' is not a positive integer");
             }
             factors.put(datacenter, Integer.valueOf(factor));
         });
@@ -149,10 +150,10 @@ final class RestoreCommand extends Subcommand {
         for (String pair : pairs) {
             String[] parts = pair.split("=", -1);
             if (parts.length != 2 || parts[0].isEmpty() || parts[1].isEmpty()) {
-                throw new IllegalArgumentException(option + " needs two values joined by '=', but has '" + pair + "'");
+                throw new InvalidInputException(option + " needs two values joined by '=', but has '" + pair + "'");
             }
             if (values.put(parts[0], parts[1]) != null) {
-                throw new IllegalArgumentException(option + " names " + parts[0] + " twice");
+                throw new InvalidInputException(option + " names " + parts[0] + " twice");
             }
         }
         return values;
