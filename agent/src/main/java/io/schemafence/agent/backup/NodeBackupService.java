@@ -27,6 +27,8 @@ import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.plugin.CaptureSchemaRequest;
 import io.schemafence.protocol.plugin.CaptureSchemaResponse;
 import io.schemafence.protocol.plugin.ClientLatencySample;
+import io.schemafence.protocol.plugin.FinishTransactionsRequest;
+import io.schemafence.protocol.plugin.FinishTransactionsResponse;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.NodeStateRequest;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
@@ -126,6 +128,12 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
                 () -> callPlugin(PluginMethods.GET_NODE_STATE, request).toBuilder()
                         .addAllAgentTasks(backgroundTasks.listStates())
                         .build());
+    }
+
+    @Override
+    public void finishTransactions(
+            FinishTransactionsRequest request, StreamObserver<FinishTransactionsResponse> observer) {
+        forwardCall(PluginMethods.FINISH_TRANSACTIONS, request, observer);
     }
 
     @Override

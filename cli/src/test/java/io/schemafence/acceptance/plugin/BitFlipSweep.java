@@ -19,6 +19,7 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -35,13 +36,16 @@ final class BitFlipSweep {
         entry = new SourceEntry(0, original.description(), files, original.expectedContent());
     }
 
+    /** Keeps the modification time, as a failing disk does. */
     static void flipBit(Path path, long bitIndex) throws IOException {
+        FileTime modifiedTime = Files.getLastModifiedTime(path);
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
             file.seek(bitIndex / Byte.SIZE);
             int flipped = file.readUnsignedByte() ^ (0x80 >>> (bitIndex % Byte.SIZE));
             file.seek(bitIndex / Byte.SIZE);
             file.write(flipped);
         }
+        Files.setLastModifiedTime(path, modifiedTime);
     }
 
     boolean isAccepted() throws IOException, InterruptedException {

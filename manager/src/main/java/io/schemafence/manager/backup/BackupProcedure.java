@@ -23,6 +23,7 @@ final class BackupProcedure {
     private final EventLoop loop;
     private final NodeGroup nodes;
     private final BackupProgress progress;
+    private final TransactionBarrier transactions;
     private CompletableFuture<Optional<SchemaReference>> reusableSchema;
     private Optional<Duration> barrierStartTime = Optional.empty();
     /** Kept across rounds, so that a fault while a late node is being added cannot cost the status. */
@@ -33,6 +34,7 @@ final class BackupProcedure {
         this.nodes = nodes;
         this.progress = progress;
         loop = context.loop;
+        transactions = new TransactionBarrier(context);
         reusableSchema = CompletableFuture.supplyAsync(
                         context::findReusableSchema, context.dependencies.storeExecutor())
                 .exceptionally(failure -> Optional.empty());
@@ -40,12 +42,20 @@ final class BackupProcedure {
 
     /** Returns what to commit. Every object that its manifest references is stored. */
     BackupOutcome runBackup(List<ClusterMember> members) throws InterruptedException {
+        transactions.startBarrier(members);
         // Each node uploads from the end of its own snapshot, in parallel with all that follows.
         nodes.addMembers(members);
         int truncationRetryCount = 0;
         while (true) {
             progress.beginStep("snapshot");
             List<NodeSnapshot> snapshots = nodes.awaitSnapshots();
+            if (!transactions.precedesSnapshots(snapshots)) {
+                LOGGER.info(
+                        "Backup {} repeats its snapshots, because they preceded the transaction barrier", context.id);
+                nodes.repeatSnapshots();
+                continue;
+            }
+            var transactionAnswers = transactions.getAnswers(snapshots);
             TruncationWatch truncationWatch = TruncationWatch.start(context, nodes, snapshots);
 
             progress.beginStep("barrier");
@@ -73,7 +83,7 @@ final class BackupProcedure {
 
             progress.beginStep("upload");
             Optional<BackupOutcome> outcome = collectManifests(new FencedSnapshots(
-                    snapshots, metadata, proof, fence.getLastFailure().orElse(""), truncations));
+                    snapshots, metadata, proof, fence.getLastFailure().orElse(""), truncations, transactionAnswers));
             if (outcome.isPresent()) {
                 return outcome.get();
             }

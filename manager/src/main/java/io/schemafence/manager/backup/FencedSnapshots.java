@@ -3,20 +3,25 @@ package io.schemafence.manager.backup;
 import io.schemafence.protocol.agent.FinishAttemptRequest;
 import io.schemafence.protocol.format.BarrierProof;
 import io.schemafence.protocol.format.SchemaReference;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.plugin.FinishTransactionsResponse;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
  * The snapshots that preceded one barrier, and what was learned after it.
  *
  * @param proof empty if the barrier failed, for the reason in {@code barrierFailure}
+ * @param transactionAnswers the result of the {@link TransactionBarrier}, which preceded the snapshots
  */
 record FencedSnapshots(
         List<NodeSnapshot> snapshots,
         CapturedMetadata metadata,
         Optional<Proof> proof,
         String barrierFailure,
-        TruncationWatch.Result truncations) {
+        TruncationWatch.Result truncations,
+        Map<HostId, FinishTransactionsResponse> transactionAnswers) {
     /** A {@link ProvenSchema} that has been stored. */
     record Proof(BarrierProof barrier, SchemaReference schema) {}
 

@@ -159,7 +159,7 @@ final class RootManifestAssembler {
                         ? CoverageCheck.getLowestLevel(root.getKeyspaceCoverageList())
                         : CoverageLevel.COVERAGE_LEVEL_INSUFFICIENT);
         root.getTableProblemsBuilderList().stream()
-                .filter(problem -> problem.getKind() == TableProblem.Kind.CORRUPT_SOURCE_FILE)
+                .filter(problem -> TableProblems.REPLICA_KINDS.contains(problem.getKind()))
                 .collect(Collectors.groupingBy(TableProblem.Builder::getTableId))
                 .forEach((tableId, problems) -> {
                     Map<HostId, SavedReplica> intactNodes = new HashMap<>(saved);

@@ -6,13 +6,22 @@ import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TableProblem;
 import io.schemafence.protocol.format.TableProblem.Kind;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.plugin.FinishTransactionsResponse;
+import io.schemafence.protocol.plugin.NodeState;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Derives the result of every per-table check. Its cost follows the number of tables plus the number of findings. */
 final class TableProblems {
+    /** With one of these, only the reporting node does not count toward the table's coverage. */
+    static final Set<Kind> REPLICA_KINDS =
+            Set.of(Kind.CORRUPT_SOURCE_FILE, Kind.ACCORD_TABLE, Kind.UNFINISHED_TRANSACTIONS);
+
     /** Nodes that agree on a problem are reported once. */
     private record ProblemKey(ByteString tableId, Kind kind, String detail) {}
 
@@ -24,7 +33,7 @@ final class TableProblems {
     }
 
     /**
-     * Returns the problems of {@code tables}. A corrupt source file is returned as not preventing a restore, which
+     * Returns the problems of {@code tables}. One of {@link #REPLICA_KINDS} is returned as not preventing a restore, which
      * depends on the coverage of the other replicas.
      */
     static List<TableProblem> findProblems(
@@ -45,13 +54,19 @@ final class TableProblems {
                         Kind.TRUNCATED_DURING_SNAPSHOT,
                         "the table was truncated during every round of snapshots",
                         ByteString.EMPTY));
-        fenced.metadata().response().getAccordTableIdsList().stream()
+        List<ByteString> accordTableIds = fenced.metadata().response().getAccordTableIdsList().stream()
                 .filter(tablesById::containsKey)
-                .forEach(tableId -> found.addProblem(
-                        tableId,
-                        Kind.ACCORD_TABLE,
-                        "Accord manages the table, so its files may lack acknowledged transactions",
-                        ByteString.EMPTY));
+                .toList();
+        Set<HostId> savedNodes = nodes.stream().map(StoredNode::getHostId).collect(Collectors.toSet());
+        for (NodeSnapshot snapshot : fenced.snapshots()) {
+            HostId hostId = HostId.fromBytes(snapshot.stateBefore().getHostId());
+            if (savedNodes.contains(hostId)) {
+                found.addTransactionProblems(
+                        snapshot.stateBefore(),
+                        Optional.ofNullable(fenced.transactionAnswers().get(hostId)),
+                        accordTableIds);
+            }
+        }
         return List.copyOf(found.problems.values());
     }
 
@@ -67,6 +82,41 @@ final class TableProblems {
                         "on node " + HostId.fromBytes(hostId) + ", " + finding.getDetail(),
                         hostId));
         manifest.getFillingTablesList().forEach(finding -> addFillingTable(finding.getTableId(), finding.getDetail()));
+    }
+
+    private void addTransactionProblems(
+            NodeState node, Optional<FinishTransactionsResponse> answer, List<ByteString> accordTableIds) {
+        FinishTransactionsResponse response = answer.orElse(FinishTransactionsResponse.newBuilder()
+                .setAccordFailure("the agent did not run Accord's sync point")
+                .build());
+        if (!response.getAccordFailure().isEmpty()) {
+            accordTableIds.forEach(
+                    tableId -> addUnfinishedTable(tableId, Kind.ACCORD_TABLE, response.getAccordFailure(), node));
+        }
+        if (answer.isEmpty() && node.getUsesTransactions()) {
+            tablesById
+                    .keySet()
+                    .forEach(tableId -> addUnfinishedTable(
+                            tableId,
+                            Kind.UNFINISHED_TRANSACTIONS,
+                            "the agent did not finish the Paxos proposals",
+                            node));
+        }
+        response.getUnfinishedAccordTablesList()
+                .forEach(table -> addUnfinishedTable(table.getTableId(), Kind.ACCORD_TABLE, table.getReason(), node));
+        response.getUnfinishedPaxosTablesList()
+                .forEach(table ->
+                        addUnfinishedTable(table.getTableId(), Kind.UNFINISHED_TRANSACTIONS, table.getReason(), node));
+    }
+
+    private void addUnfinishedTable(ByteString tableId, Kind kind, String reason, NodeState node) {
+        if (tablesById.containsKey(tableId)) {
+            addProblem(
+                    tableId,
+                    kind,
+                    "node " + HostId.fromBytes(node.getHostId()) + " may lack acknowledged transactions: " + reason,
+                    node.getHostId());
+        }
     }
 
     private void addFillingTable(ByteString tableId, String restoreId) {
@@ -88,7 +138,7 @@ final class TableProblems {
                         .setKind(kind)
                         .setDetail(detail)
                         .setHostId(hostId)
-                        .setPreventsRestore(kind != Kind.CORRUPT_SOURCE_FILE)
+                        .setPreventsRestore(!REPLICA_KINDS.contains(kind))
                         .build());
     }
 }

@@ -43,6 +43,24 @@ final class TruncationCheck {
                 .orElse(Set.of());
     }
 
+    /** Returns the tables that some node has truncated for a statement that may not have timed out yet. */
+    static Set<TableId> findRecentTruncations(List<NodeStates> nodes) {
+        Set<TableId> tableIds = new TreeSet<>();
+        for (NodeStates node : nodes) {
+            NodeState state = node.after();
+            long timeoutMillis = Math.max(
+                    TRUNCATE_TIMEOUT_MILLIS, state.getCoordinatedTruncations().getTimeoutMillis());
+            state.getTruncationsList().stream()
+                    .filter(truncation -> computeAgeMillis(state, truncation) < timeoutMillis)
+                    .forEach(truncation -> tableIds.add(TableId.fromBytes(truncation.getTableId())));
+        }
+        return tableIds;
+    }
+
+    private static long computeAgeMillis(NodeState state, TruncationRecord truncation) {
+        return Math.abs(state.getClockMillis() - truncation.getTruncatedAtMillis());
+    }
+
     private static Set<TableId> findChangedRecords(NodeState earlier, NodeState later) {
         if (earlier.getTruncationsList().equals(later.getTruncationsList())) {
             return Set.of();
@@ -60,10 +78,15 @@ final class TruncationCheck {
      * record by more than that record's age. Ages come from each node's own clock, so skew does not matter.
      */
     static Set<TableId> findPendingTruncations(List<NodeStates> nodes) {
+        return findPendingTruncations(nodes, TRUNCATE_TIMEOUT_MILLIS);
+    }
+
+    /** Also takes records for different statements if their ages differ by more than {@code maxSpreadMillis}. */
+    static Set<TableId> findPendingTruncations(List<NodeStates> nodes, long maxSpreadMillis) {
         Map<ByteString, List<Long>> recentAges = new HashMap<>();
         for (NodeStates node : nodes) {
             for (TruncationRecord truncation : node.after().getTruncationsList()) {
-                long ageMillis = Math.abs(node.after().getClockMillis() - truncation.getTruncatedAtMillis());
+                long ageMillis = computeAgeMillis(node.after(), truncation);
                 if (ageMillis < 2 * TRUNCATE_TIMEOUT_MILLIS) {
                     recentAges
                             .computeIfAbsent(truncation.getTableId(), tableId -> new ArrayList<>())
@@ -75,7 +98,8 @@ final class TruncationCheck {
         recentAges.forEach((tableId, ages) -> {
             long newestAge = Collections.min(ages);
             if (newestAge < TRUNCATE_TIMEOUT_MILLIS
-                    && (ages.size() < nodes.size() || Collections.max(ages) > 2 * newestAge)) {
+                    && (ages.size() < nodes.size()
+                            || Collections.max(ages) - newestAge > Math.min(newestAge, maxSpreadMillis))) {
                 tableIds.add(TableId.fromBytes(tableId));
             }
         });

@@ -40,22 +40,26 @@ final class TruncationWatch {
         return new TruncationWatch(context, nodes, snapshots);
     }
 
-    /** Waits for any {@code TRUNCATE} of a selected table that only some nodes have applied. */
+    /** Waits for any {@code TRUNCATE} of a selected table that only some nodes have applied, or a node only in part. */
     Result awaitResult(CapturedMetadata metadata) throws InterruptedException {
         EventLoop loop = context.loop;
         Duration startTime = loop.getTime();
-        while (true) {
-            List<TruncationCheck.NodeStates> states = nodes.awaitTruncations(snapshots);
-            Set<TableId> pendingTables = retainSelectedTables(TruncationCheck.findPendingTruncations(states), metadata);
+        List<TruncationCheck.NodeStates> states = nodes.awaitTruncations(snapshots);
+        RunningTruncations statements = RunningTruncations.findStatements(states);
+        for (Duration delay = Duration.ZERO; ; delay = POLL_INTERVAL) {
+            Set<TableId> pendingTables = retainSelectedTables(statements.findPendingTables(states), metadata);
             Set<TableId> affectedTables = Sets.union(
                     retainSelectedTables(TruncationCheck.findTruncatedTables(states), metadata), pendingTables);
             Set<TableId> emptiedTables = Sets.intersection(affectedTables, TruncationCheck.findEmptiedTables(states));
-            if (emptiedTables.containsAll(pendingTables) || loop.hasElapsed(MAX_WAIT, startTime)) {
+            if ((emptiedTables.containsAll(pendingTables) && statements.areAllRecorded(states))
+                    || loop.hasElapsed(MAX_WAIT, startTime)) {
                 return new Result(emptiedTables, Sets.difference(affectedTables, emptiedTables));
             }
-            Duration pollTime = loop.getTime();
-            loop.runUntil(() -> loop.hasElapsed(POLL_INTERVAL, pollTime));
+            Duration pollTime = loop.getTime().plus(delay);
+            loop.runUntil(() -> loop.hasElapsed(Duration.ZERO, pollTime));
+            statements = statements.removeAnswered(states);
             nodes.requestTruncations(snapshots);
+            states = nodes.awaitTruncations(snapshots);
         }
     }
 

@@ -12,6 +12,8 @@ import io.schemafence.protocol.agent.UploadProgress;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.plugin.CaptureSchemaRequest;
 import io.schemafence.protocol.plugin.CaptureSchemaResponse;
+import io.schemafence.protocol.plugin.FinishTransactionsRequest;
+import io.schemafence.protocol.plugin.FinishTransactionsResponse;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.NodeStateRequest;
 import io.schemafence.protocol.plugin.ReadBarrierResult;
@@ -39,7 +41,14 @@ final class WarmUpAgentClient implements AgentClient {
 
     @Override
     public CompletableFuture<NodeState> getNodeState(String endpoint, NodeStateRequest request, Duration timeout) {
-        return agents.getNodeState(endpoint, request, timeout);
+        return agents.getNodeState(endpoint, request, timeout)
+                .thenApply(state -> state.toBuilder().clearUsesTransactions().build());
+    }
+
+    @Override
+    public CompletableFuture<FinishTransactionsResponse> finishTransactions(
+            String endpoint, FinishTransactionsRequest request) {
+        return CompletableFuture.completedFuture(FinishTransactionsResponse.getDefaultInstance());
     }
 
     @Override

@@ -10,6 +10,8 @@ import io.schemafence.protocol.agent.UploadProgress;
 import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.plugin.CaptureSchemaRequest;
 import io.schemafence.protocol.plugin.CaptureSchemaResponse;
+import io.schemafence.protocol.plugin.FinishTransactionsRequest;
+import io.schemafence.protocol.plugin.FinishTransactionsResponse;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.NodeStateRequest;
 import io.schemafence.protocol.plugin.ReadBarrierResult;
@@ -24,6 +26,9 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface AgentClient {
     CompletableFuture<NodeState> getNodeState(String endpoint, NodeStateRequest request, Duration timeout);
+
+    CompletableFuture<FinishTransactionsResponse> finishTransactions(
+            String endpoint, FinishTransactionsRequest request);
 
     CompletableFuture<ReadBarrierResult> readBarrier(String endpoint);
 

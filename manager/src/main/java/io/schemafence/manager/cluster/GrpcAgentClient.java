@@ -21,6 +21,8 @@ import io.schemafence.protocol.error.AgentErrors;
 import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.plugin.CaptureSchemaRequest;
 import io.schemafence.protocol.plugin.CaptureSchemaResponse;
+import io.schemafence.protocol.plugin.FinishTransactionsRequest;
+import io.schemafence.protocol.plugin.FinishTransactionsResponse;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.NodeStateRequest;
 import io.schemafence.protocol.plugin.ReadBarrierResult;
@@ -61,6 +63,16 @@ public final class GrpcAgentClient implements AgentClient {
     @Override
     public CompletableFuture<NodeState> getNodeState(String endpoint, NodeStateRequest request, Duration timeout) {
         return callAgent(endpoint, NodeBackupGrpc.getGetNodeStateMethod(), request, timeout);
+    }
+
+    @Override
+    public CompletableFuture<FinishTransactionsResponse> finishTransactions(
+            String endpoint, FinishTransactionsRequest request) {
+        return callAgent(
+                endpoint,
+                NodeBackupGrpc.getFinishTransactionsMethod(),
+                request,
+                Duration.ofMillis(request.getTimeoutMillis()).plusSeconds(5));
     }
 
     @Override

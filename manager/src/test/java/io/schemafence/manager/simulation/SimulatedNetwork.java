@@ -11,6 +11,8 @@ import io.schemafence.protocol.agent.UploadProgress;
 import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.plugin.CaptureSchemaRequest;
 import io.schemafence.protocol.plugin.CaptureSchemaResponse;
+import io.schemafence.protocol.plugin.FinishTransactionsRequest;
+import io.schemafence.protocol.plugin.FinishTransactionsResponse;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.NodeStateRequest;
 import io.schemafence.protocol.plugin.ReadBarrierResult;
@@ -36,6 +38,13 @@ final class SimulatedNetwork implements AgentClient {
     @Override
     public CompletableFuture<NodeState> getNodeState(String endpoint, NodeStateRequest request, Duration timeout) {
         return sendCall(endpoint, node -> CompletableFuture.completedFuture(node.getState(request)));
+    }
+
+    @Override
+    public CompletableFuture<FinishTransactionsResponse> finishTransactions(
+            String endpoint, FinishTransactionsRequest request) {
+        return sendCall(
+                endpoint, node -> CompletableFuture.completedFuture(FinishTransactionsResponse.getDefaultInstance()));
     }
 
     @Override

@@ -38,6 +38,16 @@ public final class SchemaBarrier {
 
     private SchemaBarrier() {}
 
+    /** Returns once this node has applied every epoch that a majority of the CMS had stored before the call. */
+    public static void applyAcknowledgedEpochs() throws InterruptedException {
+        Set<InetAddressAndPort> members;
+        ClusterMetadata metadata = ClusterMetadata.current();
+        do {
+            members = metadata.fullCMSMembers();
+            metadata = awaitDecidedEntry(MajorityEpochRead.readHighestEpoch(members, TIMEOUT));
+        } while (!metadata.fullCMSMembers().equals(members));
+    }
+
     public static ReadBarrierResult readBarrier() throws InterruptedException {
         checkCmsStable();
         Set<InetAddressAndPort> members = ClusterMetadata.current().fullCMSMembers();

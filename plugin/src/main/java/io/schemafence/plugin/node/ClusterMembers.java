@@ -36,6 +36,14 @@ public final class ClusterMembers {
                 .toList();
     }
 
+    /** Counts the nodes that are up and accept clients. */
+    static int countLiveMembers(ClusterMetadata metadata) {
+        return (int) streamMemberIds(metadata)
+                .filter(id -> !NodeState.isPreJoin(metadata.directory.peerState(id))
+                        && isAlive(metadata.directory.endpoint(id)))
+                .count();
+    }
+
     public static ByteString getHostId(ClusterMetadata metadata, NodeId id) {
         return new HostId(metadata.directory.hostId(id)).toBytes();
     }

@@ -4,8 +4,10 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.schemafence.plugin.schema.SchemaConverter;
+import io.schemafence.plugin.transaction.TransactionFinisher;
 import io.schemafence.protocol.format.DataGapReport;
 import io.schemafence.protocol.plugin.ClusterMember;
+import io.schemafence.protocol.plugin.CoordinatedTruncations;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.NodeStateRequest;
 import io.schemafence.protocol.plugin.TruncationRecord;
@@ -55,6 +57,7 @@ public final class NodeStateReader {
         ClusterMetadata metadata = ClusterMetadata.current();
         ClusterMember self =
                 ClusterMembers.describeMember(metadata, metadata.myNodeId()).build();
+        CoordinatedTruncations.Builder coordinated = TruncationRequests.readRequests(metadata);
         List<TruncationRecord> truncations = readTruncations(metadata);
         Hasher digest = Hashing.sha256().newHasher();
         truncations.forEach(truncation -> digest.putBytes(truncation.toByteArray()));
@@ -72,6 +75,9 @@ public final class NodeStateReader {
                 .setDataGaps(gaps)
                 .setClockMillis(System.currentTimeMillis())
                 .setNodeFingerprint(fingerprint)
+                .setUsesTransactions(TransactionFinisher.usesTransactions())
+                .setProcessStartMillis(TransactionFinisher.getProcessStartMillis())
+                .setCoordinatedTruncations(coordinated)
                 .setTruncationDigest(ByteString.copyFrom(digest.hash().asBytes()));
         PluginDirectory.getDataDirectories().forEach(directory -> state.addDataDirectories(directory.toString()));
         if (!state.getTruncationDigest().equals(request.getKnownTruncationDigest())) {
@@ -79,6 +85,9 @@ public final class NodeStateReader {
         }
         if (request.getIncludeMembers()) {
             state.addAllMembers(ClusterMembers.listMembers(metadata));
+            state.getMembersBuilderList().stream()
+                    .filter(member -> member.getHostId().equals(self.getHostId()))
+                    .forEach(member -> member.setUsesTransactions(state.getUsesTransactions()));
         }
         return state.build();
     }

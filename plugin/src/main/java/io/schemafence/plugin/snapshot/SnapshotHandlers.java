@@ -4,6 +4,7 @@ import com.google.protobuf.Empty;
 import io.schemafence.plugin.memtable.MemtableCapture;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.plugin.spool.Spool;
+import io.schemafence.plugin.transaction.TransactionFinisher;
 import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.CreateSnapshotRequest;
@@ -14,7 +15,9 @@ import io.schemafence.protocol.plugin.PinnedEntries;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
 import io.schemafence.protocol.plugin.PluginMethods;
 import io.schemafence.protocol.plugin.SnapshotEntriesRequest;
+import io.schemafence.protocol.selection.TableSelection;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
@@ -39,6 +42,12 @@ public final class SnapshotHandlers implements AutoCloseable {
     }
 
     public void register(MethodTable methods) {
+        methods.register(PluginMethods.FINISH_TRANSACTIONS, request -> {
+            TableSelection selection = new TableSelection(request.getIncludesList(), request.getExcludesList());
+            return TransactionFinisher.finishTransactions(
+                    metadata -> SnapshotProcedure.selectTables(metadata, selection),
+                    Duration.ofMillis(request.getTimeoutMillis()));
+        });
         methods.register(PluginMethods.CREATE_SNAPSHOT, this::createSnapshot);
         methods.register(PluginMethods.DESCRIBE_ENTRIES, this::describeEntries);
         methods.register(PluginMethods.GET_DEFINITIONS, this::getDefinitions);

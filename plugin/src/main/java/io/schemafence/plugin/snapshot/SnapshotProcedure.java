@@ -31,7 +31,9 @@ final class SnapshotProcedure {
     PinnedSnapshot.Builder pinTables(Snapshot snapshot) {
         boolean wasReady = NodeStateReader.isReady();
         ClusterMetadata start = ClusterMetadata.current();
-        workers.pinTables(snapshot, selectTables(start, snapshot.getRequest())).forEach(SnapshotProcedure::awaitDrop);
+        CreateSnapshotRequest request = snapshot.getRequest();
+        TableSelection selection = new TableSelection(request.getIncludesList(), request.getExcludesList());
+        workers.pinTables(snapshot, selectTables(start, selection)).forEach(SnapshotProcedure::awaitDrop);
         PinnedSnapshot.Builder result = PinnedSnapshot.newBuilder()
                 .setStartEpoch(start.epoch.getEpoch())
                 .setEpoch(ClusterMetadata.current().epoch.getEpoch())
@@ -49,8 +51,7 @@ final class SnapshotProcedure {
         return result;
     }
 
-    private static List<TableMetadata> selectTables(ClusterMetadata metadata, CreateSnapshotRequest request) {
-        TableSelection selection = new TableSelection(request.getIncludesList(), request.getExcludesList());
+    static List<TableMetadata> selectTables(ClusterMetadata metadata, TableSelection selection) {
         List<TableMetadata> tables = new ArrayList<>();
         for (KeyspaceMetadata keyspace : metadata.schema.getKeyspaces()) {
             if (keyspace.params.replication.isMeta() || keyspace.params.replication.isLocal()) {

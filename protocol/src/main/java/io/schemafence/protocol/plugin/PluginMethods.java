@@ -68,5 +68,9 @@ public final class PluginMethods {
     public static final PluginMethod<Empty, Empty> DISCARD_IMAGES =
             new PluginMethod<>("DiscardImages", Empty.parser(), Empty.parser());
 
+    public static final PluginMethod<FinishTransactionsRequest, FinishTransactionsResponse> FINISH_TRANSACTIONS =
+            new PluginMethod<>(
+                    "FinishTransactions", FinishTransactionsRequest.parser(), FinishTransactionsResponse.parser());
+
     private PluginMethods() {}
 }

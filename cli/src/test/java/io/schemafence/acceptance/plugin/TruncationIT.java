@@ -1,0 +1,111 @@
+package io.schemafence.acceptance.plugin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.schemafence.acceptance.AcceptanceFixture;
+import io.schemafence.acceptance.TestCluster;
+import io.schemafence.testkit.cluster.CassandraNode;
+import io.schemafence.testkit.process.Polling;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Takes a backup while a TRUNCATE is running whose progress the truncation records do not show. */
+class TruncationIT {
+    @RegisterExtension
+    static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
+
+    private static final String STALL = "io.schemafence.testkit:type=PostFlushStall";
+    private static final int ROW_COUNT = 30;
+
+    /** A backup that does not wait for the statement ends within this time. */
+    private static final Duration STALL_DURATION = Duration.ofSeconds(8);
+
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = FIXTURE.startCluster(settings -> settings.nodeCount(2).cmsCount(1));
+        cluster.getNodes().forEach(node -> node.getJmx().createMBean(STALL, "io.schemafence.testnode.PostFlushStall"));
+        cluster.runJson("backup");
+    }
+
+    @Test
+    void secondTruncationThatOneNodeAppliesLateGivesNoMix() throws InterruptedException {
+        cluster.executeDdl(RestoredKeys.describeKeyspace("twice", 1), "CREATE TABLE twice.items (id int PRIMARY KEY)");
+        long startNanos = System.nanoTime();
+        cluster.executeCql("TRUNCATE twice.items");
+        insertRows("twice.items", 0);
+        List<CassandraNode> stalled = List.of(cluster.getNode(2));
+        startStalledTruncation("twice.items", stalled, rowCount -> rowCount > 0 && rowCount < ROW_COUNT);
+        // Node 2 is now late by more than the time between the two statements.
+        TimeUnit.NANOSECONDS.sleep(2 * (System.nanoTime() - startNanos));
+
+        assertThat(backUpAndRestore("twice", stalled)).isEmpty();
+    }
+
+    @Test
+    void truncationThatHasDiscardedOnlyTheMemtablesGivesNoMix() {
+        cluster.executeDdl(
+                RestoredKeys.describeKeyspace("volatile_rows", 2) + " AND durable_writes = false",
+                "CREATE TABLE volatile_rows.items (id int PRIMARY KEY) WITH allow_auto_snapshot = false");
+        insertRows("volatile_rows.items", 0);
+        cluster.getNodes().forEach(node -> node.flushTables("volatile_rows"));
+        insertRows("volatile_rows.items", ROW_COUNT);
+        startStalledTruncation("volatile_rows.items", cluster.getNodes(), rowCount -> rowCount == ROW_COUNT);
+
+        assertThat(backUpAndRestore("volatile_rows", cluster.getNodes())).isEmpty();
+    }
+
+    @Test
+    void truncationThatTimesOutLeavesWhatTheClusterReturns() {
+        cluster.executeDdl(
+                RestoredKeys.describeKeyspace("failed", 1), "CREATE TABLE failed.items (id int PRIMARY KEY)");
+        insertRows("failed.items", 0);
+        cluster.getNode(2).blockVerbs("TRUNCATE_REQ");
+        var statement = cluster.getSession().executeAsync("TRUNCATE failed.items");
+        Polling.waitUntil(
+                "node 1 has truncated the table",
+                () -> RestoredKeys.readKeys(cluster, "failed.items").size() < ROW_COUNT);
+        JsonNode backup = cluster.runJson("backup", "--include", "failed.*");
+        assertThat(statement).failsWithin(Polling.TIMEOUT);
+        cluster.clearMessageFilters();
+
+        String copy = RestoredKeys.restoreKeyspace(cluster, backup, "failed");
+
+        assertThat(RestoredKeys.readKeys(cluster, copy + ".items"))
+                .isNotEmpty()
+                .isEqualTo(RestoredKeys.readKeys(cluster, "failed.items"));
+    }
+
+    private static void insertRows(String table, int firstKey) {
+        IntStream.range(firstKey, firstKey + ROW_COUNT)
+                .forEach(key -> cluster.executeCql("INSERT INTO " + table + " (id) VALUES (?)", key));
+    }
+
+    private static void startStalledTruncation(
+            String table, List<CassandraNode> stalled, IntPredicate expectedRowCount) {
+        stalled.forEach(node -> node.getJmx().invoke(STALL, "startStall"));
+        var unused = cluster.getSession().executeAsync("TRUNCATE " + table);
+        Polling.waitUntil(
+                table + " is truncated in part",
+                () -> expectedRowCount.test(
+                        RestoredKeys.readKeys(cluster, table).size()));
+    }
+
+    private static List<Integer> backUpAndRestore(String keyspace, List<CassandraNode> stalled) {
+        CompletableFuture<Void> stallEnd = CompletableFuture.runAsync(
+                () -> stalled.forEach(node -> node.getJmx().invoke(STALL, "endStall")),
+                CompletableFuture.delayedExecutor(STALL_DURATION.toMillis(), TimeUnit.MILLISECONDS));
+        JsonNode backup = cluster.runJson("backup", "--include", keyspace + ".*");
+        stallEnd.join();
+        return RestoredKeys.readKeys(cluster, RestoredKeys.restoreKeyspace(cluster, backup, keyspace) + ".items");
+    }
+}

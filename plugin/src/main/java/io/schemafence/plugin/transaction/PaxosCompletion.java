@@ -1,0 +1,177 @@
+package io.schemafence.plugin.transaction;
+
+import com.google.common.base.Throwables;
+import java.io.IOError;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.cassandra.config.DatabaseDescriptor;
+import org.apache.cassandra.db.ConsistencyLevel;
+import org.apache.cassandra.db.DecoratedKey;
+import org.apache.cassandra.db.SystemKeyspace;
+import org.apache.cassandra.schema.TableId;
+import org.apache.cassandra.schema.TableMetadata;
+import org.apache.cassandra.service.StorageService;
+import org.apache.cassandra.service.paxos.AbstractPaxosRepair;
+import org.apache.cassandra.service.paxos.Ballot;
+import org.apache.cassandra.service.paxos.Commit;
+import org.apache.cassandra.service.paxos.PaxosRepair;
+import org.apache.cassandra.service.paxos.PaxosState;
+import org.apache.cassandra.utils.FBUtilities;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finishes one table's Paxos proposals that this node has accepted and not committed, with Cassandra's Paxos repair. It
+ * commits a decided proposal on a quorum, as a read at SERIAL would. Not thread-safe.
+ */
+final class PaxosCompletion {
+    /** Bounds the heap, for all tables together. A later backup finishes the proposals beyond it. */
+    private static final int MAX_KEY_BYTES = 8 << 20;
+
+    private static final int OVERHEAD_BYTES_PER_KEY = 200;
+    private static final Duration MAX_COORDINATOR_WAIT = Duration.ofSeconds(10);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
+
+    private record Proposal(DecoratedKey key, Ballot ballot) {}
+
+    private final TableMetadata table;
+    private final AtomicLong totalKeyBytes;
+    private final Set<DecoratedKey> keys = new LinkedHashSet<>();
+    private final Queue<Proposal> proposals = new ArrayDeque<>();
+    private final long startMillis = System.currentTimeMillis();
+    private @Nullable AbstractPaxosRepair repair;
+    private Optional<String> failure = Optional.empty();
+
+    private PaxosCompletion(TableMetadata table, AtomicLong totalKeyBytes) {
+        this.table = table;
+        this.totalKeyBytes = totalKeyBytes;
+    }
+
+    /** Returns the reason for each table that is unfinished. The tables take turns, so none waits for another. */
+    static Map<TableId, String> finishProposals(List<TableMetadata> tables, long deadlineNanos)
+            throws InterruptedException {
+        AtomicLong totalKeyBytes = new AtomicLong();
+        Map<TableId, PaxosCompletion> completions = new LinkedHashMap<>();
+        tables.forEach(table -> completions.put(table.id, new PaxosCompletion(table, totalKeyBytes)));
+        PaxosProposals.visitUnflushedKeys(
+                completions.keySet(),
+                (tableId, key) ->
+                        Objects.requireNonNull(completions.get(tableId)).addKey(key));
+        Queue<PaxosCompletion> running = new ArrayDeque<>(completions.values());
+        running.forEach(completion -> completion.loadProposals(deadlineNanos));
+        running.removeIf(PaxosCompletion::pollCompletion);
+        while (!running.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+            Thread.sleep(POLL_INTERVAL.toMillis());
+            running.removeIf(PaxosCompletion::pollCompletion);
+        }
+        running.forEach(completion -> completion.recordFailure(
+                completion.proposals.size() + " Paxos proposals were unfinished at the timeout"));
+        Map<TableId, String> reasons = new HashMap<>();
+        completions.forEach(
+                (tableId, completion) -> completion.failure.ifPresent(reason -> reasons.put(tableId, reason)));
+        return reasons;
+    }
+
+    private void addKey(DecoratedKey key) {
+        if (totalKeyBytes.addAndGet(key.getKeyLength() + OVERHEAD_BYTES_PER_KEY) > MAX_KEY_BYTES) {
+            failure = Optional.of("the keys of the uncommitted Paxos proposals exceed " + MAX_KEY_BYTES + " bytes");
+        } else {
+            keys.add(key);
+        }
+    }
+
+    private void loadProposals(long deadlineNanos) {
+        try {
+            boolean complete = PaxosProposals.visitFlushedKeys(table.id, key -> {
+                findUncommittedBallot(key).ifPresent(ballot -> addKey(key));
+                return System.nanoTime() - deadlineNanos < 0;
+            });
+            if (!complete) {
+                recordFailure("the uncommitted Paxos proposals were not listed before the timeout");
+                return;
+            }
+            for (DecoratedKey key : keys) {
+                // Cassandra finishes a range's proposals before it moves the range.
+                if (StorageService.instance.isEndpointValidForWrite(table.keyspace, key.getToken())) {
+                    findUncommittedBallot(key).ifPresent(ballot -> proposals.add(new Proposal(key, ballot)));
+                }
+            }
+        } catch (ReflectiveOperationException | RuntimeException | IOError e) {
+            recordFailure("the Paxos state cannot be read: " + Throwables.getRootCause(e));
+        }
+    }
+
+    /** Advances without waiting for another node, and returns whether no proposal remains. */
+    private boolean pollCompletion() {
+        try {
+            while (!proposals.isEmpty() && pollProposal(proposals.element())) {
+                proposals.remove();
+                repair = null;
+            }
+        } catch (RuntimeException | IOError e) {
+            recordFailure("a Paxos proposal cannot be finished: " + e);
+        }
+        return proposals.isEmpty();
+    }
+
+    private boolean pollProposal(Proposal proposal) {
+        if (repair != null) {
+            if (!(repair.state() instanceof AbstractPaxosRepair.Result result)) {
+                return false;
+            }
+            if (!result.wasSuccessful()) {
+                recordFailure("no quorum of replicas finished a Paxos proposal");
+            }
+            return result.wasSuccessful();
+        }
+        // A proposal under a later ballot can be the same update, so only a commit ends the wait.
+        if (!Commit.isAfter(proposal.ballot(), loadState(proposal.key()).committed.ballot)) {
+            return true;
+        }
+        if (hasCoordinatorTimedOut(proposal.ballot())) {
+            ConsistencyLevel consistency = proposal.ballot().flag() == Ballot.Flag.LOCAL
+                    ? ConsistencyLevel.LOCAL_SERIAL
+                    : ConsistencyLevel.SERIAL;
+            repair = PaxosRepair.create(consistency, proposal.key(), proposal.ballot(), table)
+                    .start();
+        }
+        return false;
+    }
+
+    private void recordFailure(String reason) {
+        failure = Optional.of(reason);
+        proposals.clear();
+        if (repair != null) {
+            repair.cancelUnexceptionally();
+        }
+    }
+
+    /** An earlier repair would contend with the client's request, and could make it time out. */
+    private boolean hasCoordinatorTimedOut(Ballot ballot) {
+        long timeoutMillis = Math.max(
+                DatabaseDescriptor.getCasContentionTimeout(TimeUnit.MILLISECONDS),
+                DatabaseDescriptor.getWriteRpcTimeout(TimeUnit.MILLISECONDS));
+        long proposedMillis = Math.min(startMillis, TimeUnit.MICROSECONDS.toMillis(ballot.unixMicros()));
+        return System.currentTimeMillis() - proposedMillis >= Math.min(timeoutMillis, MAX_COORDINATOR_WAIT.toMillis());
+    }
+
+    private Optional<Ballot> findUncommittedBallot(DecoratedKey key) {
+        return Optional.ofNullable(loadState(key).accepted)
+                .filter(accepted -> !accepted.update.isEmpty())
+                .map(accepted -> accepted.ballot);
+    }
+
+    private PaxosState.Snapshot loadState(DecoratedKey key) {
+        return SystemKeyspace.loadPaxosState(key, table, FBUtilities.nowInSeconds());
+    }
+}
