@@ -4,7 +4,6 @@ import com.google.common.base.Throwables;
 import java.io.IOError;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * Finishes one table's Paxos proposals that this node has accepted and not committed, with Cassandra's Paxos repair. It
  * commits a decided proposal on a quorum, as a read at SERIAL would. Not thread-safe.
  */
-final class PaxosCompletion {
+final class PaxosCompletion implements TableCompletion {
     /** Bounds the heap, for all tables together. A later backup finishes the proposals beyond it. */
     private static final int MAX_KEY_BYTES = 8 << 20;
 
@@ -57,9 +56,8 @@ final class PaxosCompletion {
         this.totalKeyBytes = totalKeyBytes;
     }
 
-    /** Returns the reason for each table that is unfinished. The tables take turns, so none waits for another. */
-    static Map<TableId, String> finishProposals(List<TableMetadata> tables, long deadlineNanos)
-            throws InterruptedException {
+    /** Lists the uncommitted proposals of each of {@code tables}. */
+    static List<TableCompletion> findProposals(List<TableMetadata> tables, long deadlineNanos) {
         AtomicLong totalKeyBytes = new AtomicLong();
         Map<TableId, PaxosCompletion> completions = new LinkedHashMap<>();
         tables.forEach(table -> completions.put(table.id, new PaxosCompletion(table, totalKeyBytes)));
@@ -67,19 +65,21 @@ final class PaxosCompletion {
                 completions.keySet(),
                 (tableId, key) ->
                         Objects.requireNonNull(completions.get(tableId)).addKey(key));
-        Queue<PaxosCompletion> running = new ArrayDeque<>(completions.values());
-        running.forEach(completion -> completion.loadProposals(deadlineNanos));
-        running.removeIf(PaxosCompletion::pollCompletion);
-        while (!running.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
-            Thread.sleep(POLL_INTERVAL.toMillis());
-            running.removeIf(PaxosCompletion::pollCompletion);
+        completions.values().forEach(completion -> completion.loadProposals(deadlineNanos));
+        return List.copyOf(completions.values());
+    }
+
+    @Override
+    public TableId getTableId() {
+        return table.id;
+    }
+
+    @Override
+    public Optional<String> endCompletion() {
+        if (!proposals.isEmpty()) {
+            recordFailure(proposals.size() + " Paxos proposals were unfinished at the timeout");
         }
-        running.forEach(completion -> completion.recordFailure(
-                completion.proposals.size() + " Paxos proposals were unfinished at the timeout"));
-        Map<TableId, String> reasons = new HashMap<>();
-        completions.forEach(
-                (tableId, completion) -> completion.failure.ifPresent(reason -> reasons.put(tableId, reason)));
-        return reasons;
+        return failure;
     }
 
     private void addKey(DecoratedKey key) {
@@ -111,8 +111,8 @@ final class PaxosCompletion {
         }
     }
 
-    /** Advances without waiting for another node, and returns whether no proposal remains. */
-    private boolean pollCompletion() {
+    @Override
+    public boolean pollCompletion() {
         try {
             while (!proposals.isEmpty() && pollProposal(proposals.element())) {
                 proposals.remove();

@@ -1,5 +1,7 @@
 package io.schemafence.plugin.transaction;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.schemafence.plugin.metadata.SchemaBarrier;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.plugin.FinishTransactionsResponse;
@@ -8,15 +10,17 @@ import io.schemafence.protocol.plugin.UnfinishedTable;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.apache.cassandra.config.DatabaseDescriptor;
-import org.apache.cassandra.schema.TableId;
+import org.apache.cassandra.exceptions.RequestExecutionException;
 import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.tcm.ClusterMetadata;
 
 /** One node's part of the transaction barrier. See journal/transactions.md. */
 public final class TransactionFinisher {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
+
     private TransactionFinisher() {}
 
     /** Returns false if the node can know of no acknowledged transaction that is missing from its tables. */
@@ -34,36 +38,46 @@ public final class TransactionFinisher {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         FinishTransactionsResponse.Builder response =
                 FinishTransactionsResponse.newBuilder().setProcessStartMillis(getProcessStartMillis());
-        boolean accordEnabled = DatabaseDescriptor.getAccordTransactionsEnabled();
-        if (accordEnabled) {
-            try {
-                // A node that lags could miss a table on which Accord has already acknowledged transactions.
-                SchemaBarrier.applyAcknowledgedEpochs();
-            } catch (PluginException e) {
-                response.setAccordFailure("the node cannot read the current schema: " + e.getMessage());
-            }
+        Optional<String> accordFailure = prepareAccord();
+        accordFailure.ifPresent(response::setAccordFailure);
+        ClusterMetadata metadata = ClusterMetadata.current();
+        List<TableMetadata> tables = selector.apply(metadata);
+        List<TableCompletion> paxos = PaxosCompletion.findProposals(tables, deadlineNanos);
+        List<TableCompletion> accord = tables.stream()
+                .filter(table -> accordFailure.isEmpty() && table.requiresAccordSupport())
+                .<TableCompletion>map(table -> new AccordSync(metadata, table, deadlineNanos))
+                .toList();
+        List<TableCompletion> running = Lists.newArrayList(Iterables.concat(paxos, accord));
+        running.removeIf(TableCompletion::pollCompletion);
+        while (!running.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+            Thread.sleep(POLL_INTERVAL.toMillis());
+            running.removeIf(TableCompletion::pollCompletion);
         }
-        List<TableMetadata> tables = selector.apply(ClusterMetadata.current());
-        AccordSync accord = AccordSync.start(
-                tables.stream()
-                        .filter(table -> accordEnabled && table.requiresAccordSupport())
-                        .toList(),
-                deadlineNanos);
-        if (!accordEnabled) {
-            response.setAccordFailure("Accord is not enabled");
-        }
-        return response.addAllUnfinishedPaxosTables(
-                        describeFailures(PaxosCompletion.finishProposals(tables, deadlineNanos)))
-                .addAllUnfinishedAccordTables(describeFailures(accord.awaitFailures()))
+        return response.addAllUnfinishedPaxosTables(endCompletions(paxos))
+                .addAllUnfinishedAccordTables(endCompletions(accord))
                 .build();
     }
 
-    private static List<UnfinishedTable> describeFailures(Map<TableId, String> reasons) {
-        return reasons.entrySet().stream()
-                .map(failure -> UnfinishedTable.newBuilder()
-                        .setTableId(SchemaConverter.convertId(failure.getKey()))
-                        .setReason(failure.getValue())
-                        .build())
+    /** Applies the metadata log, since a node that lags could miss an Accord table. Returns the reason for a failure. */
+    private static Optional<String> prepareAccord() throws InterruptedException {
+        if (!DatabaseDescriptor.getAccordTransactionsEnabled()) {
+            return Optional.of("Accord is not enabled");
+        }
+        try {
+            SchemaBarrier.applyAcknowledgedEpochs();
+            return Optional.empty();
+        } catch (PluginException | RequestExecutionException e) {
+            return Optional.of("the node cannot tell which tables Accord manages: " + e.getMessage());
+        }
+    }
+
+    private static List<UnfinishedTable> endCompletions(List<TableCompletion> completions) {
+        return completions.stream()
+                .flatMap(completion -> completion.endCompletion().stream()
+                        .map(reason -> UnfinishedTable.newBuilder()
+                                .setTableId(SchemaConverter.convertId(completion.getTableId()))
+                                .setReason(reason)
+                                .build()))
                 .toList();
     }
 }
