@@ -28,3 +28,28 @@ Leaving out the files is right because the statement had not finished at the req
 promises preceded it or was concurrent with it. The price: rows written to that table between the truncation and the
 snapshot, which no promise covers, wait for the next backup. Every node must have the record, because a statement that
 fails halfway leaves rows in the cluster.
+
+## What the records cannot show
+
+`TruncationIT` blocks Cassandra's post-flush executor, as another table's slow flush does. Version 0.1.0 then called two
+mixed states restorable:
+
+| Case | Restored |
+| --- | --- |
+| A second statement, which one node applies later than the time between the two | That node's 10 rows of 30 |
+| No durable writes and no snapshot: every node has discarded the memtable, and none has a record yet | The flushed rows, without the newer ones |
+
+| Option | Result |
+| --- | --- |
+| Wait until every record is 60 s old | Not built. Any team's `TRUNCATE` would add up to a minute to the backup |
+| Count each node's truncations in the plugin | Not built. Counts have no common start after a restart, and one failed statement shifts them for good |
+| Ask the coordinators | Chosen. A coordinator holds a callback for each node that has not answered, so the plugin needs no state and no clock |
+
+Nodes are not read at one instant: a node can be read just before it finishes, and the coordinator just after. So the
+records are read once more after the coordinators are idle, if any table has a recent one. A callback does not name its
+table, so a running statement makes every recently truncated table wait.
+
+A coordinator whose agent is down cannot be asked. Records more than 1 s apart are then awaited for the full 60 s. In what
+remains, and after a statement that timed out, no node has finished a truncation between its own snapshot and the last
+one, and the statement was not acknowledged. The cluster itself returned those rows at the end of the last snapshot.
+`TruncationIT` compares the two for a statement that times out.

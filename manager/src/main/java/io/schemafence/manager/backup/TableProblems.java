@@ -93,7 +93,7 @@ final class TableProblems {
             accordTableIds.forEach(
                     tableId -> addUnfinishedTable(tableId, Kind.ACCORD_TABLE, response.getAccordFailure(), node));
         }
-        if (answer.isEmpty() && node.getUsesTransactions()) {
+        if (answer.isEmpty() && node.hasTransactionUse()) {
             tablesById
                     .keySet()
                     .forEach(tableId -> addUnfinishedTable(

@@ -1,5 +1,6 @@
 package io.schemafence.manager.backup;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.schemafence.manager.cluster.ClusterView;
 import io.schemafence.protocol.id.HostId;
@@ -7,6 +8,7 @@ import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.FinishTransactionsRequest;
 import io.schemafence.protocol.plugin.FinishTransactionsResponse;
 import io.schemafence.protocol.plugin.NodeState;
+import io.schemafence.protocol.plugin.TransactionUse;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -26,7 +28,9 @@ import org.slf4j.LoggerFactory;
  */
 final class TransactionBarrier {
     private static final Logger LOGGER = LoggerFactory.getLogger(TransactionBarrier.class);
-    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final int MIN_TIMEOUT_SECONDS = 30;
+    private static final int MAX_TIMEOUT_SECONDS = 300;
+    private static final int SECONDS_PER_ACCORD_TABLE = 3;
 
     /** After this, the snapshots and uploads start, and the snapshots are repeated later. */
     private static final Duration MAX_INITIAL_WAIT = Duration.ofSeconds(1);
@@ -54,14 +58,19 @@ final class TransactionBarrier {
 
     /** Tries to pass the barrier before the first snapshots, if the node that listed {@code members} uses transactions. */
     void startBarrier(List<ClusterMember> members) throws InterruptedException {
-        if (members.stream().noneMatch(ClusterMember::getUsesTransactions)) {
+        Optional<TransactionUse> use = members.stream()
+                .filter(ClusterMember::hasTransactionUse)
+                .map(ClusterMember::getTransactionUse)
+                .findAny();
+        if (use.isEmpty()) {
             return;
         }
         members.stream()
                 .filter(member -> member.getAlive() && ClusterView.mayHoldData(member))
                 .forEach(member -> callNode(
                         getCall(member.getHostId()),
-                        context.dependencies.cluster().getEndpoint(member)));
+                        context.dependencies.cluster().getEndpoint(member),
+                        use.get()));
         Duration startTime = context.loop.getTime();
         context.loop.runUntil(() -> calls.values().stream().noneMatch(call -> call.pending)
                 || context.loop.hasElapsed(MAX_INITIAL_WAIT, startTime));
@@ -74,7 +83,7 @@ final class TransactionBarrier {
      */
     boolean precedesSnapshots(List<NodeSnapshot> snapshots) throws InterruptedException {
         List<NodeSnapshot> required = snapshots.stream()
-                .filter(snapshot -> snapshot.stateBefore().getUsesTransactions())
+                .filter(snapshot -> snapshot.stateBefore().hasTransactionUse())
                 .toList();
         context.loop.runUntil(() -> required.stream().filter(this::pollNode).count() == required.size());
         if (required.stream()
@@ -104,18 +113,20 @@ final class TransactionBarrier {
         if (!call.pending
                 && call.callCount < MAX_CALL_COUNT
                 && call.findAnswer(snapshot.stateBefore()).isEmpty()) {
-            callNode(call, snapshot.endpoint());
+            callNode(call, snapshot.endpoint(), snapshot.stateBefore().getTransactionUse());
         }
         return !call.pending;
     }
 
-    private void callNode(NodeCall call, String endpoint) {
+    private void callNode(NodeCall call, String endpoint, TransactionUse use) {
+        Duration timeout = Duration.ofSeconds(Ints.constrainToRange(
+                SECONDS_PER_ACCORD_TABLE * use.getAccordTableCount(), MIN_TIMEOUT_SECONDS, MAX_TIMEOUT_SECONDS));
         call.callCount++;
         call.pending = true;
         FinishTransactionsRequest request = FinishTransactionsRequest.newBuilder()
                 .addAllIncludes(context.parameters.selection().includes())
                 .addAllExcludes(context.parameters.selection().excludes())
-                .setTimeoutMillis(TIMEOUT.toMillis())
+                .setTimeoutMillis(timeout.toMillis())
                 .build();
         context.loop.onCompletion(
                 context.dependencies.agents().finishTransactions(endpoint, request),

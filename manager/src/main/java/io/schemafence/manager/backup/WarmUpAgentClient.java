@@ -42,7 +42,7 @@ final class WarmUpAgentClient implements AgentClient {
     @Override
     public CompletableFuture<NodeState> getNodeState(String endpoint, NodeStateRequest request, Duration timeout) {
         return agents.getNodeState(endpoint, request, timeout)
-                .thenApply(state -> state.toBuilder().clearUsesTransactions().build());
+                .thenApply(state -> state.toBuilder().clearTransactionUse().build());
     }
 
     @Override

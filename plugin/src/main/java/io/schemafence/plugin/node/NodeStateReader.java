@@ -75,7 +75,6 @@ public final class NodeStateReader {
                 .setDataGaps(gaps)
                 .setClockMillis(System.currentTimeMillis())
                 .setNodeFingerprint(fingerprint)
-                .setUsesTransactions(TransactionFinisher.usesTransactions())
                 .setProcessStartMillis(TransactionFinisher.getProcessStartMillis())
                 .setCoordinatedTruncations(coordinated)
                 .setTruncationDigest(ByteString.copyFrom(digest.hash().asBytes()));
@@ -85,10 +84,13 @@ public final class NodeStateReader {
         }
         if (request.getIncludeMembers()) {
             state.addAllMembers(ClusterMembers.listMembers(metadata));
+        }
+        TransactionFinisher.describeUse(metadata).ifPresent(use -> {
+            state.setTransactionUse(use);
             state.getMembersBuilderList().stream()
                     .filter(member -> member.getHostId().equals(self.getHostId()))
-                    .forEach(member -> member.setUsesTransactions(state.getUsesTransactions()));
-        }
+                    .forEach(member -> member.setTransactionUse(use));
+        });
         return state.build();
     }
 

@@ -1,21 +1,22 @@
 package io.schemafence.plugin.transaction;
 
-import accord.local.DurableBefore;
 import accord.local.durability.DurabilityService.SyncLocal;
 import accord.local.durability.DurabilityService.SyncRemote;
 import accord.primitives.Ranges;
 import accord.primitives.Timestamp;
 import accord.primitives.TxnId;
 import accord.utils.async.AsyncChain;
-import accord.utils.async.AsyncChains;
 import io.schemafence.plugin.node.ClusterMembers;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import org.apache.cassandra.locator.InetAddressAndPort;
+import org.apache.cassandra.config.DatabaseDescriptor;
+import org.apache.cassandra.dht.Range;
+import org.apache.cassandra.dht.Token;
 import org.apache.cassandra.schema.TableId;
 import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.service.accord.AccordService;
@@ -30,17 +31,12 @@ import org.jspecify.annotations.Nullable;
  * replicates. A quorum reports the newest transaction that it has witnessed, and a sync point after that one is applied
  * only once all earlier ones are.
  *
- * <p>Concurrent sync points of one range reject each other. So a range's first live replica runs one, and the others
- * only if Accord has not told them of its success in time. Not thread-safe.
+ * <p>Concurrent sync points of one range reject each other, so its replicas start one after another. Not thread-safe.
  */
 final class AccordSync implements TableCompletion {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
-    /** Lets the other replicas read their bounds first, so that one sync point covers them all. */
-    private static final Duration FIRST_DELAY = Duration.ofMillis(500);
-
-    private static final Duration DELAY_PER_RANK = Duration.ofSeconds(8);
-    private static final int MAX_RANK = 2;
+    private static final Duration DELAY_PER_RANK = Duration.ofSeconds(1);
 
     private final TableId tableId;
     private final long epoch;
@@ -51,16 +47,20 @@ final class AccordSync implements TableCompletion {
     private long nextPollNanos = startNanos;
     private String failure = "no quorum applied Accord's sync point in time";
 
+    /** The ranges among whose live replicas this node has one rank. */
     private static final class RangeSync {
-        final Ranges range;
+        final Ranges ranges;
         final Duration delay;
 
         @Nullable
         Future<Void> result;
 
-        RangeSync(Ranges range, int rank) {
-            this.range = range;
-            delay = FIRST_DELAY.plus(DELAY_PER_RANK.multipliedBy(Math.min(rank, MAX_RANK)));
+        RangeSync(Ranges ranges, int rank) {
+            this.ranges = ranges;
+            // Accord holds a sync point back for this long, so that it rejects no client's transaction.
+            Duration lag =
+                    Duration.ofNanos(DatabaseDescriptor.getAccordScheduleDurabilityTxnIdLag(TimeUnit.NANOSECONDS));
+            delay = rank == 0 ? Duration.ZERO : lag.plus(DELAY_PER_RANK.multipliedBy(rank));
         }
     }
 
@@ -68,20 +68,24 @@ final class AccordSync implements TableCompletion {
         this.deadlineNanos = deadlineNanos;
         tableId = table.id;
         epoch = metadata.epoch.getEpoch();
+        Map<Integer, List<Range<Token>>> rangesByRank = new TreeMap<>();
         metadata.placements()
                 .get(metadata.schema.getKeyspaceMetadata(table.keyspace).params.replication)
                 .reads
                 .forEach((range, replicas) -> {
-                    List<InetAddressAndPort> liveReplicas = new ArrayList<>(replicas.get().endpoints().stream()
+                    int rank = replicas.get().endpoints().stream()
                             .filter(ClusterMembers::isAlive)
                             .sorted()
-                            .toList());
-                    Collections.rotate(liveReplicas, range.right.hashCode());
-                    int rank = liveReplicas.indexOf(FBUtilities.getBroadcastAddressAndPort());
+                            .toList()
+                            .indexOf(FBUtilities.getBroadcastAddressAndPort());
                     if (rank >= 0) {
-                        pendingRanges.add(new RangeSync(AccordTopology.toAccordRanges(table.id, List.of(range)), rank));
+                        rangesByRank
+                                .computeIfAbsent(rank, unused -> new ArrayList<>())
+                                .add(range);
                     }
                 });
+        rangesByRank.forEach((rank, ranges) ->
+                pendingRanges.add(new RangeSync(AccordTopology.toAccordRanges(table.id, ranges), rank)));
     }
 
     @Override
@@ -108,11 +112,11 @@ final class AccordSync implements TableCompletion {
         nextPollNanos = System.nanoTime() + POLL_INTERVAL.toNanos();
         try {
             if (bound == null || hasFailed(bound)) {
-                bound = AccordService.toFuture(
-                        readBound(pendingRanges.stream().map(sync -> sync.range).reduce(Ranges.EMPTY, Ranges::with)));
+                bound = AccordService.toFuture(readBound(
+                        pendingRanges.stream().map(sync -> sync.ranges).reduce(Ranges.EMPTY, Ranges::with)));
             } else if (bound.isSuccess()) {
                 TxnId newest = bound.getNow();
-                pendingRanges.removeIf(sync -> isApplied(sync.range, newest) || pollOwnSyncPoint(sync, newest));
+                pendingRanges.removeIf(sync -> pollSyncPoint(sync, newest));
             }
         } catch (RuntimeException e) {
             failure = "Accord's sync point failed: " + e;
@@ -120,24 +124,21 @@ final class AccordSync implements TableCompletion {
         return pendingRanges.isEmpty();
     }
 
-    private boolean pollOwnSyncPoint(RangeSync sync, TxnId ownBound) {
+    private boolean pollSyncPoint(RangeSync sync, TxnId newest) {
         if (System.nanoTime() - startNanos < sync.delay.toNanos()) {
             return false;
         }
         if (sync.result == null || hasFailed(sync.result)) {
-            AsyncChain<TxnId> syncBound =
-                    sync.delay.equals(FIRST_DELAY) ? readBound(sync.range) : AsyncChains.success(ownBound);
-            sync.result = AccordService.toFuture(syncBound.flatMap(newest -> AccordService.instance()
+            sync.result = AccordService.toFuture(AccordService.instance()
                     .sync(
                             "schemafence",
                             newest,
-                            sync.range,
+                            sync.ranges,
                             /* include= */ null,
                             SyncLocal.NoLocal,
                             SyncRemote.Quorum,
                             Math.max(1, deadlineNanos - System.nanoTime()),
-                            TimeUnit.NANOSECONDS)
-                    .chain()));
+                            TimeUnit.NANOSECONDS));
         }
         return sync.result.isSuccess();
     }
@@ -147,19 +148,6 @@ final class AccordSync implements TableCompletion {
         return AccordService.instance()
                 .maxConflict(ranges)
                 .map(newest -> Timestamp.mergeMax(TxnId.atLeast(newest), TxnId.minForEpoch(epoch), TxnId::fromValues));
-    }
-
-    private static boolean isApplied(Ranges range, TxnId newest) {
-        return AccordService.instance()
-                .node()
-                .durableBefore()
-                .foldlWithDefault(
-                        range,
-                        (entry, applied, id, unused) -> applied && id.compareTo(entry.quorum) <= 0,
-                        DurableBefore.Entry.NONE,
-                        true,
-                        newest,
-                        null);
     }
 
     private boolean hasFailed(Future<?> future) {

@@ -6,6 +6,7 @@ import io.schemafence.plugin.metadata.SchemaBarrier;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.plugin.FinishTransactionsResponse;
 import io.schemafence.protocol.plugin.PluginException;
+import io.schemafence.protocol.plugin.TransactionUse;
 import io.schemafence.protocol.plugin.UnfinishedTable;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -23,9 +24,18 @@ public final class TransactionFinisher {
 
     private TransactionFinisher() {}
 
-    /** Returns false if the node can know of no acknowledged transaction that is missing from its tables. */
-    public static boolean usesTransactions() {
-        return DatabaseDescriptor.getAccordTransactionsEnabled() || PaxosProposals.hasState();
+    /** Returns empty if the node can know of no acknowledged transaction that is missing from its tables. */
+    public static Optional<TransactionUse> describeUse(ClusterMetadata metadata) {
+        if (!DatabaseDescriptor.getAccordTransactionsEnabled() && !PaxosProposals.hasState()) {
+            return Optional.empty();
+        }
+        long accordTableCount = metadata.schema.getKeyspaces().stream()
+                .flatMap(keyspace -> keyspace.tables.stream())
+                .filter(TableMetadata::requiresAccordSupport)
+                .count();
+        return Optional.of(TransactionUse.newBuilder()
+                .setAccordTableCount((int) accordTableCount)
+                .build());
     }
 
     public static long getProcessStartMillis() {
