@@ -41,7 +41,8 @@ other releases than ours.
 | Trusted certificates are reloaded, at most once a minute | `MutualTls` | The same class, `readAndUpdate` | Holds if the file's modification time changes |
 | A segment has a random 24-byte nonce and a fixed overhead, and authenticates its associated data | `SegmentCipher` | Tink's `XAesGcm` | Holds |
 
-Not checked: the quorums during a CMS reconfiguration, Accord, the layout of `Summary.db`, and the completion of view builds.
+Not checked: the quorums during a CMS reconfiguration, the layout of `Summary.db`, and the completion of view builds.
+[transactions.md](transactions.md) has the assumptions about Accord and Paxos.
 
 ## Findings
 
@@ -56,11 +57,11 @@ Fixed, each with a unit test:
    is now refused unless `--replication` gives the factor.
 3. `download` omitted tables dropped during the backup without saying so. It now names them.
 
-Open, and not reproduced:
+Found by reading, and handled later:
 
 4. With `durable_writes = false` and no automatic snapshot, `TRUNCATE` discards the memtable before it takes the monitor.
-   [docs/plugin.md](../docs/plugin.md) states this limit. The table option `allow_auto_snapshot = false` has the same
-   effect as `auto_snapshot: false`.
+   The table option `allow_auto_snapshot = false` has the same effect as `auto_snapshot: false`. `TruncationIT`
+   reproduces it, and the backup now waits for the statement: see [truncation.md](truncation.md).
 5. A node counts as a replica before its `nodetool rebuild` starts, after it fails, and after a raised replication
    factor before repair. Cassandra's own reads count it too.
 6. A target with `storage_compatibility_mode: CASSANDRA_4` writes version `nb`, whose statistics cap deletion times at

@@ -155,8 +155,6 @@ class AccordIT {
         writers.forEach(Writer::awaitMoreRows);
         writers.forEach(writer -> writer.requiredKeys = new HashSet<>(writer.acknowledgedKeys));
         JsonNode backup = cluster.runJson("backup", "--include", keyspace + ".*");
-        System.out.println("Detected " + keyspace + backup.get("started_at") + backup.get("finished_at")
-                + backup.get("table_problems"));
         endFaults();
         assertThat(backup.get("coverage").asText()).as("%s", backup).isEqualTo(expectedCoverage);
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.cluster.CassandraNode;
+import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Polling;
 import java.time.Duration;
 import java.util.List;
@@ -17,7 +18,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Takes a backup while a TRUNCATE is running whose progress the truncation records do not show. */
+/** Takes a backup while a TRUNCATE or a DROP has removed only a part of a table's rows. */
 class TruncationIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
@@ -83,6 +84,35 @@ class TruncationIT {
         assertThat(RestoredKeys.readKeys(cluster, copy + ".items"))
                 .isNotEmpty()
                 .isEqualTo(RestoredKeys.readKeys(cluster, "failed.items"));
+    }
+
+    @Test
+    void tableThatOneNodeDroppedBeforeItsSnapshotIsNotRestoredInPart() {
+        cluster.executeDdl(
+                RestoredKeys.describeKeyspace("removed", 1),
+                "CREATE TABLE removed.items (id int PRIMARY KEY)",
+                "CREATE TABLE removed.other (id int PRIMARY KEY)");
+        insertRows("removed.items", 0);
+        cluster.getAgent(2).pause();
+        String id;
+        try {
+            id = cluster.runJson("backup", "--include", "removed.*", "--detach")
+                    .get("id")
+                    .asText();
+            Polling.waitUntil(
+                    "node 1 has its snapshot",
+                    () -> cluster.getAgent(1).readLog().contains(id + ": pinned"));
+            cluster.executeDdl("DROP TABLE removed.items");
+        } finally {
+            cluster.getAgent(2).resume();
+        }
+        Polling.waitUntil(
+                "the backup has ended", () -> cluster.runJson("show", id).hasNonNull("finished_at"));
+
+        CommandResult restore = cluster.runCli("restore", id, "--include", "removed.items", "--dropped");
+
+        assertThat(restore.exitCode()).as(restore.stdout()).isEqualTo(1);
+        assertThat(restore.stderr()).contains("too few replicas", "--allow-incomplete");
     }
 
     private static void insertRows(String table, int firstKey) {

@@ -1,5 +1,8 @@
 package io.schemafence.manager.backup;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import io.schemafence.manager.coverage.CoverageCheck;
 import io.schemafence.manager.coverage.SavedReplica;
@@ -168,14 +171,44 @@ final class RootManifestAssembler {
                             List.of(problems.get(0).getKeyspace()), intactNodes);
                     problems.forEach(problem -> problem.setPreventsRestore(
                             coverage.get(0).getLevel() == CoverageLevel.COVERAGE_LEVEL_INSUFFICIENT));
-                    if (liveTables.stream().anyMatch(table -> table.getId().equals(tableId))) {
+                    if (!SystemKeyspaces.contains(problems.get(0).getKeyspace())
+                            && liveTables.stream()
+                                    .anyMatch(table -> table.getId().equals(tableId))) {
                         levels.add(CoverageCheck.getLowestLevel(coverage));
                     }
                 });
+        addDroppedTableProblems(root, nodes, saved);
         root.setCoverage(Collections.min(levels))
                 .addAllKeyspaceCoverage(coverageCheck.computeCoverage(
                         allKeyspaces.subList(keyspaces.size(), allKeyspaces.size()), saved))
                 .addAllOwnership(coverageCheck.computeOwnership(allKeyspaces));
+    }
+
+    /** A node that had already dropped a table at its snapshot does not count toward that table's coverage. */
+    private void addDroppedTableProblems(
+            RootManifest.Builder root, List<StoredNode> nodes, Map<HostId, SavedReplica> saved) {
+        SetMultimap<ByteString, HostId> holders = HashMultimap.create();
+        nodes.forEach(node -> node.manifest()
+                .getDroppedTablesList()
+                .forEach(dropped -> holders.put(dropped.getTable().getId(), node.getHostId())));
+        for (StandaloneTable dropped : root.getDroppedTablesList()) {
+            TableDefinition table = dropped.getTable();
+            Map<HostId, SavedReplica> replicas = Maps.filterKeys(saved, holders.get(table.getId())::contains);
+            if (replicas.size() < saved.size()
+                    && coverageCheck
+                                    .computeCoverage(List.of(table.getKeyspace()), replicas)
+                                    .get(0)
+                                    .getLevel()
+                            == CoverageLevel.COVERAGE_LEVEL_INSUFFICIENT) {
+                root.addTableProblemsBuilder()
+                        .setTableId(table.getId())
+                        .setKeyspace(table.getKeyspace())
+                        .setTable(table.getName())
+                        .setKind(TableProblem.Kind.DROPPED_BEFORE_SNAPSHOT)
+                        .setDetail("it was dropped during the backup, and too few replicas had it at their snapshots")
+                        .setPreventsRestore(true);
+            }
+        }
     }
 
     /** A node whose roles were copied is saved for system_auth only, and its gaps are unknown. */

@@ -101,7 +101,9 @@ final class TableReasons {
             case CORRUPT_SOURCE_FILE -> ReasonCode.CORRUPT_SOURCE_FILE;
             case RESTORE_IN_PROGRESS -> ReasonCode.RESTORE_UNFINISHED;
             case ACCORD_TABLE -> ReasonCode.ACCORD_TABLE;
-            case KIND_UNSPECIFIED, UNRECOGNIZED -> ReasonCode.UNKNOWN;
+            case UNFINISHED_TRANSACTIONS -> ReasonCode.UNFINISHED_TRANSACTIONS;
+            // A dropped table never decides the status.
+            case DROPPED_BEFORE_SNAPSHOT, KIND_UNSPECIFIED, UNRECOGNIZED -> ReasonCode.UNKNOWN;
         };
     }
 

@@ -21,6 +21,7 @@ import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.CaptureSchemaResponse;
+import io.schemafence.protocol.plugin.FinishTransactionsResponse;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.PlacementHistory;
 import io.schemafence.protocol.selection.TableSelection;
@@ -29,6 +30,7 @@ import io.schemafence.repository.catalog.Reason;
 import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.catalog.UnrestorableTables;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,6 +49,7 @@ class BackupOutcomeTest {
     private final CaptureSchemaResponse.Builder capture = CaptureSchemaResponse.newBuilder();
     private final List<NodeManifest.Builder> manifests = new ArrayList<>();
     private final List<NodeSnapshot> snapshots = new ArrayList<>();
+    private final Map<HostId, FinishTransactionsResponse> transactionAnswers = new HashMap<>();
 
     @BeforeEach
     void createNodes() {
@@ -99,11 +102,9 @@ class BackupOutcomeTest {
     @Test
     void unfinishedTableDecidesTheStatusAndDroppedTableDoesNot() {
         TableDefinition dropped = createTable(2, "dropped");
-        manifests
-                .get(0)
-                .addDroppedTables(StandaloneTable.newBuilder().setTable(dropped))
-                .addHeaderMismatches(createFinding(dropped))
-                .addFillingTables(createFinding(ORDERS));
+        manifests.forEach(manifest ->
+                manifest.addDroppedTables(StandaloneTable.newBuilder().setTable(dropped)));
+        manifests.get(0).addHeaderMismatches(createFinding(dropped)).addFillingTables(createFinding(ORDERS));
         BackupOutcome outcome = decideOutcome(false);
         assertThat(outcome.status()).isEqualTo(BackupStatus.INCOMPLETE);
         assertThat(outcome.unrestorableTables().reasonsByGlob())
@@ -131,6 +132,15 @@ class BackupOutcomeTest {
     }
 
     @Test
+    void accordTableIsRestorableOnceAQuorumHasFinishedItsTransactions() {
+        capture.addAccordTableIds(ORDERS.getId());
+        transactionAnswers.put(new HostId(new UUID(0, 0)), FinishTransactionsResponse.getDefaultInstance());
+        assertThat(decideOutcome(false).status()).isEqualTo(BackupStatus.INCOMPLETE);
+        transactionAnswers.put(new HostId(new UUID(0, 1)), FinishTransactionsResponse.getDefaultInstance());
+        assertThat(decideOutcome(false).status()).isEqualTo(BackupStatus.RESTORABLE);
+    }
+
+    @Test
     void manifestFromAfterTheBarrierOrTheSchemaIsRefused() {
         manifests.get(0).setSnapshotEpoch(11);
         assertThatThrownBy(() -> decideOutcome(false)).hasMessageContaining("not covered");
@@ -151,7 +161,7 @@ class BackupOutcomeTest {
                         BarrierProof.newBuilder().setEpoch(10).build(), SCHEMA)),
                 "",
                 new TruncationWatch.Result(Set.of(), Set.of()),
-                Map.of());
+                transactionAnswers);
         List<StoredNode> nodes = manifests.stream()
                 .map(manifest -> new StoredNode(BlobReference.getDefaultInstance(), manifest.build()))
                 .toList();

@@ -39,7 +39,6 @@ final class PaxosCompletion implements TableCompletion {
 
     private static final int OVERHEAD_BYTES_PER_KEY = 200;
     private static final Duration MAX_COORDINATOR_WAIT = Duration.ofSeconds(10);
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
     private record Proposal(DecoratedKey key, Ballot ballot) {}
 
