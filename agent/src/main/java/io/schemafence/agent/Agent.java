@@ -12,6 +12,7 @@ import io.schemafence.agent.attach.PluginAttacher;
 import io.schemafence.agent.backup.NodeBackupService;
 import io.schemafence.agent.fill.NodeReplicaFillService;
 import io.schemafence.agent.restore.NodeRestoreService;
+import io.schemafence.agent.restore.NodeStaging;
 import io.schemafence.agent.schema.NodeSchemaService;
 import io.schemafence.agent.upload.DigestWarmUp;
 import io.schemafence.protocol.plugin.PluginClient;
@@ -69,12 +70,19 @@ public final class Agent implements AutoCloseable {
     private PluginAttacher startAttacher(AgentSettings settings, Path pluginSocket) {
         String nodeAddress =
                 settings.listenAddress().map(InetAddress::getHostAddress).orElse("0.0.0.0");
-        String homeDirectory =
-                requireNonNull(System.getProperty("schemafence.home"), "system property schemafence.home is not set");
+
         PluginAttacher attacher = PluginAttacher.start(new AttachSettings(
-                nodeAddress, settings.storagePort(), pluginSocket, Path.of(homeDirectory, "plugin")));
+                nodeAddress,
+                settings.storagePort(),
+                pluginSocket,
+                getHomeDirectory().resolve("plugin")));
         resources.register(attacher::close);
         return attacher;
+    }
+
+    private static Path getHomeDirectory() {
+        return Path.of(
+                requireNonNull(System.getProperty("schemafence.home"), "system property schemafence.home is not set"));
     }
 
     private void startServices(AgentSettings settings) {
@@ -96,11 +104,19 @@ public final class Agent implements AutoCloseable {
                         ? Optional::empty
                         : startAttacher(settings, pluginSocket)::getProblem);
         resources.register(backupService::close);
-        NodeRestoreService restoreService = new NodeRestoreService(store, plugin, pluginSocket);
-        resources.register(restoreService);
+        NodeStaging staging = new NodeStaging(
+                store,
+                plugin,
+                backupService.getGovernor(),
+                getHomeDirectory(),
+                settings.stateDirectory().resolve("worker"));
+        resources.register(staging);
 
         List<BindableService> services = List.of(
-                backupService, restoreService, new NodeSchemaService(plugin), new NodeReplicaFillService(plugin));
+                backupService,
+                new NodeRestoreService(staging),
+                new NodeSchemaService(plugin),
+                new NodeReplicaFillService(plugin));
         Server server = startServer(
                 new InetSocketAddress(settings.listenAddress().orElse(null), settings.port()), tls, services);
         resources.register(server::shutdownNow);

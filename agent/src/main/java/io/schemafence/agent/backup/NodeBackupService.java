@@ -101,6 +101,11 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
         scheduleTask("rate-control", governor::sampleIfDue, RateGovernor.UPLOAD_SAMPLE_INTERVAL);
     }
 
+    /** Returns what paces this node's transfers, which restores share. */
+    public RateGovernor getGovernor() {
+        return governor;
+    }
+
     /** Runs the upload's code in the background. It only reads from {@code store}, and deletes {@code directory}. */
     public void startWarmUp(ObjectStore store, Path directory) {
         startWarmUpTask(() -> {

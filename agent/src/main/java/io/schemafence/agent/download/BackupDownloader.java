@@ -3,21 +3,28 @@ package io.schemafence.agent.download;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.schemafence.agent.rate.Throttle;
 import io.schemafence.agent.restore.StagingPipeline;
+import io.schemafence.agent.restore.StagingResources;
 import io.schemafence.agent.restore.plan.PlannedTable;
 import io.schemafence.agent.restore.plan.SourceNodes;
-import io.schemafence.agent.restore.plan.TokenSets;
+import io.schemafence.agent.restore.plan.TargetDisk;
+import io.schemafence.agent.restore.worker.SstableWorker;
 import io.schemafence.protocol.format.ClusterSchema;
+import io.schemafence.protocol.format.RoleCopy;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.SavedNode;
 import io.schemafence.protocol.format.StandaloneTable;
 import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.plugin.BuildSstableRequest;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.Repository;
 import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.cql.SchemaScript;
+import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.pack.PackReader;
 import io.schemafence.repository.schema.SchemaStore;
@@ -45,12 +52,12 @@ public final class BackupDownloader {
 
     private final Repository repository;
     private final ObjectStore store;
-    private final ConverterProcess converter;
+    private final StagingResources resources;
 
-    public BackupDownloader(Repository repository, ConverterProcess converter) {
+    public BackupDownloader(Repository repository, SstableWorker worker) {
         this.repository = repository;
         this.store = repository.getStore();
-        this.converter = converter;
+        this.resources = new StagingResources(store, worker, new Throttle());
     }
 
     /**
@@ -90,12 +97,17 @@ public final class BackupDownloader {
                     downloadNode(root, HostId.fromBytes(node.getNode().getHostId()), schemas.apply(node), output));
         }
         if (provenSchema != null) {
+            for (RoleCopy copy : root.getRoleCopiesList()) {
+                if (request.node().isEmpty() && request.selection().mayMatchKeyspace(SystemKeyspaces.AUTH)) {
+                    directories.add(downloadNode(root, HostId.fromBytes(copy.getHostId()), provenSchema, output));
+                }
+            }
             Files.writeString(output.resolve(SCHEMA_FILE_NAME), SchemaScript.render(provenSchema));
         }
         return new DownloadResult(
                 backup.id().value(),
                 output.toString(),
-                nodes.size(),
+                directories.size(),
                 tableNames.size(),
                 directories.stream().mapToLong(NodeDirectory::getSstableCount).sum(),
                 directories.stream().mapToLong(NodeDirectory::getTotalBytes).sum(),
@@ -121,21 +133,28 @@ public final class BackupDownloader {
 
     private NodeDirectory downloadNode(RootManifest root, HostId hostId, ClusterSchema schema, Path output)
             throws IOException {
-        SourceNodes sources = new SourceNodes(store, root, Runnable::run);
+        SourceNodes sources = new SourceNodes(store, root, Runnable::run, output);
         Map<String, Map<HostId, ImmutableRangeSet<Long>>> ownership = new HashMap<>();
         List<PlannedTable> tables = new ArrayList<>();
         for (TableDefinition table : schema.getTablesList()) {
             tables.add(PlannedTable.create(
                     table.toByteString(),
+                    table.getKeyspace(),
                     ownership.computeIfAbsent(
                             table.getKeyspace(),
-                            keyspace -> sources.findReplicas(keyspace, TokenSets.WHOLE_RING, Optional.of(hostId))),
-                    TokenSets.WHOLE_RING));
+                            keyspace -> sources.findReplicas(keyspace, TokenRanges.WHOLE_RING, Optional.of(hostId))),
+                    TokenRanges.WHOLE_RING,
+                    List.of(new TargetDisk(0, TokenRanges.WHOLE_RING))));
         }
         Path path = Files.createDirectory(output.resolve(hostId.toString()));
         NodeDirectory directory = new NodeDirectory(path);
-        try (StagingPipeline pipeline = new StagingPipeline(store, converter.createClient(), path)) {
-            pipeline.stageTables(sources, tables, "", directory);
+        // Like cp, a download leaves syncing to the operating system.
+        BuildSstableRequest options = BuildSstableRequest.newBuilder()
+                .setCounterSalt(root.getBackupId())
+                .build();
+        try (sources;
+                StagingPipeline pipeline = new StagingPipeline(resources, options, path, directory)) {
+            pipeline.stageTables(sources, tables);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new IOException("The download was interrupted", e);

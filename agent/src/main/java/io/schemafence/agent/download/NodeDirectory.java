@@ -1,20 +1,27 @@
 package io.schemafence.agent.download;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.schemafence.agent.restore.SstableDestination;
 import io.schemafence.agent.restore.plan.BuildTask;
 import io.schemafence.agent.restore.plan.PlannedTable;
+import io.schemafence.agent.restore.plan.UnreadableReplicaException;
 import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.plugin.BuildResult;
+import io.schemafence.protocol.plugin.SstableComponents;
 import io.schemafence.protocol.plugin.StagedSstable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Receives one node's SSTables in the layout that Cassandra's tools expect: KEYSPACE/TABLE. */
 final class NodeDirectory implements SstableDestination {
     private final Path directory;
-    private final LongAdder sstableCount = new LongAdder();
+    private final AtomicLong sstableCount = new AtomicLong();
     private final LongAdder totalBytes = new LongAdder();
 
     NodeDirectory(Path directory) {
@@ -22,21 +29,38 @@ final class NodeDirectory implements SstableDestination {
     }
 
     @Override
-    public StagedSstable obtainSstable(PlannedTable table, BuildTask task, SstableFactory factory) throws IOException {
+    public BuildResult obtainSstables(PlannedTable table, BuildTask task, SstableFactory factory)
+            throws IOException, InterruptedException {
         TableDefinition definition = table.parseDefinition();
         Path tableDirectory =
                 directory.resolve(checkName(definition.getKeyspace())).resolve(checkName(definition.getName()));
-        return factory.buildSstable(Files.createDirectories(tableDirectory));
+        Path taskDirectory = Files.createTempDirectory(Files.createDirectories(tableDirectory), "task-");
+        BuildResult result = factory.buildSstables(taskDirectory);
+        for (StagedSstable sstable : result.getSstablesList()) {
+            String name = sstable.getName().replaceFirst("-\\d+-", "-" + sstableCount.incrementAndGet() + "-");
+            for (Map.Entry<String, Long> component :
+                    sstable.getComponentSizesMap().entrySet()) {
+                Files.move(
+                        SstableComponents.getStagedPath(sstable, component.getKey()),
+                        tableDirectory.resolve(name + "-" + component.getKey()));
+                totalBytes.add(component.getValue());
+            }
+        }
+        MoreFiles.deleteRecursively(taskDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+        return result;
+    }
+
+    /** A download has one directory for each node, so no other replica can stand in. */
+    @Override
+    public PlannedTable skipReplica(PlannedTable table, UnreadableReplicaException failure) throws IOException {
+        throw new IOException(failure.getMessage(), failure);
     }
 
     @Override
-    public void completeTable(PlannedTable table, List<StagedSstable> sstables) {
-        sstableCount.add(sstables.size());
-        sstables.forEach(sstable -> sstable.getComponentSizesMap().values().forEach(totalBytes::add));
-    }
+    public void completeTable(PlannedTable table, List<BuildResult> results) {}
 
     long getSstableCount() {
-        return sstableCount.sum();
+        return sstableCount.get();
     }
 
     long getTotalBytes() {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.schemafence.protocol.plugin.ClientLatencySample;
 import io.schemafence.protocol.plugin.PluginException;
+import java.io.Closeable;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -68,6 +69,20 @@ public final class RateGovernor {
     /** Registers an upload by the rate below which it would fall behind. */
     public synchronized void addUpload(DoubleSupplier requiredRate) {
         requiredRates.add(requiredRate);
+    }
+
+    /** Registers a restore until the result is closed. It has no deadline that would take precedence over client latency. */
+    public Closeable addDownload() {
+        // Not a lambda, because each registration needs its own identity.
+        DoubleSupplier requiredRate = new DoubleSupplier() {
+            @Override
+            public double getAsDouble() {
+                return 0;
+            }
+        };
+        sampleLatency();
+        addUpload(requiredRate);
+        return () -> removeUpload(requiredRate);
     }
 
     public synchronized void removeUpload(DoubleSupplier requiredRate) {

@@ -1,18 +1,24 @@
 package io.schemafence.agent.restore;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.protobuf.ByteString;
 import io.schemafence.agent.restore.plan.PlannedTable;
 import io.schemafence.agent.restore.plan.SourceNodes;
+import io.schemafence.agent.restore.plan.TargetDisk;
 import io.schemafence.agent.restore.plan.TokenSets;
 import io.schemafence.protocol.agent.KeyspaceStagingPlan;
-import io.schemafence.protocol.agent.RestoreEstimate;
 import io.schemafence.protocol.agent.StagingPlan;
+import io.schemafence.protocol.error.AgentException;
+import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.HostId;
-import io.schemafence.protocol.plugin.ReplicationOptions;
+import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.StagingTarget;
+import io.schemafence.protocol.plugin.StagingTargetRequest;
 import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.store.ObjectStore;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -22,28 +28,34 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.Executor;
 
-/** A staging plan, resolved against the backup's source nodes and this node's token ranges. */
-record NodePlan(SourceNodes sources, List<PlannedTable> tables, List<Path> dataDirectories) {
+/** A staging plan, resolved against the backup's source nodes and this node's token ranges and disks. */
+record NodePlan(SourceNodes sources, List<PlannedTable> tables, StagingTarget target) implements Closeable {
     static NodePlan resolvePlan(StagingPlan plan, ObjectStore store, StagingClient plugin, Executor manifestReaders) {
-        List<ReplicationOptions> replications = plan.getKeyspacesList().stream()
-                .map(NodePlan::getReplication)
-                .distinct()
-                .toList();
-        StagingTarget target = plugin.getTarget(replications);
-        SourceNodes sources =
-                new SourceNodes(store, RootManifests.read(store, plan.getRootManifest()), manifestReaders);
+        if (plan.getKeyspacesCount() > 0 && plan.getAssignedRangesCount() == 0) {
+            throw new AgentException(
+                    AgentException.Kind.REFUSED, "The manager is older than this agent; upgrade it before a restore");
+        }
+        StagingTargetRequest.Builder request = StagingTargetRequest.newBuilder();
+        plan.getAssignedRangesList()
+                .forEach(ranges -> request.addAssignedRangesBuilder().addAllRanges(ranges.getRangesList()));
+        StagingTarget target = plugin.getTarget(request.build());
+
+        SourceNodes sources = new SourceNodes(
+                store,
+                RootManifests.read(store, plan.getRootManifest()),
+                manifestReaders,
+                Path.of(target.getDataDirectories(0)));
         Optional<HostId> onlySource = Optional.of(plan.getOnlySourceHostId())
                 .filter(id -> !id.isEmpty())
                 .map(HostId::fromBytes);
-
         List<PlannedTable> tables = new ArrayList<>();
         for (KeyspaceStagingPlan keyspace : plan.getKeyspacesList()) {
+            int index = keyspace.getAssignedRangesIndex();
             ImmutableRangeSet<Long> targetRanges =
-                    TokenSets.fromRanges(target.getOwnedRanges(replications.indexOf(getReplication(keyspace)))
-                            .getRangesList());
+                    TokenRanges.toRangeSet(plan.getAssignedRanges(index).getRangesList());
+            List<TargetDisk> disks = TargetDisk.divideRanges(targetRanges, target.getDiskLayouts(index));
             Map<HostId, ImmutableRangeSet<Long>> replicas =
                     sources.findReplicas(keyspace.getSourceKeyspace(), targetRanges, onlySource);
             if (onlySource.isPresent()
@@ -53,33 +65,46 @@ record NodePlan(SourceNodes sources, List<PlannedTable> tables, List<Path> dataD
                 replicas = sources.findReplicas(keyspace.getSourceKeyspace(), targetRanges, Optional.empty());
             }
             for (ByteString definition : keyspace.getTableDefinitionsList()) {
-                tables.add(PlannedTable.create(definition, replicas, targetRanges));
+                tables.add(sources.skipIncompleteReplicas(
+                        PlannedTable.create(definition, keyspace.getSourceKeyspace(), replicas, targetRanges, disks)));
             }
         }
-        sources.checkEntriesFitInHeap(tables, Runtime.getRuntime().maxMemory());
-        return new NodePlan(sources, tables, getDataDirectories(target));
+        return new NodePlan(sources, tables, target);
     }
 
-    static List<Path> getDataDirectories(StagingTarget target) {
-        return target.getDataDirectoriesList().stream().map(Path::of).toList();
+    StagingDirectories getDirectories() {
+        return StagingDirectories.forTarget(target);
     }
 
-    RestoreEstimate estimateSize() throws IOException {
-        Map<FileStore, Long> freeBytes = new HashMap<>();
-        for (Path directory : dataDirectories) {
-            FileStore fileStore = Files.getFileStore(directory);
-            freeBytes.put(fileStore, fileStore.getUsableSpace());
+    /** Returns how many bytes fit before the first disk is full, given that each gets the rows of its own tokens. */
+    long computeFreeBytes() throws IOException {
+        List<Path> directories = getDirectories().dataDirectories();
+        double[] weights = new double[directories.size()];
+        Map<TableId, Long> savedBytes = sources.sumSavedBytes(tables);
+        for (PlannedTable table : tables) {
+            for (TargetDisk disk : table.disks()) {
+                weights[disk.directoryIndex()] +=
+                        savedBytes.getOrDefault(table.id(), 0L).doubleValue()
+                                * TokenSets.countTokens(disk.ranges())
+                                / TokenSets.countTokens(table.targetRanges());
+            }
         }
-        return RestoreEstimate.newBuilder()
-                .setRestoredBytes(sources.estimateRestoredBytes(tables))
-                .setFreeBytes(
-                        freeBytes.values().stream().mapToLong(Long::longValue).sum())
-                .build();
+        Map<FileStore, Double> diskWeights = new HashMap<>();
+        for (int index = 0; index < weights.length; index++) {
+            diskWeights.merge(Files.getFileStore(directories.get(index)), 1 + weights[index], Double::sum);
+        }
+        double totalWeight =
+                diskWeights.values().stream().mapToDouble(Double::doubleValue).sum();
+        double freeBytes = Double.POSITIVE_INFINITY;
+        for (Path directory : directories) {
+            double share = requireNonNull(diskWeights.get(Files.getFileStore(directory))) / totalWeight;
+            freeBytes = Math.min(freeBytes, (double) StagingArea.getAvailableBytes(directory) / share);
+        }
+        return (long) freeBytes;
     }
 
-    private static ReplicationOptions getReplication(KeyspaceStagingPlan keyspace) {
-        return ReplicationOptions.newBuilder()
-                .putAllOptions(new TreeMap<>(keyspace.getTargetReplicationMap()))
-                .build();
+    @Override
+    public void close() throws IOException {
+        sources.close();
     }
 }

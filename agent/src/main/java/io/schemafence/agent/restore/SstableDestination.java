@@ -2,21 +2,30 @@ package io.schemafence.agent.restore;
 
 import io.schemafence.agent.restore.plan.BuildTask;
 import io.schemafence.agent.restore.plan.PlannedTable;
-import io.schemafence.protocol.plugin.StagedSstable;
+import io.schemafence.agent.restore.plan.UnreadableReplicaException;
+import io.schemafence.protocol.plugin.BuildResult;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 
 /** Receives the output of a {@link StagingPipeline}. Its methods are called from many threads. */
 public interface SstableDestination {
-    /** Builds an SSTable in a given directory. */
+    /** Builds a task's SSTables in an empty directory. */
     interface SstableFactory {
-        StagedSstable buildSstable(Path directory) throws IOException;
+        BuildResult buildSstables(Path directory) throws IOException, InterruptedException;
     }
 
-    /** Returns the task's SSTable, either from {@code factory} or from an earlier attempt. */
-    StagedSstable obtainSstable(PlannedTable table, BuildTask task, SstableFactory factory) throws IOException;
+    /** Returns the task's SSTables, either from {@code factory} or from an earlier attempt. */
+    BuildResult obtainSstables(PlannedTable table, BuildTask task, SstableFactory factory)
+            throws IOException, InterruptedException;
+
+    /**
+     * Returns what to stage in place of {@code table}.
+     *
+     * @throws IOException if the table cannot do without the replica
+     */
+    PlannedTable skipReplica(PlannedTable table, UnreadableReplicaException failure) throws IOException;
 
     /** Called once for each table, when all of its SSTables are built. */
-    void completeTable(PlannedTable table, List<StagedSstable> sstables);
+    void completeTable(PlannedTable table, List<BuildResult> results);
 }

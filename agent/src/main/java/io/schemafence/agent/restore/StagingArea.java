@@ -1,12 +1,15 @@
 package io.schemafence.agent.restore;
 
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.plugin.BuildResult;
 import io.schemafence.protocol.plugin.SstableComponents;
-import io.schemafence.protocol.plugin.StagedSstable;
 import io.schemafence.protocol.plugin.StagingRecord;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
@@ -16,7 +19,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -26,128 +29,109 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * The staged SSTables of one restore, and the journal from which it resumes. There is one staging directory in each
- * data directory, so an import only renames files.
+ * The staged SSTables of one restore, and the journal from which it resumes.
  *
  * <p>A record is appended after the files that it describes are synced, and is not synced itself. A lost record costs a
  * second download, and importing the same rows twice changes nothing. Thread-safe.
  */
 final class StagingArea implements Closeable {
-    private static final String ROOT_NAME = ".schemafence-restore";
-    /** Cassandra refuses to start over an SSTable of an unknown version, unless a parent directory has this name. */
-    private static final String UNCHECKED_NAME = "backups";
-
-    private static final String JOURNAL_NAME = "journal";
     private static final long FREE_SPACE_FLOOR = 256L << 20;
 
-    /** The expected bytes of the SSTables that are being built, by output directory. */
-    private final Map<Path, Long> reservedBytes = new HashMap<>();
+    /** On a disk under 5 GiB, the floor is this fraction of it. */
+    private static final int FREE_SPACE_DIVISOR = 20;
 
-    private final Map<String, StagedSstable> resumedSstables = new HashMap<>();
-    private final Map<TableId, TableId> resumedImports = new HashMap<>();
+    /** Parallel to the data directories. */
+    private final List<Path> attemptDirectories = new ArrayList<>();
+
+    private final AtomicInteger taskCount = new AtomicInteger();
+    private final Map<TableId, Map<String, BuildResult>> resultsByTaskName = new HashMap<>();
+    private final Map<TableId, Import> resumedImports = new HashMap<>();
     private final OutputStream journal;
 
+    /** The target table into which an earlier attempt has imported the rows of {@code ranges}. */
+    record Import(TableId targetId, ImmutableRangeSet<Long> ranges) {}
+
     /** Opens the area, and deletes the files of earlier attempts that the journal does not describe. */
-    StagingArea(List<Path> dataDirectories, RestoreId restoreId) throws IOException {
-        if (Files.exists(getEndMarker(dataDirectories, restoreId))) {
+    StagingArea(StagingDirectories node, RestoreId restoreId) throws IOException {
+        if (node.hasEnded(restoreId)) {
             throw new IOException(restoreId + " has already ended on this node");
         }
-        List<Path> directories = getDirectories(dataDirectories, restoreId);
-        Path journalFile = Files.createDirectories(directories.get(0)).resolve(JOURNAL_NAME);
-        List<StagingRecord> records = readValidRecords(journalFile);
-        Set<Path> retainedFiles = new HashSet<>();
-        records.forEach(
-                record -> retainedFiles.addAll(listFiles(record.getStaged()).keySet()));
-        for (Path directory : directories) {
-            deleteOtherFiles(Files.createDirectories(directory), retainedFiles);
-            // The plugin may still be writing for an earlier attempt, so each attempt has its own directory.
-            reservedBytes.put(Files.createTempDirectory(directory, "attempt-"), 0L);
-        }
-        journal = Files.newOutputStream(journalFile, StandardOpenOption.CREATE_NEW);
-        for (StagingRecord record : records) {
-            appendRecord(record);
-            if (record.hasStaged()) {
-                resumedSstables.put(record.getTaskName(), record.getStaged());
-            } else {
-                resumedImports.put(
-                        TableId.fromBytes(record.getSourceTableId()), TableId.fromBytes(record.getImportedTableId()));
-            }
+        Path journalFile = node.getJournal(restoreId);
+        MoreFiles.createParentDirectories(journalFile);
+        Path newJournalFile = journalFile.resolveSibling("journal.tmp");
+        journal = Files.newOutputStream(newJournalFile);
+        Set<Path> retainedFiles = resumeRecords(journalFile);
+        retainedFiles.add(Files.move(newJournalFile, journalFile, StandardCopyOption.ATOMIC_MOVE));
+        for (Path directory : node.getDirectories(restoreId)) {
+            StagingDirectories.deleteFiles(directory, retainedFiles::contains);
+            // The worker may still be writing for an earlier attempt, so each attempt has its own directory.
+            attemptDirectories.add(Files.createTempDirectory(Files.createDirectories(directory), "attempt-"));
         }
     }
 
-    /** Deletes the area, and leaves an empty marker so that a manager that wakes late cannot import the rows again. */
-    static void deleteArea(List<Path> dataDirectories, RestoreId restoreId) throws IOException {
-        Path marker = getEndMarker(dataDirectories, restoreId);
-        MoreFiles.createParentDirectories(marker);
-        MoreFiles.touch(marker);
-        for (Path directory : getDirectories(dataDirectories, restoreId)) {
-            if (Files.exists(directory)) {
-                MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
-            }
-        }
+    /** Returns the bytes that a restore may write to the directory's file system. */
+    static long getAvailableBytes(Path directory) {
+        long floor = Math.min(FREE_SPACE_FLOOR, directory.toFile().getTotalSpace() / FREE_SPACE_DIVISOR);
+        return Math.max(0, directory.toFile().getUsableSpace() - floor);
     }
 
-    /** Returns the target table into which an earlier attempt has imported the table, if it has. */
-    Optional<TableId> findImport(TableId sourceId) {
+    Optional<Import> findImport(TableId sourceId) {
         return Optional.ofNullable(resumedImports.get(sourceId));
     }
 
-    Optional<StagedSstable> findSstable(String taskName) {
-        return Optional.ofNullable(resumedSstables.get(taskName));
+    synchronized Optional<BuildResult> findResult(TableId tableId, String taskName) {
+        return Optional.ofNullable(
+                resultsByTaskName.getOrDefault(tableId, Map.of()).get(taskName));
     }
 
-    /** Returns a directory on the disk with the most free space, or fails before the node's disk is full. */
-    synchronized Path selectDirectory(long expectedBytes) throws IOException {
-        Path directory = Collections.max(
-                reservedBytes.keySet(),
-                Comparator.comparingLong(
-                        path -> path.toFile().getUsableSpace() - reservedBytes.getOrDefault(path, 0L)));
-        long freeBytes = directory.toFile().getUsableSpace();
-        if (freeBytes - expectedBytes < FREE_SPACE_FLOOR) {
-            throw new IOException(directory + " has " + freeBytes + " free bytes, but the next SSTable needs "
-                    + expectedBytes + " and " + FREE_SPACE_FLOOR + " must stay free");
+    /** Returns a directory for temporary files, on the disk with the most free space. */
+    Path selectSpillDirectory() {
+        return Collections.max(attemptDirectories, Comparator.comparingLong(StagingArea::getAvailableBytes));
+    }
+
+    /** Creates an empty directory within a data directory, or fails before that disk is full. */
+    Path createTaskDirectory(int directoryIndex, long expectedBytes) throws IOException {
+        Path directory = attemptDirectories.get(directoryIndex);
+        long availableBytes = getAvailableBytes(directory);
+        if (expectedBytes >= availableBytes) {
+            throw new IOException("The next SSTables need " + expectedBytes + " bytes in " + directory + ", which has "
+                    + availableBytes + " beyond those that must stay free");
         }
-        return directory;
+        return Files.createDirectory(directory.resolve(Integer.toString(taskCount.incrementAndGet())));
     }
 
-    /** Builds and records the SSTable of a task. */
-    StagedSstable buildSstable(String taskName, long expectedBytes, SstableDestination.SstableFactory factory)
-            throws IOException {
-        Path directory = reserveSpace(expectedBytes);
-        try {
-            // Threads that create files in one directory contend for its lock.
-            StagedSstable sstable = factory.buildSstable(Files.createDirectories(
-                    directory.resolve(Integer.toHexString(Thread.currentThread().hashCode()))));
-            recordSstable(taskName, sstable);
-            return sstable;
-        } finally {
-            addReservation(directory, -expectedBytes);
-        }
-    }
-
-    private synchronized Path reserveSpace(long byteCount) throws IOException {
-        Path directory = selectDirectory(byteCount);
-        addReservation(directory, byteCount);
-        return directory;
-    }
-
-    private synchronized void addReservation(Path directory, long byteCount) {
-        reservedBytes.merge(directory, byteCount, Long::sum);
-    }
-
-    void recordSstable(String taskName, StagedSstable sstable) throws IOException {
+    synchronized void recordResult(TableId tableId, String taskName, BuildResult result) throws IOException {
         appendRecord(StagingRecord.newBuilder()
+                .setSourceTableId(tableId.toBytes())
                 .setTaskName(taskName)
-                .setStaged(sstable)
+                .setBuilt(result)
                 .build());
+        resultsByTaskName.computeIfAbsent(tableId, unused -> new HashMap<>()).put(taskName, result);
     }
 
-    void recordImport(TableId sourceId, TableId targetId) throws IOException {
+    /** Deletes the table's results other than {@code used}, which were built from other replicas or for other ranges. */
+    void discardOtherResults(TableId tableId, List<BuildResult> used) throws IOException {
+        Set<BuildResult> others = new HashSet<>();
+        synchronized (this) {
+            Optional.ofNullable(resultsByTaskName.remove(tableId))
+                    .ifPresent(results -> others.addAll(results.values()));
+        }
+        used.forEach(others::remove);
+        for (BuildResult result : others) {
+            for (Path file : SstableComponents.listFiles(result).keySet()) {
+                Files.deleteIfExists(file);
+            }
+        }
+    }
+
+    void recordImport(TableId sourceId, Import imported) throws IOException {
         appendRecord(StagingRecord.newBuilder()
                 .setSourceTableId(sourceId.toBytes())
-                .setImportedTableId(targetId.toBytes())
+                .setImportedTableId(imported.targetId().toBytes())
+                .addAllImportedRanges(TokenRanges.toRanges(imported.ranges()))
                 .build());
     }
 
@@ -160,47 +144,33 @@ final class StagingArea implements Closeable {
         record.writeDelimitedTo(journal);
     }
 
-    /** Reads up to the first torn record, and leaves out SSTables whose files are no longer all there. */
-    private static List<StagingRecord> readValidRecords(Path journalFile) throws IOException {
-        List<StagingRecord> records = new ArrayList<>();
+    /** Reads up to the first torn record, leaves out results whose files are not all there, and returns the others' files. */
+    private Set<Path> resumeRecords(Path journalFile) throws IOException {
+        Set<Path> retainedFiles = new HashSet<>();
+        Interner<ImmutableRangeSet<Long>> rangeSets = Interners.newStrongInterner();
         try (InputStream input = new BufferedInputStream(Files.newInputStream(journalFile))) {
             StagingRecord record;
             while ((record = StagingRecord.parseDelimitedFrom(input)) != null
-                    && (record.hasStaged() || record.hasImportedTableId())) {
-                if (listFiles(record.getStaged()).entrySet().stream()
+                    && (record.hasBuilt() || record.hasImportedTableId())) {
+                TableId tableId = TableId.fromBytes(record.getSourceTableId());
+                Map<Path, Long> files = SstableComponents.listFiles(record.getBuilt());
+                if (record.hasImportedTableId()) {
+                    appendRecord(record);
+                    resumedImports.put(
+                            tableId,
+                            new Import(
+                                    TableId.fromBytes(record.getImportedTableId()),
+                                    rangeSets.intern(TokenRanges.toRangeSet(record.getImportedRangesList()))));
+                } else if (files.entrySet().stream()
                         .allMatch(file -> Files.exists(file.getKey())
                                 && file.getKey().toFile().length() == file.getValue())) {
-                    records.add(record);
+                    recordResult(tableId, record.getTaskName(), record.getBuilt());
+                    retainedFiles.addAll(files.keySet());
                 }
             }
-            return records;
+            return retainedFiles;
         } catch (NoSuchFileException | InvalidProtocolBufferException e) {
-            return records;
+            return retainedFiles;
         }
-    }
-
-    private static Map<Path, Long> listFiles(StagedSstable sstable) {
-        Map<Path, Long> files = new HashMap<>();
-        sstable.getComponentSizesMap()
-                .forEach((component, size) -> files.put(SstableComponents.getStagedPath(sstable, component), size));
-        return files;
-    }
-
-    private static void deleteOtherFiles(Path directory, Set<Path> retainedFiles) throws IOException {
-        for (Path path : MoreFiles.fileTraverser().depthFirstPostOrder(directory)) {
-            if (Files.isRegularFile(path) && !retainedFiles.contains(path)) {
-                Files.deleteIfExists(path);
-            }
-        }
-    }
-
-    private static List<Path> getDirectories(List<Path> dataDirectories, RestoreId restoreId) {
-        return dataDirectories.stream()
-                .map(directory -> directory.resolve(Path.of(ROOT_NAME, UNCHECKED_NAME, restoreId.value())))
-                .toList();
-    }
-
-    private static Path getEndMarker(List<Path> dataDirectories, RestoreId restoreId) {
-        return dataDirectories.get(0).resolve(Path.of(ROOT_NAME, restoreId.value() + ".ended"));
     }
 }

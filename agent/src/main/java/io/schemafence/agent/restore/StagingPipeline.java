@@ -2,45 +2,44 @@ package io.schemafence.agent.restore;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Lists;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.schemafence.agent.restore.plan.BuildTask;
 import io.schemafence.agent.restore.plan.PlannedTable;
-import io.schemafence.agent.restore.plan.ReplicaEntry;
 import io.schemafence.agent.restore.plan.SourceNodes;
+import io.schemafence.agent.restore.plan.TableWork;
+import io.schemafence.agent.restore.plan.UnreadableReplicaException;
 import io.schemafence.agent.restore.stream.ExtentLoader;
 import io.schemafence.agent.restore.stream.FileStreamServer;
 import io.schemafence.agent.restore.stream.TableExtents;
+import io.schemafence.agent.restore.worker.SstableWorker;
 import io.schemafence.protocol.format.Extent;
 import io.schemafence.protocol.id.TableId;
-import io.schemafence.protocol.plugin.StagedSstable;
+import io.schemafence.protocol.plugin.BuildResult;
+import io.schemafence.protocol.plugin.BuildSstableRequest;
 import io.schemafence.repository.pack.PackReader;
-import io.schemafence.repository.store.ObjectStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Builds the SSTables of many tables. The calling thread reads manifests and small files one batch ahead of the workers,
- * which download, verify and merge. Memory does not depend on the number of tables.
+ * Builds the SSTables of many tables. The calling thread reads manifests and small files one batch ahead of the threads
+ * that feed the worker. Memory depends neither on the number of tables nor on their size.
  */
 public final class StagingPipeline implements Closeable {
-    /** More than the cores of a small node, because building a small SSTable mostly waits for syncs. */
-    private static final int WORKER_COUNT = 8;
-
     private static final int DOWNLOAD_THREAD_COUNT = 16;
 
     /** A batch costs one request for each pack that holds some of its small files. See journal/restore-speed.md. */
@@ -51,23 +50,42 @@ public final class StagingPipeline implements Closeable {
 
     private static final int EXTENT_MEMORY_BYTES = 56 << 20;
 
-    private final ExecutorService workers = createThreadPool("restore-build", WORKER_COUNT);
+    private final ExecutorService builds = createThreadPool("restore-build", SstableWorker.MAX_BUILD_COUNT);
     private final ExecutorService downloads = createThreadPool("restore-download", DOWNLOAD_THREAD_COUNT);
-    private final Semaphore prefetchMemory = new Semaphore(PREFETCH_MEMORY_BYTES);
-    private final AtomicReference<TableRestoreException> failure = new AtomicReference<>();
-    private final StagingClient plugin;
+    private final Map<TableId, PendingTable> pendingTables = new ConcurrentHashMap<>();
+    private final StagingResources resources;
+    private final BuildSstableRequest options;
+    private final SstableDestination destination;
+    private final PipelineState state;
     private final FileStreamServer streams;
     private final ExtentLoader loader;
-    private final TaskRunner runner;
 
-    /** Creates a pipeline whose extents go to {@code spillDirectory} when they do not fit in memory. */
-    public StagingPipeline(ObjectStore store, StagingClient plugin, Path spillDirectory) throws IOException {
+    /** A table with the results of its finished parts, and the number of the others. */
+    private record PendingTable(PlannedTable table, Queue<BuildResult> results, AtomicInteger partCount) {}
 
-        this.plugin = plugin;
-        streams = new FileStreamServer(plugin.getSocketDirectory());
+    /**
+     * Creates a pipeline.
+     *
+     * @param options the fields that all requests to the worker share: {@code settings}, {@code sync} and {@code counter_salt}
+     * @param spillDirectory where extents go that do not fit in memory
+     */
+    public StagingPipeline(
+            StagingResources resources,
+            BuildSstableRequest options,
+            Path spillDirectory,
+            SstableDestination destination)
+            throws IOException {
+        this.resources = resources;
+        this.options = options;
+        this.destination = destination;
+        state = new PipelineState(() -> PREFETCH_MEMORY_BYTES / resources.countPipelines());
+        streams = new FileStreamServer(resources.getWorker().getSocketDirectory());
         loader = new ExtentLoader(
-                new PackReader(store), downloads, () -> EXTENT_MEMORY_BYTES / plugin.countPipelines(), spillDirectory);
-        runner = new TaskRunner(plugin, streams);
+                new PackReader(resources.getStore()),
+                resources.getThrottle(),
+                downloads,
+                () -> EXTENT_MEMORY_BYTES / resources.countPipelines(),
+                spillDirectory);
     }
 
     static ExecutorService createThreadPool(String name, int threadCount) {
@@ -82,31 +100,21 @@ public final class StagingPipeline implements Closeable {
     /**
      * Returns when every table is complete. It is called once.
      *
-     * @param counterSalt if not empty, counter shards get IDs derived from it
      * @throws TableRestoreException as soon as one table fails; the pipeline must then be closed
      */
-    public void stageTables(
-            SourceNodes sources, List<PlannedTable> tables, String counterSalt, SstableDestination destination)
-            throws InterruptedException {
-        plugin.enterPipeline();
-        try {
-            List<PendingTable> batch = new ArrayList<>();
-            int batchBytes = 0;
-            for (List<PlannedTable> group : sources.groupTables(tables)) {
-                for (PendingTable table : planTables(sources, group, counterSalt)) {
-                    if (batchBytes + table.memoryBytes() > MAX_BATCH_MEMORY_BYTES) {
-                        stageBatch(batch, destination);
-                        batch.clear();
-                        batchBytes = 0;
-                    }
-                    batch.add(table);
-                    batchBytes += table.memoryBytes();
-                }
-            }
-            stageBatch(batch, destination);
-            acquireMemory(PREFETCH_MEMORY_BYTES);
-        } finally {
-            plugin.exitPipeline();
+    public void stageTables(SourceNodes sources, List<PlannedTable> tables) throws InterruptedException {
+        tables.forEach(table -> pendingTables.put(
+                table.id(), new PendingTable(table, new ConcurrentLinkedQueue<>(), new AtomicInteger())));
+        List<List<PlannedTable>> groups = sources.groupTables(tables);
+        Iterables.concat(groups)
+                .forEach(part ->
+                        requireNonNull(pendingTables.get(part.id())).partCount().incrementAndGet());
+        while (!groups.isEmpty()) {
+            stageGroups(sources, groups);
+            groups = state.awaitReplacements().stream()
+                    .sorted(Comparator.comparing(PlannedTable::id))
+                    .map(List::of)
+                    .toList();
         }
     }
 
@@ -117,107 +125,82 @@ public final class StagingPipeline implements Closeable {
     /** Interrupts the running tasks and waits for them. */
     @Override
     public void close() throws IOException {
-        workers.shutdownNow();
+        builds.shutdownNow();
         downloads.shutdownNow();
         streams.close();
-        var unused = Uninterruptibles.awaitTerminationUninterruptibly(workers, Duration.ofMinutes(1))
+        var unused = Uninterruptibles.awaitTerminationUninterruptibly(builds, Duration.ofMinutes(1))
                 && Uninterruptibles.awaitTerminationUninterruptibly(downloads, Duration.ofMinutes(1));
     }
 
-    private List<PendingTable> planTables(SourceNodes sources, List<PlannedTable> group, String counterSalt) {
-        try {
-            ListMultimap<TableId, ReplicaEntry> entries = sources.readEntries(group);
-            return group.stream()
-                    .map(table -> TableWork.planTable(table, entries.get(table.id()), counterSalt))
-                    .map(work -> new PendingTable(work, (int)
-                            Math.min(PREFETCH_MEMORY_BYTES, work.estimateMemoryBytes() * plugin.countPipelines())))
-                    .toList();
-        } catch (RuntimeException e) {
-            if (group.size() == 1) {
-                throw new TableRestoreException(group.get(0).getQualifiedName(), e);
+    private void stageGroups(SourceNodes sources, List<List<PlannedTable>> groups) throws InterruptedException {
+        List<TableWork> batch = new ArrayList<>();
+        long batchBytes = 0;
+        for (List<PlannedTable> group : groups) {
+            for (SourceNodes.TableEntries table : sources.readEntries(group)) {
+                TableWork work = planTable(sources, table);
+                if (batchBytes + work.memoryBytes() > MAX_BATCH_MEMORY_BYTES / resources.countPipelines()) {
+                    stageBatch(batch, batchBytes);
+                    batch.clear();
+                    batchBytes = 0;
+                }
+                batch.add(work);
+                batchBytes += work.memoryBytes();
             }
-            // One request serves many tables. Reading them one by one finds the table to name in the error.
-            return group.stream()
-                    .flatMap(table -> planTables(sources, List.of(table), counterSalt).stream())
-                    .toList();
         }
+        stageBatch(batch, batchBytes);
     }
 
-    private void stageBatch(List<PendingTable> batch, SstableDestination destination) throws InterruptedException {
-        acquireMemory(batch.stream().mapToInt(PendingTable::memoryBytes).sum());
-        Map<Extent, byte[]> contents = readSmallExtents(Lists.transform(batch, PendingTable::work));
-        for (PendingTable table : batch) {
-            submitTable(
-                    table,
-                    Maps.toMap(table.work().smallExtents(), extent -> requireNonNull(contents.get(extent))),
-                    destination);
-        }
-    }
-
-    private Map<Extent, byte[]> readSmallExtents(List<TableWork> batch) {
+    private TableWork planTable(SourceNodes sources, SourceNodes.TableEntries entries) {
+        PlannedTable table = entries.table();
         try {
-            return loader.readSmallExtents(
-                    batch.stream().flatMap(work -> work.smallExtents().stream()).toList());
-        } catch (RuntimeException e) {
-            if (batch.size() == 1) {
-                throw new TableRestoreException(batch.get(0).table().getQualifiedName(), e);
+            for (UnreadableReplicaException failure : entries.failures()) {
+                table = destination.skipReplica(table, failure);
             }
-            // As in planTables, this finds the table to name in the error.
-            Map<Extent, byte[]> contents = new HashMap<>();
-            batch.forEach(work -> contents.putAll(readSmallExtents(List.of(work))));
-            return contents;
+        } catch (IOException e) {
+            throw new TableRestoreException(table.getQualifiedName(), e);
+        }
+        return table.sourceRanges()
+                        .keySet()
+                        .equals(entries.table().sourceRanges().keySet())
+                ? TableWork.planTable(table, entries.entries(), options.getCounterSalt())
+                : planTable(sources, sources.readEntries(List.of(table)).get(0));
+    }
+
+    private void stageBatch(List<TableWork> batch, long batchBytes) throws InterruptedException {
+        state.reserveMemory(batchBytes);
+        Map<Extent, byte[]> contents = loader.readSmallExtents(
+                batch.stream().flatMap(work -> work.smallExtents().stream()).toList());
+        for (TableWork work : batch) {
+            TableExtents extents = new TableExtents(
+                    loader,
+                    Maps.toMap(
+                            Sets.intersection(work.smallExtents(), contents.keySet()),
+                            extent -> requireNonNull(contents.get(extent))));
+            var unused = new TaskSequence(
+                            work, new TaskRunner(resources.getWorker(), streams, options, work, extents), destination)
+                    .startTasks(builds)
+                    .thenAccept(outcome -> {
+                        extents.close();
+                        outcome.replacement()
+                                .ifPresentOrElse(
+                                        state::addReplacement, () -> completePart(work.table(), outcome.results()));
+                        state.releaseMemory(work.memoryBytes());
+                    })
+                    .whenComplete((ignored, failure) -> {
+                        if (failure != null) {
+                            state.recordFailure(
+                                    new TableRestoreException(work.table().getQualifiedName(), failure));
+                        }
+                    });
         }
     }
 
-    private void submitTable(PendingTable table, Map<Extent, byte[]> prefetched, SstableDestination destination) {
-        TableWork work = table.work();
-        TableExtents extents = new TableExtents(loader, prefetched);
-        List<CompletableFuture<StagedSstable>> results = work.tasks().stream()
-                .map(task -> CompletableFuture.supplyAsync(() -> runTask(work, task, extents, destination), workers))
-                .toList();
-        var unused = CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
-                .thenRun(() -> {
-                    extents.close();
-                    destination.completeTable(
-                            work.table(),
-                            results.stream()
-                                    .map(CompletableFuture::join)
-                                    .filter(sstable -> sstable.getComponentSizesCount() > 0)
-                                    .toList());
-                    prefetchMemory.release(table.memoryBytes());
-                })
-                .exceptionally(cause -> {
-                    throw recordFailure(work, cause);
-                });
-    }
-
-    private StagedSstable runTask(
-            TableWork work, BuildTask task, TableExtents extents, SstableDestination destination) {
-        try {
-            return destination.obtainSstable(
-                    work.table(), task, directory -> runner.runTask(work, task, extents, directory));
-        } catch (IOException | RuntimeException e) {
-            throw recordFailure(work, e);
+    private void completePart(PlannedTable part, List<BuildResult> results) {
+        PendingTable pending = requireNonNull(pendingTables.get(part.id()));
+        pending.results().addAll(results);
+        if (pending.partCount().decrementAndGet() == 0) {
+            pendingTables.remove(part.id());
+            destination.completeTable(pending.table(), List.copyOf(pending.results()));
         }
     }
-
-    /** Keeps the first failure, and wakes the thread that waits for memory. */
-    private TableRestoreException recordFailure(TableWork work, Throwable cause) {
-        TableRestoreException exception = new TableRestoreException(work.table().getQualifiedName(), cause);
-        if (failure.compareAndSet(null, exception)) {
-            prefetchMemory.release(PREFETCH_MEMORY_BYTES);
-        }
-        return exception;
-    }
-
-    private void acquireMemory(int byteCount) throws InterruptedException {
-        prefetchMemory.acquire(byteCount);
-        TableRestoreException exception = failure.get();
-        if (exception != null) {
-            throw exception;
-        }
-    }
-
-    /** A planned table, and its share of {@link #PREFETCH_MEMORY_BYTES}. */
-    private record PendingTable(TableWork work, int memoryBytes) {}
 }

@@ -3,18 +3,20 @@ package io.schemafence.agent.restore;
 import io.schemafence.protocol.agent.AwaitRestoreRequest.Milestone;
 import io.schemafence.protocol.agent.NodeRestoreProgress;
 import io.schemafence.protocol.id.Epoch;
+import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.TableId;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 
 /** Tracks each table through staging, release and import, which is due once the first two have happened. Thread-safe. */
 final class TableTracker {
-    /** The table into which staged SSTables go, and an epoch at which it exists. */
-    record Release(TableId targetId, Epoch epoch) {}
+    /** The table into which staged SSTables go, an epoch at which it exists, and the restore whose mark it must have. */
+    record Release(TableId targetId, Epoch epoch, Optional<RestoreId> fillingRestoreId) {}
 
     private final Set<TableId> tableIds;
     private final BiConsumer<StagedTable, Release> importScheduler;

@@ -3,13 +3,18 @@ package io.schemafence.agent.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.plugin.BuildResult;
 import io.schemafence.protocol.plugin.SstableComponents;
 import io.schemafence.protocol.plugin.StagedSstable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -19,31 +24,32 @@ import org.junit.jupiter.api.io.TempDir;
 class StagingAreaTest {
     private static final RestoreId RESTORE_ID = new RestoreId("restore-20270108T020000Z-7f3a9c");
     private static final TableId SOURCE_ID = new TableId(new UUID(0, 1));
-    private static final TableId TARGET_ID = new TableId(new UUID(0, 2));
+    private static final StagingArea.Import IMPORT =
+            new StagingArea.Import(new TableId(new UUID(0, 2)), ImmutableRangeSet.of(Range.openClosed(1L, 5L)));
 
     @TempDir
     Path dataDirectory;
 
     @Test
     void resumesCompleteSstablesAndDeletesAllOtherFiles() throws IOException {
-        StagedSstable complete;
-        StagedSstable unrecorded;
-        StagedSstable truncated;
+        BuildResult complete;
+        BuildResult unrecorded;
+        BuildResult truncated;
         try (StagingArea area = openArea()) {
-            complete = writeSstable(area, "oa-1-big");
-            unrecorded = writeSstable(area, "oa-2-big");
-            truncated = writeSstable(area, "oa-3-big");
-            area.recordSstable("complete", complete);
-            area.recordSstable("truncated", truncated);
-            area.recordImport(SOURCE_ID, TARGET_ID);
+            complete = writeSstable(area);
+            unrecorded = writeSstable(area);
+            truncated = writeSstable(area);
+            area.recordResult(SOURCE_ID, "complete", complete);
+            area.recordResult(SOURCE_ID, "truncated", truncated);
+            area.recordImport(SOURCE_ID, IMPORT);
         }
         Files.write(getDataFile(truncated), new byte[1]);
-
         openArea().close();
+
         try (StagingArea area = openArea()) {
-            assertThat(area.findSstable("complete")).contains(complete);
-            assertThat(area.findSstable("truncated")).isEmpty();
-            assertThat(area.findImport(SOURCE_ID)).contains(TARGET_ID);
+            assertThat(area.findResult(SOURCE_ID, "complete")).contains(complete);
+            assertThat(area.findResult(SOURCE_ID, "truncated")).isEmpty();
+            assertThat(area.findImport(SOURCE_ID)).contains(IMPORT);
         }
         assertThat(getDataFile(complete)).exists();
         assertThat(getDataFile(unrecorded)).doesNotExist();
@@ -53,10 +59,11 @@ class StagingAreaTest {
     @Test
     void ignoresAJournalRecordThatIsTornAtAnyByte() throws IOException {
         try (StagingArea area = openArea()) {
-            area.recordImport(SOURCE_ID, TARGET_ID);
+            area.recordImport(SOURCE_ID, IMPORT);
         }
         Path journal = dataDirectory.resolve(".schemafence-restore/backups/" + RESTORE_ID + "/journal");
         byte[] content = Files.readAllBytes(journal);
+
         for (int length = 0; length < content.length; length++) {
             Files.write(journal, Arrays.copyOf(content, length));
             try (StagingArea area = openArea()) {
@@ -67,39 +74,68 @@ class StagingAreaTest {
 
     @Test
     void refusesARestoreThatHasEnded() throws IOException {
-        StagedSstable sstable;
+        BuildResult result;
         try (StagingArea area = openArea()) {
-            sstable = writeSstable(area, "oa-1-big");
+            result = writeSstable(area);
         }
-        StagingArea.deleteArea(List.of(dataDirectory), RESTORE_ID);
-        assertThat(getDataFile(sstable)).doesNotExist();
+        getDirectories().endRestore(RESTORE_ID);
+
+        assertThat(getDataFile(result)).doesNotExist();
         assertThatThrownBy(this::openArea).hasMessageContaining("has already ended");
+    }
+
+    @Test
+    void deletesTheFilesOfAnAbandonedRestoreButRemembersItsImports() throws IOException {
+        BuildResult result;
+        try (StagingArea area = openArea()) {
+            result = writeSstable(area);
+            area.recordResult(SOURCE_ID, "task", result);
+            area.recordImport(SOURCE_ID, IMPORT);
+        }
+
+        getDirectories().deleteAbandonedFiles(id -> false, Instant.now());
+        assertThat(getDataFile(result)).exists();
+
+        getDirectories().deleteAbandonedFiles(RESTORE_ID.value()::equals, Instant.now());
+        assertThat(getDataFile(result)).doesNotExist();
+        try (StagingArea area = openArea()) {
+            assertThat(area.findResult(SOURCE_ID, "task")).isEmpty();
+            assertThat(area.findImport(SOURCE_ID)).contains(IMPORT);
+        }
+
+        getDirectories().deleteAbandonedFiles(id -> true, Instant.now().plus(Duration.ofDays(31)));
+        assertThat(dataDirectory.resolve(".schemafence-restore/backups")).isEmptyDirectory();
     }
 
     @Test
     void refusesAnSstableThatWouldFillTheDisk() throws IOException {
         try (StagingArea area = openArea()) {
-            assertThatThrownBy(() -> area.selectDirectory(
-                            Files.getFileStore(dataDirectory).getTotalSpace()))
+            assertThatThrownBy(() -> area.createTaskDirectory(
+                            0, Files.getFileStore(dataDirectory).getTotalSpace()))
                     .hasMessageContaining("must stay free");
         }
     }
 
+    private StagingDirectories getDirectories() {
+        return new StagingDirectories(List.of(dataDirectory));
+    }
+
     private StagingArea openArea() throws IOException {
-        return new StagingArea(List.of(dataDirectory), RESTORE_ID);
+        return new StagingArea(getDirectories(), RESTORE_ID);
     }
 
-    private static StagedSstable writeSstable(StagingArea area, String name) throws IOException {
-        StagedSstable sstable = StagedSstable.newBuilder()
-                .setDirectory(area.selectDirectory(0).toString())
-                .setName(name)
-                .putComponentSizes(SstableComponents.DATA, 10)
+    private static BuildResult writeSstable(StagingArea area) throws IOException {
+        BuildResult result = BuildResult.newBuilder()
+                .addSstables(StagedSstable.newBuilder()
+                        .setDirectory(area.createTaskDirectory(0, 0).toString())
+                        .setName("oa-1-big")
+                        .putComponentSizes(SstableComponents.DATA, 10))
                 .build();
-        Files.write(getDataFile(sstable), new byte[10]);
-        return sstable;
+        Files.write(getDataFile(result), new byte[10]);
+        return result;
     }
 
-    private static Path getDataFile(StagedSstable sstable) {
-        return SstableComponents.getStagedPath(sstable, SstableComponents.DATA);
+    private static Path getDataFile(BuildResult result) {
+        return SstableComponents.getStagedPath(result.getSstables(0), SstableComponents.DATA);
     }
 }

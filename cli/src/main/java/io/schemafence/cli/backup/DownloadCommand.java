@@ -2,9 +2,10 @@ package io.schemafence.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.agent.download.BackupDownloader;
-import io.schemafence.agent.download.ConverterProcess;
 import io.schemafence.agent.download.DownloadRequest;
 import io.schemafence.agent.download.DownloadResult;
+import io.schemafence.agent.restore.worker.SstableWorker;
+import io.schemafence.agent.restore.worker.WorkerCommand;
 import io.schemafence.cli.command.ExitCode;
 import io.schemafence.cli.command.SelectionOptions;
 import io.schemafence.cli.command.Subcommand;
@@ -16,6 +17,7 @@ import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.Repository;
 import io.schemafence.repository.backup.BackupViews;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import picocli.CommandLine.Command;
@@ -44,12 +46,12 @@ final class DownloadCommand extends Subcommand {
     @Override
     public Integer call() throws IOException {
         TableSelection tables = selection.toSelection();
-        // The converter starts while this JVM reads the catalog and the schema.
-        try (ConverterProcess converter = new ConverterProcess(Path.of(System.getProperty("schemafence.home")));
+        // The worker starts while this JVM reads the catalog and the schema.
+        try (SstableWorker worker = launchWorker();
                 Repository repository = openRepository()) {
             BackupId id = BackupViews.resolveBackup(repository.getCatalog().read(), backup)
                     .id();
-            BackupDownloader downloader = new BackupDownloader(repository, converter);
+            BackupDownloader downloader = new BackupDownloader(repository, worker);
             DownloadResult result = downloader.downloadBackup(new DownloadRequest(id, outputDirectory, tables, node));
             getOutput().printResult(result, DownloadCommand::renderResult);
             if (!result.droppedTables().isEmpty()) {
@@ -57,6 +59,13 @@ final class DownloadCommand extends Subcommand {
             }
         }
         return ExitCode.SUCCESS;
+    }
+
+    private static SstableWorker launchWorker() throws IOException {
+        WorkerCommand command = WorkerCommand.forInstallation(Path.of(System.getProperty("schemafence.home")));
+        SstableWorker worker = new SstableWorker(Files.createTempDirectory("schemafence"), () -> command);
+        worker.launchProcess();
+        return worker;
     }
 
     private static String renderResult(JsonNode result) {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.collect.Iterables;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.schemafence.acceptance.AcceptanceFixture;
@@ -79,12 +78,14 @@ class ImportIT {
         assertThat(target.getNode(1).getHostId()).isEqualTo(source.getNode(1).getHostId());
         target.runJson("restore", backupId, "--include", "shop.*", "--rename", "shop=crash");
         for (String table : List.of("copied", "merged")) {
-            Path dataFile = Iterables.getOnlyElement(TableFiles.listDataFiles(target.getNode(1), "crash", table));
-            assertThat(target.getNode(1)
-                            .runTool("org.apache.cassandra.tools.SSTableMetadataViewer", dataFile.toString())
-                            .requireSuccess()
-                            .stdout())
-                    .contains("Originating host id: --", "Replay positions covered: {}");
+            assertThat(TableFiles.listDataFiles(target.getNode(1), "crash", table))
+                    .as("one SSTable in each data directory")
+                    .hasSize(2)
+                    .allSatisfy(dataFile -> assertThat(target.getNode(1)
+                                    .runTool("org.apache.cassandra.tools.SSTableMetadataViewer", dataFile.toString())
+                                    .requireSuccess()
+                                    .stdout())
+                            .contains("Originating host id: --", "Replay positions covered: {}"));
             target.executeCql("INSERT INTO crash." + table + " (k, v) VALUES (-1, 0x01)");
         }
 
@@ -142,8 +143,10 @@ class ImportIT {
         target.awaitConnectivity();
         assertThat(readRows(target, "SELECT * FROM existing.resumed")).isEqualTo(readSourceRows("merged"));
         assertThat(TableFiles.listDataFiles(target.getNode(1), "existing", "resumed"))
-                .hasSize(1);
+                .as("one SSTable in each data directory")
+                .hasSize(2);
         DirectLoader lateManager = loads.createLoader(restoreId, "merged", "existing", "resumed");
+
         assertThatThrownBy(lateManager::startStaging).hasMessageContaining("has already ended");
     }
 

@@ -33,7 +33,7 @@ final class ImageWriter {
     private static final long HASH_SEED = new SecureRandom().nextLong();
 
     private static final int ROWS_PER_YIELD = 256;
-    private static final HashFunction SHA256_AND_CRC32 = Hashing.concatenating(Hashing.sha256(), Hashing.crc32());
+    static final HashFunction SHA256_AND_CRC32 = Hashing.concatenating(Hashing.sha256(), Hashing.crc32());
 
     private final SpoolWriter output;
     private final SpoolWriter hashOutput;

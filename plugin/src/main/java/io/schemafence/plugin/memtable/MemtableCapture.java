@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
 import org.apache.cassandra.db.ColumnFamilyStore;
+import org.apache.cassandra.db.compression.CompressionDictionary;
 import org.apache.cassandra.db.memtable.Memtable;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,16 @@ public final class MemtableCapture {
             } else if (operationCount > 0) {
                 scanMemtable(store, memtable, previous, output, yieldPoint).forEach(consumer);
             }
+        }
+    }
+
+    /** Passes a retained image with the table's compression dictionary to {@code consumer}, if it has one. */
+    public void captureDictionary(ColumnFamilyStore store, CaptureOutput output, Consumer<MemtableImage> consumer)
+            throws IOException {
+        CompressionDictionary dictionary = store.compressionDictionaryManager().getCurrent();
+        if (dictionary != null) {
+            consumer.accept(
+                    DictionaryImage.writeImage(output.images(), store.metadata(), dictionary, handles.getAsLong()));
         }
     }
 

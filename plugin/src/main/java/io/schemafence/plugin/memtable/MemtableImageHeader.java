@@ -15,7 +15,7 @@ import org.apache.cassandra.utils.ByteBufferUtil;
 
 /**
  * The start of a memtable image. After it, each partition is the byte 1 and the partition in the encoding of Data.db,
- * in token order. The byte 0 ends the image.
+ * in token order. The byte 0 ends the partitions. If there are none, the table's compression dictionary follows.
  */
 public record MemtableImageHeader(Version version, SerializationHeader.Component header, long partitionCountEstimate) {
     /** "SFM1" in ASCII. */

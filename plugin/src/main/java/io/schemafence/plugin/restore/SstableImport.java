@@ -1,5 +1,6 @@
 package io.schemafence.plugin.restore;
 
+import io.schemafence.plugin.worker.SstableName;
 import io.schemafence.protocol.plugin.ImportSstablesResponse;
 import io.schemafence.protocol.plugin.SstableComponents;
 import io.schemafence.protocol.plugin.StagedSstable;
@@ -37,7 +38,8 @@ final class SstableImport {
         this.table = table;
     }
 
-    ImportSstablesResponse importSstables(List<StagedSstable> sstables) throws IOException {
+    /** Imports the SSTables unless {@code precondition}, which runs just before they become visible, throws. */
+    ImportSstablesResponse importSstables(List<StagedSstable> sstables, Runnable precondition) throws IOException {
         List<Move> moves = new ArrayList<>();
         for (StagedSstable staged : sstables) {
             moves.add(new Move(
@@ -54,6 +56,7 @@ final class SstableImport {
             if (!readers.isEmpty()) {
                 table.indexManager.buildSSTableAttachedIndexesBlocking(readers);
             }
+            precondition.run();
         } catch (RuntimeException e) {
             readers.forEach(reader -> reader.selfRef().release());
             moves.forEach(Move::deleteTarget);

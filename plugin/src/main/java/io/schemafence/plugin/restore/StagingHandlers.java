@@ -6,19 +6,14 @@ import io.schemafence.protocol.plugin.ImportSstablesRequest;
 import io.schemafence.protocol.plugin.ImportSstablesResponse;
 import io.schemafence.protocol.plugin.MethodTable;
 import io.schemafence.protocol.plugin.PluginException;
-import io.schemafence.protocol.plugin.ReplicationOptions;
 import io.schemafence.protocol.plugin.StagingMethods;
-import io.schemafence.protocol.plugin.StagingTarget;
-import io.schemafence.protocol.plugin.StagingTargetRequest;
+import io.schemafence.protocol.schema.FillMark;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
-import org.apache.cassandra.config.DatabaseDescriptor;
+import java.util.Optional;
 import org.apache.cassandra.db.ColumnFamilyStore;
-import org.apache.cassandra.schema.ReplicationParams;
 import org.apache.cassandra.schema.TableId;
 import org.apache.cassandra.service.StorageService;
-import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.utils.UUIDGen;
 
 /** Answers {@link StagingMethods} inside a node. */
@@ -26,47 +21,38 @@ public final class StagingHandlers {
     /** A node applies the creation of thousands of tables for minutes. */
     private static final Duration EPOCH_TIMEOUT = Duration.ofHours(1);
 
-    private final OwnedRanges ownedRanges = new OwnedRanges();
-
     private StagingHandlers() {}
 
     public static void register(MethodTable methods) {
-        StagingHandlers handlers = new StagingHandlers();
-        methods.register(StagingMethods.GET_TARGET, handlers::describeTarget);
-        methods.register(StagingMethods.BUILD_SSTABLE, SstableBuilder::buildSstable);
-        methods.register(StagingMethods.IMPORT_SSTABLES, handlers::importSstables);
+
+        methods.register(StagingMethods.GET_TARGET, TargetDescription::describeTarget);
+
+        methods.register(StagingMethods.IMPORT_SSTABLES, StagingHandlers::importSstables);
     }
 
-    private StagingTarget describeTarget(StagingTargetRequest request) throws IOException {
-        StagingTarget.Builder target = StagingTarget.newBuilder();
-        for (String location : DatabaseDescriptor.getNonLocalSystemKeyspacesDataFileLocations()) {
-            target.addDataDirectories(Path.of(location).toRealPath().toString());
-        }
-        for (ReplicationOptions replication : request.getReplicationsList()) {
-
-            target.addOwnedRangesBuilder()
-                    .addAllRanges(ownedRanges.getRanges(
-                            ClusterMetadata.current(), ReplicationParams.fromMap(replication.getOptionsMap())));
-        }
-        return target.build();
-    }
-
-    private ImportSstablesResponse importSstables(ImportSstablesRequest request) throws IOException {
+    private static ImportSstablesResponse importSstables(ImportSstablesRequest request) throws IOException {
         requireRunningNode();
-        ClusterMetadata metadata = LogCatchUp.awaitEpoch(request.getEpoch(), EPOCH_TIMEOUT);
+        LogCatchUp.awaitEpoch(request.getEpoch(), EPOCH_TIMEOUT);
         TableId tableId = TableId.fromUUID(UUIDGen.getUUID(request.getTableId().asReadOnlyByteBuffer()));
         ColumnFamilyStore table = ColumnFamilyStore.getIfExists(tableId);
         if (table == null) {
             throw new PluginException(
                     CallStatus.Code.FAILED_PRECONDITION, "The target table " + tableId + " has been dropped");
         }
-        ReplicationParams replication = metadata.schema.getKeyspaceMetadata(table.getKeyspaceName()).params.replication;
-        if (!ownedRanges.getRanges(metadata, replication).equals(request.getRangesList())) {
+        Runnable precondition = () -> requireFillMark(table, request.getFillingRestoreId());
+        precondition.run();
+        DictionaryImport.importDictionaries(table, request.getDictionariesList());
+        return new SstableImport(table).importSstables(request.getSstablesList(), precondition);
+    }
+
+    /** Keeps an agent that was paused from importing rows after the restore has ended without it. */
+    private static void requireFillMark(ColumnFamilyStore table, String restoreId) {
+        if (!restoreId.isEmpty()
+                && !FillMark.findRestoreId(table.metadata().params.comment).equals(Optional.of(restoreId))) {
             throw new PluginException(
                     CallStatus.Code.FAILED_PRECONDITION,
-                    "This node's token ranges have changed since the restore started, through a change of topology or replication");
+                    "The table " + table.metadata() + " is no longer being filled by " + restoreId);
         }
-        return new SstableImport(table).importSstables(request.getSstablesList());
     }
 
     /** A node that drains accepts no SSTable, and the import is repeated after its restart. */

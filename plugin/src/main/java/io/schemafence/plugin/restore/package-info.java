@@ -1,4 +1,4 @@
-/** Builds SSTables from the saved files of a table's replicas, and imports them. */
+/** Describes the node as the target of a restore, and imports the SSTables that the worker has built. */
 @NullMarked
 package io.schemafence.plugin.restore;
 

@@ -89,6 +89,7 @@ final class TablePinner {
                 pin.release();
             }
         }
+        memtables.captureDictionary(store, output, image -> pins.add(new ImagePin(store.metadata.id, image)));
     }
 
     private static @Nullable ColumnFamilyStore findStore(String keyspaceName, TableId tableId) {

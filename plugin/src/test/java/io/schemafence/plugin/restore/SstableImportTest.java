@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemafence.plugin.restore.SstableImport.Move;
+import io.schemafence.plugin.worker.SstableName;
+import io.schemafence.plugin.worker.WorkerMain;
 import io.schemafence.protocol.plugin.SstableComponents;
 import io.schemafence.protocol.plugin.StagedSstable;
 import java.io.IOException;
@@ -28,7 +30,7 @@ class SstableImportTest {
 
     @BeforeAll
     static void initializeCassandra() {
-        OfflineConverter.initializeCassandra();
+        WorkerMain.initializeCassandra();
     }
 
     @ParameterizedTest

@@ -1,19 +1,22 @@
 package io.schemafence.agent.restore.plan;
 
+import com.google.common.collect.Iterables;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
-import io.schemafence.protocol.format.StoredFile;
+import io.schemafence.agent.restore.stream.SavedFile;
+import io.schemafence.protocol.plugin.DiskContents;
 import io.schemafence.protocol.plugin.SstableComponents;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
- * The work that yields at most one SSTable.
+ * The work of one call of the worker, which yields SSTables in one data directory.
  *
  * @param copy whether the only input is downloaded and kept as it is, instead of being streamed through a merge
- * @param expectedBytes the estimated size of the SSTable
+ * @param expectedBytes the estimated size of the SSTables
+ * @param directoryIndex the index of the data directory
  */
-public record BuildTask(boolean copy, List<TaskInput> inputs, long expectedBytes) {
+public record BuildTask(
+        boolean copy, List<TaskInput> inputs, long expectedBytes, int directoryIndex, DiskContents disk) {
     public BuildTask {
         if (inputs.isEmpty() || (copy && inputs.size() > 1)) {
             throw new IllegalArgumentException(
@@ -24,17 +27,25 @@ public record BuildTask(boolean copy, List<TaskInput> inputs, long expectedBytes
 
     /** Returns a name that another task of the table has only if it reads the same ranges of the same data. */
     public String computeName() {
-        Hasher hasher = Hashing.sha256().newHasher();
+        Hasher hasher = Hashing.sha256().newHasher().putInt(directoryIndex);
         for (TaskInput input : inputs) {
-            hasher.putBytes(input.description().toByteArray());
-            hasher.putBytes(input.files()
-                    .getOrDefault(SstableComponents.DATA, StoredFile.getDefaultInstance())
-                    .toByteArray());
+            hasher.putUnencodedChars(
+                    input.source().hostId() + "/" + input.source().name() + input.ranges());
+            SavedFile data = input.source().files().get(SstableComponents.DATA);
+            if (data != null) {
+                Iterables.limit(data.getExtents(), 1).forEach(extent -> hasher.putBytes(extent.toByteArray()));
+            }
         }
         return hasher.hash().toString();
     }
 
-    public Stream<StoredFile> streamFiles() {
-        return inputs.stream().flatMap(input -> input.files().values().stream());
+    /** Returns the merge of one input alone. */
+    public BuildTask selectInput(TaskInput input) {
+        return new BuildTask(
+                false,
+                List.of(TaskInput.createForMerge(input.source(), input.ranges())),
+                expectedBytes,
+                directoryIndex,
+                disk);
     }
 }

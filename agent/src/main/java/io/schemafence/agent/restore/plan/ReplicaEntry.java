@@ -1,58 +1,84 @@
 package io.schemafence.agent.restore.plan;
 
 import com.google.common.collect.ImmutableRangeSet;
-import com.google.common.collect.Iterables;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.google.common.collect.Range;
+import io.schemafence.agent.restore.stream.ExtentSpool;
+import io.schemafence.agent.restore.stream.SavedFile;
 import io.schemafence.protocol.format.DataEntry;
+import io.schemafence.protocol.format.SerializationHeader;
 import io.schemafence.protocol.format.StoredFile;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.plugin.SstableComponents;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * An SSTable or memtable image of a source node.
  *
- * @param ownedRanges the tokens that the source node replicated. Its rows outside them are stale: the tombstones that
- *     delete them went to other nodes
+ * @param files the files that a restore can use, by component. No text of the manifest becomes a key
+ * @param size the bytes of all components except those of secondary indexes
+ * @param bounds the tokens from the first partition to the last
+ * @param validRanges the tokens within the bounds that the source node replicated. Its rows outside them are stale: the
+ *     tombstones that delete them went to other nodes
  */
-public record ReplicaEntry(HostId hostId, DataEntry entry, ImmutableRangeSet<Long> ownedRanges) {
-    /** Returns the tokens from the first partition to the last. */
-    ImmutableRangeSet<Long> getBounds() {
-        return ImmutableRangeSet.of(
-                Range.openClosed(Math.max(entry.getFirstToken(), Long.MIN_VALUE + 1) - 1, entry.getLastToken()));
-    }
+public record ReplicaEntry(
+        HostId hostId,
+        String name,
+        boolean memtableImage,
+        SerializationHeader header,
+        Map<String, SavedFile> files,
+        long size,
+        Range<Long> bounds,
+        ImmutableRangeSet<Long> validRanges) {
+    private static final Interner<SerializationHeader> HEADERS = Interners.newWeakInterner();
 
-    ImmutableRangeSet<Long> getValidRanges() {
-        return ownedRanges.intersection(getBounds());
-    }
-
-    boolean isMemtableImage() {
-        return entry.getKind() == DataEntry.Kind.MEMTABLE_IMAGE;
-    }
-
-    long getSize() {
-        return selectFiles(SstableComponents.FOR_COPY).values().stream()
-                .mapToLong(StoredFile::getSize)
-                .sum();
-    }
-
-    /** Returns the files of the given components, by component. No text of the manifest becomes a key. */
-    Map<String, StoredFile> selectFiles(Set<String> components) {
-        if (isMemtableImage()) {
-            return Map.of(SstableComponents.DATA, Iterables.getOnlyElement(entry.getFilesList()));
-        }
-        String prefix = entry.getName() + "-";
-        Map<String, StoredFile> files = new HashMap<>();
+    /** Returns the entry of a node that replicated {@code ownedRanges}. */
+    static ReplicaEntry create(HostId hostId, DataEntry entry, ImmutableRangeSet<Long> ownedRanges, ExtentSpool spool) {
+        boolean image = entry.getKind() == DataEntry.Kind.MEMTABLE_IMAGE;
+        Map<String, SavedFile> files = new HashMap<>();
+        long size = 0;
         for (StoredFile file : entry.getFilesList()) {
-            if (!file.getName().startsWith(prefix)) {
-                throw new IllegalArgumentException("The manifest lists '" + file.getName()
-                        + "' as a file of the SSTable '" + entry.getName() + "'");
+            String component = image ? SstableComponents.DATA : getComponent(entry, file);
+            size += component.startsWith("SAI") ? 0 : file.getSize();
+            if (SstableComponents.FOR_COPY.contains(component) || SstableComponents.FOR_SEEK.contains(component)) {
+                files.put(component, new SavedFile(file, spool));
             }
-            files.put(file.getName().substring(prefix.length()), file);
         }
-        files.keySet().retainAll(components);
-        return files;
+        Range<Long> bounds = getBounds(entry);
+        return new ReplicaEntry(
+                hostId,
+                entry.getName(),
+                image,
+                HEADERS.intern(entry.getHeader()),
+                Map.copyOf(files),
+                size,
+                bounds,
+                ownedRanges.subRangeSet(bounds));
+    }
+
+    static Range<Long> getBounds(DataEntry entry) {
+        return Range.openClosed(Math.max(entry.getFirstToken(), Long.MIN_VALUE + 1) - 1, entry.getLastToken());
+    }
+
+    /** Returns whether a token can be found without reading the partitions before it. */
+    boolean hasPartitionIndex() {
+        return files.containsKey(SstableComponents.PARTITIONS)
+                || (files.containsKey(SstableComponents.SUMMARY) && files.containsKey(SstableComponents.INDEX));
+    }
+
+    /** Returns the expected fraction of the partitions that lie in {@code ranges}, which are valid ones. */
+    public double computeFraction(ImmutableRangeSet<Long> ranges) {
+        return TokenSets.countTokens(ranges) / TokenSets.countTokens(validRanges);
+    }
+
+    private static String getComponent(DataEntry entry, StoredFile file) {
+        String prefix = entry.getName() + "-";
+        if (!file.getName().startsWith(prefix)) {
+            throw new IllegalArgumentException(
+                    "The manifest lists '" + file.getName() + "' as a file of the SSTable '" + entry.getName() + "'");
+        }
+        return file.getName().substring(prefix.length());
     }
 }

@@ -3,21 +3,37 @@ package io.schemafence.agent.restore.plan;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
+import com.google.common.math.IntMath;
+import io.schemafence.agent.restore.stream.DamagedObjects;
+import io.schemafence.agent.restore.stream.ExtentSpool;
 import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.RootManifest;
+import io.schemafence.protocol.format.TableProblem;
+import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.input.InvalidInputException;
+import io.schemafence.repository.coverage.SavedCoverage;
+import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.repository.manifest.NodeManifestReader;
 import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.StoreException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,42 +43,66 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.atomic.DoubleAdder;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 
-/** The saved nodes of a backup. Only the manifests of nodes that a table needs are read. Not thread-safe. */
-public final class SourceNodes {
-    /** The heap that one parsed extent takes. */
-    public static final long EXTENT_MEMORY_BYTES = 330;
+/** The saved nodes of a backup. Only the manifests of nodes that a table needs are read. Thread-safe. */
+public final class SourceNodes implements Closeable {
+    /** The heap that an entry takes. It does not depend on the size of its files. */
+    static final long ENTRY_MEMORY_BYTES = 4 << 10;
 
-    /** Large tables have extents of 16 MiB, and smaller ones for tails and components. */
-    private static final long AVERAGE_EXTENT_BYTES = 8L << 20;
+    /** The number of entries that are held at once. */
+    private static final long MAX_GROUP_ENTRY_COUNT = 2048;
 
-    /** The heap that a parsed entry takes, with one extent for each of its components. */
-    private static final long ENTRY_MEMORY_BYTES = 4 << 10;
-
-    private static final long MAX_GROUP_MEMORY_BYTES = 4L << 20;
     private static final int MAX_GROUP_TABLE_COUNT = 128;
 
     private final ObjectStore store;
     private final RootManifest root;
     private final Executor executor;
+    private final ExtentSpool spool;
     private final Map<HostId, BlobReference> manifestReferences = new TreeMap<>();
+
+    /** The replicas of system_auth that were read from nodes without a manifest. */
+    private final ListMultimap<HostId, DataEntry> roleCopies = ArrayListMultimap.create();
+
+    private final SetMultimap<TableId, HostId> incompleteNodes = HashMultimap.create();
+
     /** The indexes of dozens of dense nodes may not fit in the heap, and are then read again. */
     private final Map<HostId, NodeManifestReader> manifests = CacheBuilder.newBuilder()
             .softValues()
             .<HostId, NodeManifestReader>build()
             .asMap();
 
+    /**
+     * What the manifests say about a table.
+     *
+     * @param entries the table's own entries that overlap its target ranges, in an order that is the same on every call
+     * @param failures the nodes whose entries cannot be read
+     */
+    public record TableEntries(
+            PlannedTable table, List<ReplicaEntry> entries, List<UnreadableReplicaException> failures) {}
+
     /** Creates a reader that uses {@code executor} to read several nodes' manifests at once. */
-    public SourceNodes(ObjectStore store, RootManifest root, Executor executor) {
+    public SourceNodes(ObjectStore store, RootManifest root, Executor executor, Path temporaryDirectory) {
         this.store = store;
         this.root = root;
         this.executor = executor;
+        this.spool = new ExtentSpool(temporaryDirectory);
         root.getNodesList()
                 .forEach(node ->
                         manifestReferences.put(HostId.fromBytes(node.getNode().getHostId()), node.getManifest()));
+        root.getRoleCopiesList()
+                .forEach(copy -> roleCopies.putAll(HostId.fromBytes(copy.getHostId()), copy.getEntriesList()));
+        root.getTableProblemsList().stream()
+                .filter(problem -> problem.getKind() == TableProblem.Kind.CORRUPT_SOURCE_FILE)
+                .forEach(problem -> incompleteNodes.put(
+                        TableId.fromBytes(problem.getTableId()), HostId.fromBytes(problem.getHostId())));
+    }
+
+    public RootManifest getRoot() {
+        return root;
     }
 
     /**
@@ -71,8 +111,10 @@ public final class SourceNodes {
      */
     public Map<HostId, ImmutableRangeSet<Long>> findReplicas(
             String keyspace, ImmutableRangeSet<Long> targetRanges, Optional<HostId> onlyNode) {
-        if (onlyNode.isPresent() && !manifestReferences.containsKey(onlyNode.get())) {
-            throw new IllegalArgumentException(
+        if (onlyNode.isPresent()
+                && !manifestReferences.containsKey(onlyNode.get())
+                && !roleCopies.containsKey(onlyNode.get())) {
+            throw new InvalidInputException(
                     "Backup " + root.getBackupId() + " holds no data of node " + onlyNode.get());
         }
         Map<HostId, ImmutableRangeSet<Long>> replicas = new TreeMap<>();
@@ -84,113 +126,195 @@ public final class SourceNodes {
                                 .getNodesList()
                                 .forEach(node -> replicas.put(
                                         HostId.fromBytes(node.getHostId()),
-                                        TokenSets.fromRanges(node.getRangesList()))),
+                                        TokenRanges.toRangeSet(node.getRangesList()))),
                         () -> manifestReferences
                                 .keySet()
-                                .forEach(hostId -> replicas.put(hostId, TokenSets.WHOLE_RING)));
-        replicas.keySet().retainAll(onlyNode.map(Set::of).orElse(manifestReferences.keySet()));
+                                .forEach(hostId -> replicas.put(hostId, TokenRanges.WHOLE_RING)));
+        replicas.keySet()
+                .retainAll(
+                        keyspace.equals(SystemKeyspaces.AUTH)
+                                ? Sets.union(manifestReferences.keySet(), roleCopies.keySet())
+                                : manifestReferences.keySet());
+        onlyNode.ifPresent(hostId -> replicas.keySet().retainAll(Set.of(hostId)));
         replicas.values().removeIf(ranges -> ranges.intersection(targetRanges).isEmpty());
         return replicas;
     }
 
-    /** Returns the expected size of the tables' SSTables on the target node. */
-    public long estimateRestoredBytes(List<PlannedTable> tables) {
-        IdentityHashMap<Map<HostId, ImmutableRangeSet<Long>>, Map<HostId, Double>> shares = new IdentityHashMap<>();
-        tables.forEach(table -> shares.computeIfAbsent(
-                table.sourceRanges(), ranges -> TaskPlanner.computeShares(ranges, table.targetRanges())));
-        LongAdder total = new LongAdder();
-        visitManifests(tables, (hostId, manifest) -> {
-            Map<TableId, Long> sizes = manifest.getTableSizes();
-            for (PlannedTable table : tables) {
-                double share = requireNonNull(shares.get(table.sourceRanges())).getOrDefault(hostId, 0.0);
-                total.add(Math.round(sizes.getOrDefault(table.id(), 0L) * share));
-            }
-        });
-        return total.sum();
+    /**
+     * Skips each node from which the backup left out a corrupt file of the table, wherever the others suffice. That file may
+     * have held the only tombstones of rows in the node's other files.
+     */
+    public PlannedTable skipIncompleteReplicas(PlannedTable table) {
+        PlannedTable remaining = table;
+        for (HostId hostId : incompleteNodes.get(table.id())) {
+            ImmutableRangeSet<Long> needed = TokenRanges.toRangeSet(
+                    SavedCoverage.findRangesAtRisk(root, table.sourceKeyspace(), table.id(), Set.of(hostId)));
+            remaining = remaining.skipReplica(
+                    hostId,
+                    table.targetRanges().difference(needed),
+                    findReplicas(table.sourceKeyspace(), table.targetRanges(), Optional.empty()));
+        }
+        return remaining;
+    }
+
+    /** Returns the bytes of each table on the nodes from which it is read. It reads only the manifests' indexes. */
+    public Map<TableId, Long> sumSavedBytes(List<PlannedTable> tables) {
+        return sumByTable(tables, LongUnaryOperator.identity());
     }
 
     /**
-     * Refuses a table whose manifest entries, which are held while it is staged, would take over a third of the heap.
-     *
-     * @throws IllegalStateException with the heap size that would suffice
+     * Returns the tables in the order of manifests and packs, in groups whose entries take little memory. A table with
+     * too many entries is divided by token into parts, each in its own group.
      */
-    public void checkEntriesFitInHeap(List<PlannedTable> tables, long heapBytes) {
-        Map<TableId, Long> sizes = sumByTable(tables, LongUnaryOperator.identity());
-        tables.stream()
-                .max(Comparator.comparing(table -> sizes.getOrDefault(table.id(), 0L)))
-                .ifPresent(table -> {
-                    long savedBytes = sizes.getOrDefault(table.id(), 0L);
-                    long requiredBytes = 3 * EXTENT_MEMORY_BYTES * (savedBytes / AVERAGE_EXTENT_BYTES);
-                    if (requiredBytes > heapBytes) {
-                        throw new IllegalStateException(
-                                "The agent's heap is too small to plan " + table.getQualifiedName() + " from "
-                                        + savedBytes + " saved bytes; start the agent with SCHEMAFENCE_JAVA_OPTS=-Xmx"
-                                        + 2 * (requiredBytes >> 20) + "m for this restore");
-                    }
-                });
-    }
-
-    /** Returns the tables in the order of manifests and packs, in groups whose entries take little memory. */
     public List<List<PlannedTable>> groupTables(List<PlannedTable> tables) {
-        Map<TableId, Long> memoryBytes =
-                sumByTable(tables, size -> ENTRY_MEMORY_BYTES + EXTENT_MEMORY_BYTES * (size / AVERAGE_EXTENT_BYTES));
+        Map<TableId, Long> entryCounts = sumByTable(tables, size -> 1);
         List<List<PlannedTable>> groups = new ArrayList<>();
         List<PlannedTable> group = null;
-        long groupBytes = 0;
+        long groupEntryCount = 0;
         for (PlannedTable table :
                 tables.stream().sorted(Comparator.comparing(PlannedTable::id)).toList()) {
-            long tableBytes = memoryBytes.getOrDefault(table.id(), 0L);
+            long entryCount = entryCounts.getOrDefault(table.id(), 0L);
+            if (entryCount > MAX_GROUP_ENTRY_COUNT) {
+                divideTable(table).forEach(part -> groups.add(List.of(part)));
+                continue;
+            }
             if (group == null
                     || group.size() == MAX_GROUP_TABLE_COUNT
-                    || groupBytes + tableBytes > MAX_GROUP_MEMORY_BYTES) {
+                    || groupEntryCount + entryCount > MAX_GROUP_ENTRY_COUNT) {
                 group = new ArrayList<>();
                 groups.add(group);
-                groupBytes = 0;
+                groupEntryCount = 0;
             }
             group.add(table);
-            groupBytes += tableBytes;
+            groupEntryCount += entryCount;
         }
         return groups;
     }
 
-    /** Returns each table's entries, in an order that is the same on every call. */
-    public ListMultimap<TableId, ReplicaEntry> readEntries(List<PlannedTable> tables) {
-        Map<HostId, List<ReplicaEntry>> entriesByNode = new ConcurrentSkipListMap<>();
-        visitManifests(tables, (hostId, manifest) -> {
-            Map<TableId, ImmutableRangeSet<Long>> ranges = new HashMap<>();
-            for (PlannedTable table : tables) {
-                ranges.computeIfAbsent(table.id(), id -> table.sourceRanges().get(hostId));
-            }
-            List<ReplicaEntry> entries = new ArrayList<>();
-            manifest.forEachEntry(
-                    ranges::containsKey,
-                    entry -> entries.add(new ReplicaEntry(
-                            hostId, entry, requireNonNull(ranges.get(TableId.fromBytes(entry.getTableId()))))));
-            entriesByNode.put(hostId, entries);
-        });
-        return Multimaps.index(
-                Iterables.concat(entriesByNode.values()),
-                source -> TableId.fromBytes(source.entry().getTableId()));
+    /** Returns the entries of each table of a group, in the group's order. */
+    public List<TableEntries> readEntries(List<PlannedTable> tables) {
+        Map<HostId, List<TableEntries>> resultsByNode = new ConcurrentSkipListMap<>();
+        visitNodes(tables, (hostId, nodeTables) -> resultsByNode.put(hostId, readNodeEntries(hostId, nodeTables)));
+        Map<TableId, TableEntries> results = createResults(tables);
+        for (TableEntries nodeResult : Iterables.concat(resultsByNode.values())) {
+            TableEntries result = requireNonNull(results.get(nodeResult.table().id()));
+            result.entries().addAll(nodeResult.entries());
+            result.failures().addAll(nodeResult.failures());
+        }
+        return List.copyOf(results.values());
     }
 
-    /** Adds up the weights of each table's entries on the nodes from which it is read. */
+    @Override
+    public void close() throws IOException {
+        spool.close();
+    }
+
+    /**
+     * An entry weighs the fraction of the tokens that it does not overlap, because one that overlaps them all is in
+     * every part. Each part costs one more pass over the table's manifest blocks.
+     */
+    private List<PlannedTable> divideTable(PlannedTable table) {
+        DoubleAdder weight = new DoubleAdder();
+        double tokenCount = TokenSets.countTokens(table.targetRanges());
+        visitNodes(List.of(table), (hostId, nodeTables) -> {
+            ImmutableRangeSet<Long> ranges = selectRanges(table, hostId);
+            var unused = DamagedObjects.catchDamage(() -> forEachEntry(
+                    hostId,
+                    nodeTables,
+                    entry -> weight.add(1
+                            - TokenSets.countTokens(ranges.subRangeSet(ReplicaEntry.getBounds(entry))) / tokenCount)));
+        });
+        long partCount = 1 + (long) weight.sum() / MAX_GROUP_ENTRY_COUNT;
+        if (partCount == 1) {
+            return List.of(table);
+        }
+        int partsPerDisk = IntMath.ceilingPowerOfTwo(
+                Math.toIntExact(1 + (partCount - 1) / table.disks().size()));
+        return table.disks().stream()
+                .flatMap(disk -> TokenSets.splitEvenly(disk.ranges(), partsPerDisk).stream())
+                .map(table::selectRanges)
+                .toList();
+    }
+
+    private List<TableEntries> readNodeEntries(HostId hostId, List<PlannedTable> tables) {
+        Map<TableId, TableEntries> results = createResults(tables);
+        Optional<StoreException> damage = DamagedObjects.catchDamage(() -> forEachEntry(hostId, tables, entry -> {
+            TableEntries result = requireNonNull(results.get(TableId.fromBytes(entry.getTableId())));
+            result.entries()
+                    .add(ReplicaEntry.create(
+                            hostId,
+                            entry,
+                            requireNonNull(result.table().sourceRanges().get(hostId)),
+                            spool));
+        }));
+        if (damage.isEmpty()) {
+            return List.copyOf(results.values());
+        }
+        if (tables.size() > 1) {
+            // One request serves many tables. Reading them one by one finds those that the damage affects.
+            return tables.stream()
+                    .flatMap(table -> readNodeEntries(hostId, List.of(table)).stream())
+                    .toList();
+        }
+        PlannedTable table = tables.get(0);
+        return List.of(new TableEntries(
+                table,
+                List.of(),
+                List.of(new UnreadableReplicaException(
+                        hostId, selectRanges(table, hostId), "The manifest", damage.get()))));
+    }
+
+    private static Map<TableId, TableEntries> createResults(List<PlannedTable> tables) {
+        Map<TableId, TableEntries> results = new LinkedHashMap<>();
+        tables.forEach(table -> results.put(table.id(), new TableEntries(table, new ArrayList<>(), new ArrayList<>())));
+        return results;
+    }
+
+    /** Visits the node's entries that can hold rows of the tables' target ranges. */
+    private void forEachEntry(HostId hostId, List<PlannedTable> tables, Consumer<DataEntry> consumer) {
+        Map<TableId, ImmutableRangeSet<Long>> ranges = new HashMap<>();
+        tables.forEach(table -> ranges.put(table.id(), selectRanges(table, hostId)));
+        Consumer<DataEntry> filter = entry -> {
+            if (entry.getIndexName().isEmpty()
+                    && requireNonNull(ranges.get(TableId.fromBytes(entry.getTableId())))
+                            .intersects(ReplicaEntry.getBounds(entry))) {
+                consumer.accept(entry);
+            }
+        };
+        if (manifestReferences.containsKey(hostId)) {
+            openManifest(hostId).forEachEntry(ranges::containsKey, filter);
+        } else {
+            roleCopies.get(hostId).stream()
+                    .filter(entry -> ranges.containsKey(TableId.fromBytes(entry.getTableId())))
+                    .forEach(filter);
+        }
+    }
+
+    private static ImmutableRangeSet<Long> selectRanges(PlannedTable table, HostId hostId) {
+        return requireNonNull(table.sourceRanges().get(hostId)).intersection(table.targetRanges());
+    }
+
+    /** Adds up the weights of each table's entries. A damaged manifest adds nothing; {@link #readEntries} reports it. */
     private Map<TableId, Long> sumByTable(List<PlannedTable> tables, LongUnaryOperator weigher) {
         Map<TableId, Long> totals = new ConcurrentHashMap<>();
-        visitManifests(tables, (hostId, manifest) -> {
-            Map<TableId, Long> sizes = manifest.sumByTable(weigher);
-            tables.stream()
-                    .filter(table -> table.sourceRanges().containsKey(hostId))
-                    .forEach(table -> totals.merge(table.id(), sizes.getOrDefault(table.id(), 0L), Long::sum));
+        visitNodes(tables, (hostId, nodeTables) -> {
+            var unused = DamagedObjects.catchDamage(() -> {
+                Map<TableId, Long> sizes = manifestReferences.containsKey(hostId)
+                        ? openManifest(hostId).sumByTable(weigher)
+                        : Map.of();
+                nodeTables.forEach(table -> totals.merge(table.id(), sizes.getOrDefault(table.id(), 0L), Long::sum));
+            });
         });
         return totals;
     }
 
-    private void visitManifests(List<PlannedTable> tables, BiConsumer<HostId, NodeManifestReader> visitor) {
-        Set<HostId> hostIds = new HashSet<>();
-        tables.forEach(table -> hostIds.addAll(table.sourceRanges().keySet()));
-        CompletableFuture.allOf(hostIds.stream()
-                        .map(hostId -> CompletableFuture.runAsync(
-                                () -> visitor.accept(hostId, openManifest(hostId)), executor))
+    /** Calls {@code visitor} concurrently with each source node and the tables that are read from it. */
+    private void visitNodes(List<PlannedTable> tables, BiConsumer<HostId, List<PlannedTable>> visitor) {
+        ListMultimap<HostId, PlannedTable> tablesByNode = ArrayListMultimap.create();
+        tables.forEach(table -> table.sourceRanges().keySet().forEach(hostId -> tablesByNode.put(hostId, table)));
+        CompletableFuture.allOf(Multimaps.asMap(tablesByNode).entrySet().stream()
+                        .map(node -> CompletableFuture.runAsync(
+                                () -> visitor.accept(node.getKey(), node.getValue()), executor))
                         .toArray(CompletableFuture<?>[]::new))
                 .join();
     }

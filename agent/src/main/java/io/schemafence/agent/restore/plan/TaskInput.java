@@ -1,53 +1,64 @@
 package io.schemafence.agent.restore.plan;
 
 import com.google.common.collect.ImmutableRangeSet;
-import io.schemafence.protocol.format.StoredFile;
+import com.google.common.collect.Maps;
+import io.schemafence.agent.restore.stream.SavedFile;
+import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.plugin.InputFile;
 import io.schemafence.protocol.plugin.MergeInput;
 import io.schemafence.protocol.plugin.SstableComponents;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 
 /**
  * One input of a {@link BuildTask}.
  *
- * @param description the input without its files
- * @param files the files to read, by component
+ * @param ranges the tokens to read
+ * @param components the components to read, if the entry has them
  */
-public record TaskInput(MergeInput description, Map<String, StoredFile> files) {
+public record TaskInput(ReplicaEntry source, ImmutableRangeSet<Long> ranges, Set<String> components) {
+    /** How far a scan is read ahead. */
+    public static final int MAX_READ_AHEAD_BYTES = 8 << 20;
+
     /** Below this size, reading all of Data.db costs less than fetching the index as well. */
-    private static final long MIN_SEEK_BYTES = 1 << 20;
+    static final long MIN_SEEK_BYTES = 1 << 20;
 
     static TaskInput createForMerge(ReplicaEntry source, ImmutableRangeSet<Long> ranges) {
-        boolean seek = source.getSize() >= MIN_SEEK_BYTES && !ranges.enclosesAll(source.getBounds());
-        return new TaskInput(
-                describeInput(source, ranges).build(),
-                source.selectFiles(seek ? SstableComponents.FOR_SEEK : SstableComponents.FOR_SCAN));
+        boolean seek =
+                source.size() >= MIN_SEEK_BYTES && source.hasPartitionIndex() && !ranges.encloses(source.bounds());
+        return new TaskInput(source, ranges, seek ? SstableComponents.FOR_SEEK : SstableComponents.FOR_SCAN);
     }
 
-    static TaskInput createForCopy(ReplicaEntry source, ImmutableRangeSet<Long> ranges) {
-        return new TaskInput(
-                describeInput(source, ranges)
-                        .addAllExcludedRanges(
-                                TokenSets.toRanges(source.getBounds().difference(ranges)))
-                        .build(),
-                source.selectFiles(SstableComponents.FOR_COPY));
+    /** Returns whether the ranges are found through the index. Otherwise Data.db is read from its start. */
+    public boolean usesIndex() {
+        return components.equals(SstableComponents.FOR_SEEK);
     }
 
-    /** Returns the description with the location of each file, which {@code locator} derives from component and file. */
-    public MergeInput locateFiles(BiFunction<String, StoredFile, InputFile.Builder> locator) {
-        MergeInput.Builder input = description.toBuilder();
-        files.forEach((component, file) -> input.putFiles(
-                component,
-                locator.apply(component, file).setSize(file.getSize()).build()));
+    /** Returns the files to read, by component. */
+    public Map<String, SavedFile> getFiles() {
+        return Maps.filterKeys(source.files(), components::contains);
+    }
+
+    /** Returns the input for the worker, with the location that {@code locator} derives from component and file. */
+    public MergeInput locateFiles(BiFunction<String, SavedFile, InputFile.Builder> locator) {
+        MergeInput.Builder input = MergeInput.newBuilder()
+                .setMemtableImage(source.memtableImage())
+                .setName(source.name())
+                .addAllRanges(TokenRanges.toRanges(ranges))
+                .setSelectedFraction(source.computeFraction(ranges));
+        getFiles()
+                .forEach((component, file) -> input.putFiles(
+                        component,
+                        locator.apply(component, file).setSize(file.getSize()).build()));
         return input.build();
     }
 
-    private static MergeInput.Builder describeInput(ReplicaEntry source, ImmutableRangeSet<Long> ranges) {
-        return MergeInput.newBuilder()
-                .setMemtableImage(source.isMemtableImage())
-                .setName(source.entry().getName())
-                .addAllRanges(TokenSets.toRanges(ranges))
-                .setSelectedFraction(TokenSets.countTokens(ranges) / TokenSets.countTokens(source.getValidRanges()));
+    public UnreadableReplicaException describeFailure(Throwable cause) {
+        return new UnreadableReplicaException(
+                source.hostId(),
+                ranges,
+                source.memtableImage() ? "A memtable image" : "SSTable " + source.name(),
+                cause);
     }
 }

@@ -1,154 +1,203 @@
 package io.schemafence.agent.restore.plan;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.collect.FluentIterable;
 import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import com.google.common.math.LongMath;
 import io.schemafence.protocol.format.ColumnKind;
 import io.schemafence.protocol.format.HeaderColumn;
 import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.plugin.DiskContents;
 import io.schemafence.protocol.plugin.SstableComponents;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 
 /** Divides the restore of one table on one node into tasks. Each selected token of each entry is in exactly one task. */
-public final class TaskPlanner {
+final class TaskPlanner {
     /** Smaller SSTables of a table are merged, because each SSTable costs eight syncs and two open files. */
     private static final long MIN_COPY_BYTES = 1 << 20;
+
     /** A merge holds a few extents of each large input. This output per input keeps them under half of the output. */
     private static final long MIN_SLICE_BYTES_PER_INPUT = 128L << 20;
 
     private static final long LARGE_INPUT_BYTES = 16L << 20;
-    private static final long PREFERRED_SSTABLE_BYTES = 2L << 30;
+    private static final long MAX_SLICE_BYTES = 2L << 30;
     private static final int PARALLEL_SLICE_COUNT = 8;
 
-    private TaskPlanner() {}
+    private final PlannedTable table;
+    private final TableDefinition definition;
+    private final boolean rewriteAll;
 
-    /**
-     * Plans the tasks.
-     *
-     * @param targetRanges the tokens that the result holds
-     * @param rewriteAll whether every row must pass through a merge, as for counters
-     */
-    public static List<BuildTask> planTasks(
-            TableDefinition table,
-            List<ReplicaEntry> entries,
-            ImmutableRangeSet<Long> targetRanges,
-            boolean rewriteAll) {
-        List<ReplicaEntry> selected = entries.stream()
-                .filter(source -> source.entry().getIndexName().isEmpty())
-                .filter(source ->
-                        !source.getValidRanges().intersection(targetRanges).isEmpty())
-                .toList();
-        boolean singleSource =
-                selected.stream().map(ReplicaEntry::hostId).distinct().count() == 1;
-        List<BuildTask> tasks = new ArrayList<>();
-        List<ReplicaEntry> merged = new ArrayList<>();
-        for (ReplicaEntry source : selected) {
-            if (singleSource
-                    && !rewriteAll
-                    && (selected.size() == 1 || source.getSize() >= MIN_COPY_BYTES)
-                    && targetRanges.enclosesAll(source.getValidRanges())
-                    && isReadableAsSaved(table, source)) {
-                tasks.add(new BuildTask(
-                        true, List.of(TaskInput.createForCopy(source, source.getValidRanges())), source.getSize()));
-            } else {
-                merged.add(source);
+    /** Creates a planner. With {@code rewriteAll} every row passes through a merge, as counters must. */
+    TaskPlanner(PlannedTable table, TableDefinition definition, boolean rewriteAll) {
+        this.table = table;
+        this.definition = definition;
+        this.rewriteAll = rewriteAll;
+    }
+
+    /** Returns the tasks, with adjacent slices in sequence. Merges are computed as they are consumed. */
+    Iterable<BuildTask> planTasks(List<ReplicaEntry> entries) {
+        List<ReplicaEntry> selected = selectEntries(entries, table.targetRanges());
+        boolean mayCopy = !rewriteAll
+                && table.skippedRanges().isEmpty()
+                && selected.stream().map(ReplicaEntry::hostId).distinct().count() == 1;
+        List<Iterable<BuildTask>> tasks = new ArrayList<>();
+        for (TargetDisk disk : table.disks()) {
+            ImmutableRangeSet<Long> ranges = disk.ranges().intersection(table.targetRanges());
+            List<ReplicaEntry> onDisk = selectEntries(selected, ranges);
+            List<ReplicaEntry> merged = new ArrayList<>();
+            for (ReplicaEntry source : onDisk) {
+                if (mayCopy
+                        && (onDisk.size() == 1 || source.size() >= MIN_COPY_BYTES)
+                        && ranges.enclosesAll(source.validRanges())
+                        && isReadableAsSaved(source)) {
+                    TaskInput input = new TaskInput(source, source.validRanges(), SstableComponents.FOR_COPY);
+                    tasks.add(List.of(new BuildTask(
+                            true,
+                            List.of(input),
+                            source.size(),
+                            disk.directoryIndex(),
+                            describeDisk(disk, source.size(), true))));
+                } else {
+                    merged.add(source);
+                }
+            }
+            if (!merged.isEmpty()) {
+                tasks.add(planMerges(merged, disk, ranges, merged.size() < onDisk.size()));
             }
         }
-        tasks.addAll(planMerges(merged, targetRanges));
-        return tasks;
+        return Iterables.concat(tasks);
+    }
+
+    private static List<ReplicaEntry> selectEntries(List<ReplicaEntry> entries, ImmutableRangeSet<Long> ranges) {
+        return entries.stream()
+                .filter(source -> source.validRanges().asRanges().stream().anyMatch(ranges::intersects))
+                .toList();
     }
 
     /** Cassandra cannot read a file with a dropped column whose name a key column now has. */
-    private static boolean isReadableAsSaved(TableDefinition table, ReplicaEntry source) {
+    private boolean isReadableAsSaved(ReplicaEntry source) {
         Map<String, ColumnKind> liveKinds = new HashMap<>();
-        table.getColumnsList().forEach(column -> liveKinds.put(column.getName(), column.getKind()));
-        for (HeaderColumn column : source.entry().getHeader().getColumnsList()) {
+        definition.getColumnsList().forEach(column -> liveKinds.put(column.getName(), column.getKind()));
+        for (HeaderColumn column : source.header().getColumnsList()) {
             ColumnKind liveKind = liveKinds.get(column.getName());
-
             if (liveKind != null && liveKind != column.getKind()) {
                 return false;
             }
         }
-        return !source.isMemtableImage();
+        return !source.memtableImage();
     }
 
-    private static List<BuildTask> planMerges(List<ReplicaEntry> entries, ImmutableRangeSet<Long> targetRanges) {
-        if (entries.isEmpty()) {
-            return List.of();
+    private Iterable<BuildTask> planMerges(
+            List<ReplicaEntry> entries, TargetDisk disk, ImmutableRangeSet<Long> ranges, boolean besideCopies) {
+        long expectedBytes = estimateMergedBytes(entries, ranges);
+        long diskBytes =
+                (long) ((double) expectedBytes * TokenSets.countTokens(disk.ranges()) / TokenSets.countTokens(ranges));
+        // Each slice reads a file without a partition index from its start. Together they may read the output's size
+        // again.
+        List<ReplicaEntry> unindexed =
+                entries.stream().filter(TaskPlanner::isCostlyToSlice).toList();
+        long maxScanCount = 1
+                + expectedBytes
+                        / (1 + unindexed.stream().mapToLong(ReplicaEntry::size).sum());
+        // Counts are powers of 2, so that slices end where the shards of the unified compaction strategy do.
+        long parallelCount =
+                Long.highestOneBit(Math.min(maxScanCount, countParallelSlices(entries, ranges, expectedBytes)));
+        long requiredCount = LongMath.ceilingPowerOfTwo(1 + Math.max(0, expectedBytes - 1) / MAX_SLICE_BYTES);
+        List<ImmutableRangeSet<Long>> slices =
+                TokenSets.splitEvenly(ranges, Math.toIntExact(Math.max(parallelCount, requiredCount)));
+        DiskContents contents = describeDisk(disk, diskBytes, besideCopies);
+        if (requiredCount <= maxScanCount) {
+            return planSlices(entries, slices, disk, contents);
         }
-        long expectedBytes = estimateMergedBytes(entries, targetRanges);
+        List<ReplicaEntry> indexed =
+                entries.stream().filter(source -> !isCostlyToSlice(source)).toList();
+        return Iterables.concat(
+                planSlices(
+                        unindexed,
+                        List.of(ranges),
+                        disk,
+                        describeDisk(disk, estimateMergedBytes(unindexed, ranges), true)),
+                planSlices(indexed, slices, disk, contents));
+    }
+
+    private static boolean isCostlyToSlice(ReplicaEntry source) {
+        return !source.hasPartitionIndex() && source.size() >= TaskInput.MIN_SEEK_BYTES;
+    }
+
+    private static long countParallelSlices(
+            List<ReplicaEntry> entries, ImmutableRangeSet<Long> ranges, long expectedBytes) {
         // With virtual nodes a table has hundreds of inputs, but few of them overlap any one token.
         double largeInputsPerToken = entries.stream()
-                        .filter(source -> source.getSize() >= LARGE_INPUT_BYTES)
+                        .filter(source -> source.size() >= LARGE_INPUT_BYTES)
                         .mapToDouble(source ->
-                                TokenSets.countTokens(source.getValidRanges().intersection(targetRanges)))
+                                TokenSets.countTokens(source.validRanges().intersection(ranges)))
                         .sum()
-                / TokenSets.countTokens(targetRanges);
-        long affordableCount =
-                expectedBytes / (MIN_SLICE_BYTES_PER_INPUT * Math.max(1, Math.round(largeInputsPerToken)));
-        long usefulCount = Math.max(PARALLEL_SLICE_COUNT, expectedBytes / PREFERRED_SSTABLE_BYTES);
-        int sliceCount = (int) Math.max(1, Math.min(affordableCount, usefulCount));
-
-        // Each slice would read a file without a partition index from its start, so those files form one more merge.
-        Map<Boolean, List<ReplicaEntry>> bySlicing = entries.stream()
-                .collect(Collectors.partitioningBy(source -> sliceCount > 1
-                        && source.selectFiles(Set.of(SstableComponents.SUMMARY, SstableComponents.INDEX))
-                                        .size()
-                                == 2));
-        List<BuildTask> tasks = new ArrayList<>();
-        planMerge(requireNonNull(bySlicing.get(false)), targetRanges).ifPresent(tasks::add);
-        for (ImmutableRangeSet<Long> slice : TokenSets.splitEvenly(targetRanges, sliceCount)) {
-            planMerge(requireNonNull(bySlicing.get(true)), slice).ifPresent(tasks::add);
-        }
-        return tasks;
+                / TokenSets.countTokens(ranges);
+        return Math.min(
+                PARALLEL_SLICE_COUNT,
+                expectedBytes / (MIN_SLICE_BYTES_PER_INPUT * Math.max(1, Math.round(largeInputsPerToken))));
     }
 
-    private static Optional<BuildTask> planMerge(List<ReplicaEntry> entries, ImmutableRangeSet<Long> slice) {
+    private Iterable<BuildTask> planSlices(
+            List<ReplicaEntry> entries, List<ImmutableRangeSet<Long>> slices, TargetDisk disk, DiskContents contents) {
+        FluentIterable<BuildTask> tasks = FluentIterable.from(slices)
+                .transformAndConcat(slice ->
+                        planMerge(entries, slice, disk, contents).stream().toList());
+        return slices.size() == 1 ? tasks.toList() : tasks;
+    }
+
+    /** Skipped ranges are removed only here, so that the other tasks stay the same and their results are reused. */
+    private Optional<BuildTask> planMerge(
+            List<ReplicaEntry> entries, ImmutableRangeSet<Long> slice, TargetDisk disk, DiskContents contents) {
+        List<ReplicaEntry> selected = selectEntries(entries, slice);
         List<TaskInput> inputs = new ArrayList<>();
-        for (ReplicaEntry source : entries) {
-            ImmutableRangeSet<Long> ranges = source.getValidRanges().intersection(slice);
+        for (ReplicaEntry source : selected) {
+            ImmutableRangeSet<Long> skipped = table.skippedRanges().get(source.hostId());
+            ImmutableRangeSet<Long> ranges =
+                    source.validRanges().intersection(skipped == null ? slice : slice.difference(skipped));
             if (!ranges.isEmpty()) {
                 inputs.add(TaskInput.createForMerge(source, ranges));
             }
         }
         return inputs.isEmpty()
                 ? Optional.empty()
-                : Optional.of(new BuildTask(false, inputs, estimateMergedBytes(entries, slice)));
+                : Optional.of(new BuildTask(
+                        false, inputs, estimateMergedBytes(selected, slice), disk.directoryIndex(), contents));
     }
 
-    private static long estimateMergedBytes(List<ReplicaEntry> entries, ImmutableRangeSet<Long> targetRanges) {
-        Map<HostId, ImmutableRangeSet<Long>> ownership = new HashMap<>();
-        entries.forEach(source -> ownership.put(source.hostId(), source.ownedRanges()));
-        Map<HostId, Double> shares = computeShares(ownership, targetRanges);
-        return (long) entries.stream()
-                .mapToDouble(source -> source.getSize() * shares.getOrDefault(source.hostId(), 0.0))
-                .sum();
+    private static DiskContents describeDisk(TargetDisk disk, long expectedBytes, boolean overlapping) {
+        return DiskContents.newBuilder()
+                .addAllRanges(TokenRanges.toRanges(disk.ranges()))
+                .setExpectedBytes(expectedBytes)
+                .setOverlapping(overlapping)
+                .build();
     }
 
-    /**
-     * Returns, for each source node that overlaps {@code targetRanges}, the fraction of its bytes that it contributes,
-     * assuming evenly spread data and equal replicas.
-     */
-    static Map<HostId, Double> computeShares(
-            Map<HostId, ImmutableRangeSet<Long>> ownership, ImmutableRangeSet<Long> targetRanges) {
-        Map<HostId, Double> shares = new HashMap<>();
-        double overlapSum = 0;
-        for (Map.Entry<HostId, ImmutableRangeSet<Long>> node : ownership.entrySet()) {
-            double overlap = TokenSets.countTokens(node.getValue().intersection(targetRanges));
-            if (overlap > 0) {
-                shares.put(node.getKey(), overlap / TokenSets.countTokens(node.getValue()));
-                overlapSum += overlap;
-            }
+    /** Returns the size of one replica of {@code ranges}, assuming evenly spread data and equal replicas. */
+    private long estimateMergedBytes(List<ReplicaEntry> entries, ImmutableRangeSet<Long> ranges) {
+        double selectedBytes = 0;
+        Map<HostId, RangeSet<Long>> coveredByNode = new HashMap<>();
+        for (ReplicaEntry source : entries) {
+            ImmutableRangeSet<Long> selected = source.validRanges().intersection(ranges);
+            selectedBytes += (double) source.size() * source.computeFraction(selected);
+            coveredByNode
+                    .computeIfAbsent(source.hostId(), unused -> TreeRangeSet.create())
+                    .addAll(selected);
         }
-        double replicaCount = Math.max(1, overlapSum / TokenSets.countTokens(targetRanges));
-        shares.replaceAll((hostId, share) -> share / replicaCount);
-        return shares;
+        RangeSet<Long> covered = TreeRangeSet.create();
+        coveredByNode.values().forEach(covered::addAll);
+        double replicaCount = coveredByNode.values().stream()
+                        .mapToDouble(TokenSets::countTokens)
+                        .sum()
+                / TokenSets.countTokens(covered);
+        return (long) (selectedBytes / replicaCount);
     }
 }

@@ -1,6 +1,7 @@
 package io.schemafence.agent.restore.stream;
 
 import com.google.common.collect.Multimaps;
+import io.schemafence.agent.rate.Throttle;
 import io.schemafence.protocol.format.Extent;
 import io.schemafence.repository.pack.Extents;
 import io.schemafence.repository.pack.PackReader;
@@ -13,16 +14,21 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
 
 /** Downloads extents into memory while a budget lasts, and to temporary files beyond it. Thread-safe. */
 public final class ExtentLoader {
+    private static final int PERMIT_BYTES = 256 << 10;
+
     private final PackReader packs;
+    private final Throttle throttle;
     private final Executor executor;
     private final IntSupplier memoryLimit;
     private final AtomicLong memoryBytes = new AtomicLong();
@@ -30,7 +36,9 @@ public final class ExtentLoader {
     private final AtomicLong spillCount = new AtomicLong();
     private final LongAdder downloadedBytes = new LongAdder();
 
-    public ExtentLoader(PackReader packs, Executor executor, IntSupplier memoryLimit, Path spillDirectory) {
+    public ExtentLoader(
+            PackReader packs, Throttle throttle, Executor executor, IntSupplier memoryLimit, Path spillDirectory) {
+        this.throttle = throttle;
         this.packs = packs;
         this.executor = executor;
         this.memoryLimit = memoryLimit;
@@ -42,17 +50,28 @@ public final class ExtentLoader {
         return downloadedBytes.sum();
     }
 
-    /** Reads small extents with few requests, one pack per thread. The caller accounts for their memory. */
-    public Map<Extent, byte[]> readSmallExtents(Collection<Extent> extents) {
-        Map<Extent, byte[]> contents = new ConcurrentHashMap<>();
+    /**
+     * Reads extents with few requests, one pack per thread, and leaves out the rest of a pack that is damaged. The task that
+     * needs such an extent reads it again, and so finds the table and the replica that the damage affects.
+     */
+    public static void readIntactExtents(
+            PackReader packs, Collection<Extent> extents, Executor executor, BiConsumer<Extent, byte[]> consumer) {
         CompletableFuture.allOf(Multimaps.index(
                                 extents, extent -> extent.getBlob().getKey())
                         .asMap()
                         .values()
                         .stream()
-                        .map(pack -> CompletableFuture.runAsync(() -> packs.readExtents(pack, contents::put), executor))
+                        .map(pack -> CompletableFuture.supplyAsync(
+                                () -> DamagedObjects.catchDamage(() -> packs.readExtents(pack, consumer)), executor))
                         .toArray(CompletableFuture<?>[]::new))
                 .join();
+    }
+
+    /** Reads small extents as {@link #readIntactExtents} does. The caller accounts for their memory. */
+    public Map<Extent, byte[]> readSmallExtents(Collection<Extent> extents) {
+        extents.forEach(this::awaitPermit);
+        Map<Extent, byte[]> contents = new ConcurrentHashMap<>();
+        readIntactExtents(packs, extents, executor, contents::put);
         contents.values().forEach(bytes -> downloadedBytes.add(bytes.length));
         return contents;
     }
@@ -65,6 +84,7 @@ public final class ExtentLoader {
     }
 
     private void writeExtent(Extent extent, FileRegion region) {
+        awaitPermit(extent);
         packs.copyExtent(extent, region);
         downloadedBytes.add(Extents.getContentLength(extent));
     }
@@ -82,6 +102,18 @@ public final class ExtentLoader {
                 : Optional.empty();
     }
 
+    /** Waits in small steps, so that the measured rate is smooth and a new limit applies at once. */
+    private void awaitPermit(Extent extent) {
+        try {
+            for (int remaining = Extents.getContentLength(extent); remaining > 0; remaining -= PERMIT_BYTES) {
+                throttle.acquireRead(Math.min(remaining, PERMIT_BYTES));
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new CancellationException("The download was interrupted");
+        }
+    }
+
     private boolean tryReserveMemory(Extent extent, int limit) {
         int byteCount = Extents.getContentLength(extent);
         if (memoryBytes.addAndGet(byteCount) <= limit) {
@@ -92,6 +124,7 @@ public final class ExtentLoader {
     }
 
     private ExtentContent loadIntoMemory(Extent extent) {
+        awaitPermit(extent);
         byte[] bytes = packs.readExtent(extent);
         downloadedBytes.add(bytes.length);
         return new MemoryContent(

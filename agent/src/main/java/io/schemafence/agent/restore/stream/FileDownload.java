@@ -1,7 +1,6 @@
 package io.schemafence.agent.restore.stream;
 
-import io.schemafence.protocol.format.StoredFile;
 import java.nio.file.Path;
 
 /** A stored file and the path to write it to. The caller chooses the path, and so must validate any name in it. */
-public record FileDownload(StoredFile file, Path target) {}
+public record FileDownload(SavedFile file, Path target) {}

@@ -1,22 +1,20 @@
 package io.schemafence.agent.restore.stream;
 
-import io.schemafence.protocol.format.StoredFile;
-import io.schemafence.repository.pack.Extents;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.nio.channels.ClosedChannelException;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /** One task's view of a saved file. It loads only the extents that are read, and those just ahead of a scan. */
-public final class StreamedFile {
-    /** Which extents stay loaded until the table is staged, so that none is downloaded twice. */
+public final class StreamedFile implements AutoCloseable {
+    /** Which extents stay loaded until this is closed, so that none is downloaded twice. */
     public enum Retention {
         /** For a file that is read once, from front to back. */
         NONE,
@@ -27,86 +25,108 @@ public final class StreamedFile {
     }
 
     private final TableExtents extents;
-    private final StoredFile file;
+    private final SavedFile file;
     private final Retention retention;
     private final int maxReadAheadBytes;
-    private final long[] extentOffsets;
-    private final NavigableMap<Integer, CompletableFuture<ExtentContent>> held = new TreeMap<>();
+
+    /** By their offsets in the file. */
+    private final NavigableMap<Long, HeldExtent> held = new TreeMap<>();
+
     private long scanEnd;
     private long scanLength;
+    private SavedFile.@Nullable Piece lastFoundPiece;
+    private boolean closed;
     private volatile @Nullable Throwable failure;
 
-    public StreamedFile(TableExtents extents, StoredFile file, Retention retention, int maxReadAheadBytes) {
+    private record HeldExtent(SavedFile.Piece piece, CompletableFuture<ExtentContent> content) {}
+
+    public StreamedFile(TableExtents extents, SavedFile file, Retention retention, int maxReadAheadBytes) {
         this.maxReadAheadBytes = maxReadAheadBytes;
         this.extents = extents;
         this.file = file;
         this.retention = retention;
-        extentOffsets = new long[file.getExtentsCount() + 1];
-        for (int index = 0; index < file.getExtentsCount(); index++) {
-            extentOffsets[index + 1] = extentOffsets[index] + Extents.getContentLength(file.getExtents(index));
-        }
     }
 
-    /** Returns why a read has failed. The plugin sees only a closed connection. */
+    /** Returns why a read has failed. The worker sees only a closed connection. */
     public Optional<Throwable> getFailure() {
         return Optional.ofNullable(failure);
     }
 
+    /** Releases every extent. */
+    @Override
+    public synchronized void close() {
+        closed = true;
+        releaseExtents(held);
+    }
+
     /** Returns up to {@code maxLength} bytes, which end no later than their extent. */
     ByteBuffer readBytes(long offset, int maxLength) throws IOException {
-        int searchResult = Arrays.binarySearch(extentOffsets, offset);
-        int index = searchResult >= 0 ? searchResult : -searchResult - 2;
-        if (index >= file.getExtentsCount()) {
-            throw new EOFException("Offset " + offset + " is past the end of " + file.getName());
-        }
-        int offsetInExtent = (int) (offset - extentOffsets[index]);
-        int remainingLength = (int) (extentOffsets[index + 1] - offset);
-        releaseExtentsBefore(index);
-        CompletableFuture<ExtentContent> content = holdExtent(index);
-        int length = Math.min(maxLength, remainingLength);
-        readAhead(index, offset, length);
         try {
-            return content.get().readBytes(offsetInExtent, length);
+            HeldExtent current = holdExtent(offset);
+            int length = (int) Math.min(maxLength, current.piece().getEndOffset() - offset);
+            readAhead(current.piece(), offset, length);
+            return current.content()
+                    .get()
+                    .readBytes((int) (offset - current.piece().offset()), length);
         } catch (ExecutionException e) {
             failure = e.getCause();
             throw new IOException(e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+            failure = e;
+            throw new IOException(e);
+        } catch (IOException | RuntimeException e) {
+            failure = e;
             throw new IOException(e);
         }
     }
 
-    void finishReading() {
+    synchronized void finishReading() {
         if (retention == Retention.NONE) {
-            releaseExtentsBefore(file.getExtentsCount());
+            releaseExtents(held);
         }
     }
 
     /** The distance grows with the length of the current scan, so that a lookup loads nothing more. */
-    private void readAhead(int currentIndex, long offset, int length) {
+    private synchronized void readAhead(SavedFile.Piece current, long offset, int length) throws EOFException {
         scanLength = offset == scanEnd ? scanLength + length : length;
         scanEnd = offset + length;
-        long readAheadEnd = scanEnd + Math.min(maxReadAheadBytes, 2 * scanLength);
-        for (int index = currentIndex + 1;
-                index < file.getExtentsCount() && extentOffsets[index] < readAheadEnd;
-                index++) {
-            var unused = held.computeIfAbsent(
-                    index,
-                    key -> extents.acquireExtentEarly(file.getExtents(key)).orElse(null));
+        long readAheadEnd = Math.min(file.getSize(), scanEnd + Math.min(maxReadAheadBytes, 2 * scanLength));
+        for (long next = current.getEndOffset(); !closed && next < readAheadEnd; ) {
+            SavedFile.Piece piece = findPiece(next);
+            if (!held.containsKey(next)) {
+                extents.acquireExtentEarly(piece.extent())
+                        .ifPresent(content -> held.put(piece.offset(), new HeldExtent(piece, content)));
+            }
+            next = piece.getEndOffset();
         }
     }
 
-    private CompletableFuture<ExtentContent> holdExtent(int index) {
-        return held.computeIfAbsent(index, unused -> extents.acquireExtent(file.getExtents(index)));
+    private synchronized HeldExtent holdExtent(long offset) throws IOException {
+        if (closed) {
+            throw new ClosedChannelException();
+        }
+        SavedFile.Piece piece = findPiece(offset);
+        if (retention != Retention.ALL && !held.isEmpty() && held.firstKey() < piece.offset()) {
+            releaseExtents(held.subMap(held.firstKey(), retention == Retention.NONE, piece.offset(), false));
+        }
+        return held.computeIfAbsent(
+                piece.offset(), unused -> new HeldExtent(piece, extents.acquireExtent(piece.extent())));
     }
 
-    private void releaseExtentsBefore(int index) {
-        if (retention == Retention.ALL || held.isEmpty() || held.firstKey() >= index) {
-            return;
+    private SavedFile.Piece findPiece(long offset) throws EOFException {
+        Map.Entry<Long, HeldExtent> candidate = held.floorEntry(offset);
+        if (candidate != null && offset < candidate.getValue().piece().getEndOffset()) {
+            return candidate.getValue().piece();
         }
-        Set<Integer> passed = held.subMap(held.firstKey(), retention == Retention.NONE, index, false)
-                .keySet();
-        passed.forEach(passedIndex -> extents.releaseExtent(file.getExtents(passedIndex)));
-        passed.clear();
+        if (lastFoundPiece == null || lastFoundPiece.offset() != offset) {
+            lastFoundPiece = file.findPiece(offset);
+        }
+        return lastFoundPiece;
+    }
+
+    private void releaseExtents(Map<Long, HeldExtent> released) {
+        released.values().forEach(extent -> extents.releaseExtent(extent.piece().extent()));
+        released.clear();
     }
 }

@@ -2,7 +2,9 @@ package io.schemafence.agent.restore.stream;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Futures;
 import io.schemafence.protocol.format.Extent;
@@ -13,8 +15,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,11 +29,18 @@ public final class TableExtents implements AutoCloseable {
     /** Keeps a large file from filling the download queue ahead of the extents for which merges wait. */
     private static final int MAX_PENDING_DOWNLOAD_COUNT = 12;
 
+    /** Forgetting that an extent was read costs at most one needless download. */
+    private static final int MAX_CONSUMED_COUNT = 4096;
+
     private final ExtentLoader loader;
     private final Map<Extent, byte[]> prefetched;
     private final Map<Extent, CompletableFuture<ExtentContent>> loaded = new HashMap<>();
     private final Multiset<Extent> references = HashMultiset.create();
-    private final Set<Extent> consumed = new HashSet<>();
+    private final Set<Extent> consumed = Collections.newSetFromMap(CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumSize(MAX_CONSUMED_COUNT)
+            .<Extent, Boolean>build()
+            .asMap());
 
     public TableExtents(ExtentLoader loader, Map<Extent, byte[]> prefetched) {
         this.loader = loader;
@@ -42,8 +51,8 @@ public final class TableExtents implements AutoCloseable {
     public void writeFiles(List<FileDownload> downloads) throws IOException {
         Queue<CompletableFuture<Void>> pending = new ArrayDeque<>();
         for (FileDownload download : downloads) {
-            byte[] bytes = download.file().getExtentsCount() == 1
-                    ? prefetched.get(download.file().getExtents(0))
+            byte[] bytes = download.file().getExtentCount() == 1
+                    ? prefetched.get(Iterables.getOnlyElement(download.file().getExtents()))
                     : null;
             if (bytes != null) {
                 Files.write(download.target(), bytes, StandardOpenOption.CREATE_NEW);
@@ -51,12 +60,10 @@ public final class TableExtents implements AutoCloseable {
             }
             // Writes that extend a file exclude each other.
             try (RandomAccessFile file = new RandomAccessFile(download.target().toFile(), "rw")) {
-                file.setLength(download.file().getExtentsList().stream()
-                        .mapToLong(Extents::getContentLength)
-                        .sum());
+                file.setLength(download.file().getSize());
             }
             long offset = 0;
-            for (Extent extent : download.file().getExtentsList()) {
+            for (Extent extent : download.file().getExtents()) {
                 awaitDownloads(pending, MAX_PENDING_DOWNLOAD_COUNT - 1);
                 pending.add(loader.downloadExtent(extent, download.target(), offset));
                 offset += Extents.getContentLength(extent);

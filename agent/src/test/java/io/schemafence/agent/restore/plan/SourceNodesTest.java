@@ -1,10 +1,10 @@
 package io.schemafence.agent.restore.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
+import com.google.common.collect.Streams;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.KeyspaceOwnership;
@@ -18,6 +18,7 @@ import io.schemafence.protocol.id.TableId;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.manifest.SegmentWriter;
 import io.schemafence.repository.store.MemoryObjectStore;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -33,7 +34,8 @@ class SourceNodesTest {
 
     private final MemoryObjectStore store = new MemoryObjectStore();
     private final RootManifest root = writeBackup();
-    private final SourceNodes sources = new SourceNodes(store, root, Runnable::run);
+    private final SourceNodes sources =
+            new SourceNodes(store, root, Runnable::run, Path.of(System.getProperty("java.io.tmpdir")));
 
     @Test
     void readsOnlyTheNodesThatReplicatedTheTargetsRanges() {
@@ -41,7 +43,7 @@ class SourceNodesTest {
                 root.getNodes(47).getManifest().getKey(),
                 root.getNodes(53).getManifest().getKey()));
 
-        assertThat(sources.readEntries(planTable()).get(TABLE_ID))
+        assertThat(sources.readEntries(planTable()).get(0).entries())
                 .extracting(ReplicaEntry::hostId)
                 .isEqualTo(IntStream.rangeClosed(48, 52)
                         .mapToObj(SourceNodesTest::createHostId)
@@ -56,15 +58,27 @@ class SourceNodesTest {
 
     @Test
     void estimatesTheSizeOfOneReplica() {
-        assertThat(sources.estimateRestoredBytes(planTable()))
+        SourceNodes.TableEntries table = sources.readEntries(planTable()).get(0);
+
+        assertThat(Streams.stream(TableWork.planTable(table.table(), table.entries(), "")
+                                .tasks())
+                        .mapToLong(BuildTask::expectedBytes)
+                        .sum())
                 .isBetween(TABLE_BYTES_PER_NODE - 5, TABLE_BYTES_PER_NODE + 5);
     }
 
     @Test
-    void refusesATableWhoseEntriesWouldExhaustTheHeap() {
-        sources.checkEntriesFitInHeap(planTable(), 256 << 20);
-        assertThatThrownBy(() -> sources.checkEntriesFitInHeap(planTable(), 128 << 20))
-                .hasMessageContainingAll("shop.orders", "-Xmx362m");
+    void reportsALostManifestAndReadsTheOthers() {
+        store.delete(List.of(root.getNodes(48).getManifest().getKey()));
+
+        SourceNodes.TableEntries table =
+                sources.readEntries(sources.groupTables(planTable()).get(0)).get(0);
+
+        assertThat(table.entries()).hasSize(4);
+        assertThat(table.failures()).singleElement().satisfies(failure -> {
+            assertThat(failure.getHostId()).isEqualTo(createHostId(48));
+            assertThat(failure.getRanges().asRanges()).containsExactly(Range.openClosed(50L, 51L));
+        });
     }
 
     private List<PlannedTable> planTable() {
@@ -74,7 +88,11 @@ class SourceNodesTest {
                 .setName("orders")
                 .build();
         return List.of(PlannedTable.create(
-                table.toByteString(), sources.findReplicas("shop", TARGET_RANGES, Optional.empty()), TARGET_RANGES));
+                table.toByteString(),
+                "shop",
+                sources.findReplicas("shop", TARGET_RANGES, Optional.empty()),
+                TARGET_RANGES,
+                List.of(new TargetDisk(0, TARGET_RANGES))));
     }
 
     private RootManifest writeBackup() {
@@ -103,6 +121,7 @@ class SourceNodesTest {
                 .setTableId(TABLE_ID.toBytes())
                 .setKind(DataEntry.Kind.SSTABLE)
                 .setName("oa-1-big")
+                .setLastToken(Long.MAX_VALUE)
                 .addFiles(StoredFile.newBuilder().setName("oa-1-big-Data.db").setSize(TABLE_BYTES_PER_NODE))
                 .build());
         SegmentWriter.EncodedSegment segment = writer.encode();

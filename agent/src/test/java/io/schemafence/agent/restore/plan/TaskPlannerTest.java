@@ -3,15 +3,21 @@ package io.schemafence.agent.restore.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableRangeSet;
+import io.schemafence.agent.restore.stream.ExtentSpool;
 import io.schemafence.protocol.format.ColumnDefinition;
 import io.schemafence.protocol.format.ColumnKind;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TokenRange;
+import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.TableId;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -39,16 +45,15 @@ class TaskPlannerTest {
             }
         }
 
-        List<BuildTask> tasks = TaskPlanner.planTasks(TABLE, entries, target, false);
+        List<BuildTask> tasks = planTasks(entries, target, random.nextInt(1, 5), false);
 
         for (ReplicaEntry source : entries) {
             ImmutableRangeSet.Builder<Long> disjointUnion = ImmutableRangeSet.builder();
             tasks.stream()
                     .flatMap(task -> task.inputs().stream())
-                    .map(TaskInput::description)
-                    .filter(input -> input.getName().equals(source.entry().getName()))
-                    .forEach(input -> disjointUnion.addAll(TokenSets.fromRanges(input.getRangesList())));
-            assertThat(disjointUnion.build()).isEqualTo(source.ownedRanges().intersection(target));
+                    .filter(input -> input.source().equals(source))
+                    .forEach(input -> disjointUnion.addAll(input.ranges()));
+            assertThat(disjointUnion.build()).isEqualTo(source.validRanges().intersection(target));
         }
     }
 
@@ -90,38 +95,59 @@ class TaskPlannerTest {
 
     @Test
     void skipsTheFilesOfIndexes() {
-        assertThat(planTasks(List.of(modifyEntry(entry -> entry.setIndexName("by_value"))), false))
-                .isEmpty();
+
         ReplicaEntry attached = modifyEntry(entry -> entry.addFilesBuilder().setName("oa-1-big-SAI+aa+Meta.db"));
-        assertThat(planTasks(List.of(attached), false).get(0).inputs().get(0).files())
-                .containsOnlyKeys("Data.db", "Index.db", "Summary.db");
+        assertThat(planTasks(List.of(attached), false).get(0).inputs().get(0).getFiles())
+                .containsOnlyKeys("Data.db", "Index.db");
     }
 
     @Test
     void neverUsesAPathFromTheManifest() {
         ReplicaEntry inComponent = modifyEntry(entry -> entry.addFilesBuilder().setName("oa-1-big-/../../Data.db"));
-        assertThat(planTasks(List.of(inComponent), false).get(0).inputs().get(0).files())
-                .containsOnlyKeys("Data.db", "Index.db", "Summary.db");
-        ReplicaEntry inPrefix = modifyEntry(entry -> entry.addFilesBuilder().setName("../oa-1-big-Data.db"));
-        assertThatThrownBy(() -> planTasks(List.of(inPrefix), false)).hasMessageContaining("../oa-1-big-Data.db");
+        assertThat(planTasks(List.of(inComponent), false).get(0).inputs().get(0).getFiles())
+                .containsOnlyKeys("Data.db", "Index.db");
+        assertThatThrownBy(() -> modifyEntry(entry -> entry.addFilesBuilder().setName("../oa-1-big-Data.db")))
+                .hasMessageContaining("../oa-1-big-Data.db");
     }
 
     private static List<BuildTask> planTasks(List<ReplicaEntry> entries, boolean rewriteAll) {
-        return TaskPlanner.planTasks(TABLE, entries, TokenSets.WHOLE_RING, rewriteAll);
+        return planTasks(entries, TokenRanges.WHOLE_RING, 1, rewriteAll);
+    }
+
+    private static List<BuildTask> planTasks(
+            List<ReplicaEntry> entries, ImmutableRangeSet<Long> target, int diskCount, boolean rewriteAll) {
+        List<TargetDisk> disks = new ArrayList<>();
+        TokenSets.splitEvenly(target, diskCount).forEach(ranges -> disks.add(new TargetDisk(disks.size(), ranges)));
+        PlannedTable table = new PlannedTable(
+                new TableId(new UUID(0, 1)), TABLE.toByteString(), "shop", Map.of(), target, disks, Map.of());
+        List<BuildTask> tasks = ImmutableList.copyOf(new TaskPlanner(table, TABLE, rewriteAll).planTasks(entries));
+        for (BuildTask task : tasks) {
+            assertThat(task.inputs())
+                    .allMatch(input -> disks.get(task.directoryIndex()).ranges().enclosesAll(input.ranges()));
+        }
+        return tasks;
     }
 
     private static ReplicaEntry modifyEntry(Consumer<DataEntry.Builder> change) {
-        ReplicaEntry source = createEntry(0, 1, 1000);
-        DataEntry.Builder entry = source.entry().toBuilder();
+        DataEntry.Builder entry = describeEntry(1, 1000);
         change.accept(entry);
-        return new ReplicaEntry(source.hostId(), entry.build(), source.ownedRanges());
+        return createEntry(0, entry, TokenRanges.WHOLE_RING);
     }
 
     private static ReplicaEntry createEntry(int node, int sequence, long size) {
-        return createEntry(node, sequence, size, TokenSets.WHOLE_RING);
+        return createEntry(node, sequence, size, TokenRanges.WHOLE_RING);
     }
 
     private static ReplicaEntry createEntry(int node, int sequence, long size, ImmutableRangeSet<Long> owned) {
+        return createEntry(node, describeEntry(sequence, size), owned);
+    }
+
+    private static ReplicaEntry createEntry(int node, DataEntry.Builder entry, ImmutableRangeSet<Long> owned) {
+        return ReplicaEntry.create(
+                new HostId(new UUID(0, node)), entry.build(), owned, new ExtentSpool(Path.of("unused")));
+    }
+
+    private static DataEntry.Builder describeEntry(int sequence, long size) {
         String name = "oa-" + sequence + "-big";
         DataEntry.Builder entry = DataEntry.newBuilder()
                 .setKind(DataEntry.Kind.SSTABLE)
@@ -131,11 +157,11 @@ class TaskPlannerTest {
         entry.addFilesBuilder().setName(name + "-Data.db").setSize(size);
         entry.addFilesBuilder().setName(name + "-Index.db");
         entry.addFilesBuilder().setName(name + "-Summary.db");
-        return new ReplicaEntry(new HostId(new UUID(0, node)), entry.build(), owned);
+        return entry;
     }
 
     private static ImmutableRangeSet<Long> generateRanges(Random random) {
-        return TokenSets.fromRanges(Stream.generate(() -> TokenRange.newBuilder()
+        return TokenRanges.toRangeSet(Stream.generate(() -> TokenRange.newBuilder()
                         .setStart(random.nextLong())
                         .setEnd(random.nextLong())
                         .build())

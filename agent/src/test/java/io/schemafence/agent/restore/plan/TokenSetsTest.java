@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Lists;
 import io.schemafence.protocol.format.TokenRange;
+import io.schemafence.protocol.format.TokenRanges;
 import java.util.List;
 import java.util.Set;
 import net.jqwik.api.ForAll;
@@ -17,7 +18,7 @@ class TokenSetsTest {
     void containsTheTokensOfAWrappingOrPlainRange(@ForAll long start, @ForAll long end, @ForAll long token) {
         boolean expected = token != Long.MIN_VALUE
                 && (start < end ? start < token && token <= end : start < token || token <= end);
-        assertThat(TokenSets.fromRanges(List.of(createRange(start, end))).contains(token))
+        assertThat(TokenRanges.toRangeSet(List.of(createRange(start, end))).contains(token))
                 .isEqualTo(expected);
     }
 
@@ -29,13 +30,13 @@ class TokenSetsTest {
                 .filter(pair -> pair.size() == 2)
                 .map(pair -> createRange(pair.get(0), pair.get(1)))
                 .toList();
-        ImmutableRangeSet<Long> tokens = TokenSets.fromRanges(ranges);
+        ImmutableRangeSet<Long> tokens = TokenRanges.toRangeSet(ranges);
 
         List<ImmutableRangeSet<Long>> slices = TokenSets.splitEvenly(tokens, sliceCount);
 
         ImmutableRangeSet.Builder<Long> disjointUnion = ImmutableRangeSet.builder();
         slices.forEach(disjointUnion::addAll);
-        assertThat(TokenSets.toRanges(disjointUnion.build())).isEqualTo(ranges);
+        assertThat(TokenRanges.toRanges(disjointUnion.build())).isEqualTo(ranges);
         assertThat(slices)
                 .hasSizeLessThanOrEqualTo(sliceCount)
                 .allSatisfy(slice -> assertThat(TokenSets.countTokens(slice))

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import io.schemafence.agent.rate.Throttle;
 import io.schemafence.agent.restore.stream.StreamedFile.Retention;
 import io.schemafence.protocol.format.StoredFile;
 import io.schemafence.protocol.plugin.FileStreamChannel;
@@ -44,12 +45,14 @@ class FileStreamTest {
     @TempDir
     Path spillDirectory;
 
+    private ExtentSpool spool;
     private FileStreamServer server;
     private FileStreamChannel client;
 
     @BeforeEach
     void startServer(@TempDir Path socketDirectory) throws IOException {
         random.nextBytes(content);
+        spool = new ExtentSpool(socketDirectory);
         server = new FileStreamServer(socketDirectory);
         client = new FileStreamChannel(SocketChannel.open(UnixDomainSocketAddress.of(server.getSocketPath())));
     }
@@ -58,6 +61,7 @@ class FileStreamTest {
     void stopServer() throws IOException {
         client.close();
         server.close();
+        spool.close();
     }
 
     @Test
@@ -134,10 +138,11 @@ class FileStreamTest {
     }
 
     private ExtentLoader createLoader(int memoryBytes) {
-        return new ExtentLoader(new PackReader(store), Runnable::run, () -> memoryBytes, spillDirectory);
+        return new ExtentLoader(
+                new PackReader(store), new Throttle(), Runnable::run, () -> memoryBytes, spillDirectory);
     }
 
-    private StoredFile describeFile() {
+    private SavedFile describeFile() {
         StoredFile.Builder file = StoredFile.newBuilder().setName("Data.db").setSize(FILE_SIZE);
         for (int offset = 0; offset < FILE_SIZE; offset += EXTENT_LENGTH) {
             int length = Math.min(EXTENT_LENGTH, FILE_SIZE - offset);
@@ -149,6 +154,6 @@ class FileStreamTest {
                     .setSha256(ByteString.copyFrom(
                             Hashing.sha256().hashBytes(content, offset, length).asBytes()));
         }
-        return file.build();
+        return new SavedFile(file.build(), spool);
     }
 }

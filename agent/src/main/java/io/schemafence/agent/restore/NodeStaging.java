@@ -1,0 +1,178 @@
+package io.schemafence.agent.restore;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.schemafence.agent.rate.RateGovernor;
+import io.schemafence.agent.restore.estimate.RestoreEstimator;
+import io.schemafence.agent.restore.worker.SstableWorker;
+import io.schemafence.agent.restore.worker.WorkerCommand;
+import io.schemafence.protocol.agent.RestoreEstimate;
+import io.schemafence.protocol.agent.StagingPlan;
+import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.protocol.plugin.PluginClient;
+import io.schemafence.protocol.plugin.PluginException;
+import io.schemafence.repository.store.ObjectStore;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The restores of this node, and what they share. It ends the work and deletes the files that no manager asks for. Thread-safe. */
+public final class NodeStaging implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeStaging.class);
+    private static final int MANIFEST_THREAD_COUNT = 8;
+
+    /** A manager polls a running restore every few seconds. */
+    private static final Duration ABANDONMENT_TIMEOUT = Duration.ofHours(1);
+
+    private static final Duration CLEANING_INTERVAL = Duration.ofMinutes(1);
+
+    private final StagingClient plugin;
+    private final RateGovernor governor;
+    private final StagingResources resources;
+    private final DiskReservations reservations = new DiskReservations();
+    private final ExecutorService manifestReaders =
+            StagingPipeline.createThreadPool("restore-manifest", MANIFEST_THREAD_COUNT);
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()
+            .setNameFormat("restore-cleaning")
+            .setDaemon(true)
+            .build());
+    private final Map<RestoreId, RestoreJob> jobs = new ConcurrentHashMap<>();
+
+    /** By restore ID, the time since the last call, or since its directory was first seen. */
+    private final Map<String, Stopwatch> idleTimes = new ConcurrentHashMap<>();
+
+    /**
+     * Starts no process yet.
+     *
+     * @param homeDirectory the installation, which has the plugin's jars
+     * @param workerDirectory a directory with a short path, which this deletes
+     */
+    public NodeStaging(
+            ObjectStore store,
+            PluginClient pluginClient,
+            RateGovernor governor,
+            Path homeDirectory,
+            Path workerDirectory) {
+        StagingClient client = new StagingClient(pluginClient);
+        this.plugin = client;
+        this.governor = governor;
+        try {
+            StagingDirectories.deleteFiles(workerDirectory, path -> false);
+        } catch (IOException e) {
+            LOG.warn("Cannot empty {}: {}", workerDirectory, e.toString());
+        }
+        SstableWorker worker =
+                new SstableWorker(workerDirectory, () -> WorkerCommand.forNode(homeDirectory, client.describeNode()));
+        resources = new StagingResources(store, worker, governor.getThrottle());
+        var unused = timer.scheduleWithFixedDelay(
+                this::cleanAbandonedRestores,
+                CLEANING_INTERVAL.toSeconds(),
+                CLEANING_INTERVAL.toSeconds(),
+                TimeUnit.SECONDS);
+    }
+
+    RestoreEstimate estimateRestore(StagingPlan request) throws IOException {
+        try (NodePlan plan = resolvePlan(request)) {
+            return new RestoreEstimator(plan.sources(), resources.getStore(), manifestReaders, resources.getWorker())
+                    .estimateRestore(plan.tables(), Instant.now())
+                    .setFreeBytes(plan.computeFreeBytes())
+                    .build();
+        }
+    }
+
+    /** Starts a job unless one with the plan's assignment is running. */
+    synchronized void startJob(StagingPlan request) throws IOException {
+        RestoreId restoreId = new RestoreId(request.getRestoreId());
+        governor.setCap(request.getMaxBytesPerSecond());
+        if (findJob(restoreId)
+                .filter(job -> !job.hasFailed() && job.hasAssignment(request.getAssignmentId()))
+                .isEmpty()) {
+            stopJob(restoreId);
+            jobs.put(
+                    restoreId,
+                    new RestoreJob(
+                            restoreId,
+                            request.getAssignmentId(),
+                            resolvePlan(request),
+                            new RestoreJob.Services(plugin, resources, governor, reservations)));
+        }
+    }
+
+    /** Returns the restore's job, and notes that a manager still drives the restore. */
+    Optional<RestoreJob> findJob(RestoreId restoreId) {
+        idleTimes.put(restoreId.value(), Stopwatch.createStarted());
+        return Optional.ofNullable(jobs.get(restoreId));
+    }
+
+    synchronized void endRestore(RestoreId restoreId) throws IOException {
+        stopJob(restoreId);
+        StagingDirectories.forTarget(plugin.describeNode()).endRestore(restoreId);
+        idleTimes.remove(restoreId.value());
+    }
+
+    /** Stops all restores and keeps their staging areas, so that they resume after a restart. */
+    @Override
+    public synchronized void close() throws IOException {
+        timer.shutdownNow();
+        for (RestoreJob job : jobs.values()) {
+            job.close();
+        }
+        manifestReaders.shutdownNow();
+        resources.getWorker().close();
+    }
+
+    private NodePlan resolvePlan(StagingPlan request) throws IOException {
+        // The worker starts while the manifests are read.
+        resources.getWorker().launchProcess();
+        return NodePlan.resolvePlan(request, resources.getStore(), plugin, manifestReaders);
+    }
+
+    private void stopJob(RestoreId restoreId) throws IOException {
+        RestoreJob job = jobs.remove(restoreId);
+        if (job != null) {
+            job.close();
+        }
+    }
+
+    private synchronized void cleanAbandonedRestores() {
+        try {
+            for (RestoreId restoreId : jobs.keySet()) {
+                if (isAbandoned(restoreId.value())) {
+                    LOG.warn(
+                            "No manager has asked for {} for {}; deleting its staged files",
+                            restoreId,
+                            ABANDONMENT_TIMEOUT);
+                    stopJob(restoreId);
+                }
+            }
+            Set<String> running = jobs.keySet().stream().map(RestoreId::value).collect(Collectors.toSet());
+            StagingDirectories.forTarget(plugin.describeNode())
+                    .deleteAbandonedFiles(id -> !running.contains(id) && isAbandoned(id), Instant.now());
+        } catch (PluginException e) {
+            LOG.debug("Cannot find the staging directories", e);
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("Cannot delete the files of abandoned restores: {}", e.toString());
+        }
+    }
+
+    private boolean isAbandoned(String restoreId) {
+        return idleTimes
+                        .computeIfAbsent(restoreId, unused -> Stopwatch.createStarted())
+                        .elapsed()
+                        .compareTo(ABANDONMENT_TIMEOUT)
+                > 0;
+    }
+}

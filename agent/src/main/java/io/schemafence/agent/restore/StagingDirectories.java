@@ -1,0 +1,98 @@
+package io.schemafence.agent.restore;
+
+import com.google.common.io.MoreFiles;
+import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.protocol.plugin.StagingTarget;
+import java.io.IOException;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Where a node stages its restores. There is one directory in each data directory, so an import only renames files. */
+record StagingDirectories(List<Path> dataDirectories) {
+    private static final String ROOT_NAME = ".schemafence-restore";
+
+    /** Cassandra refuses to start over an SSTable of an unknown version, unless a parent directory has this name. */
+    private static final String UNCHECKED_NAME = "backups";
+
+    private static final String JOURNAL_NAME = "journal";
+
+    /** How long the records stay that keep a restore from importing its rows again. */
+    private static final Duration RECORD_RETENTION = Duration.ofDays(30);
+
+    static StagingDirectories forTarget(StagingTarget target) {
+        return new StagingDirectories(
+                target.getDataDirectoriesList().stream().map(Path::of).toList());
+    }
+
+    /** Returns the restore's directories, in the order of the data directories. */
+    List<Path> getDirectories(RestoreId restoreId) {
+        return getParents().stream()
+                .map(parent -> parent.resolve(restoreId.value()))
+                .toList();
+    }
+
+    Path getJournal(RestoreId restoreId) {
+        return getDirectories(restoreId).get(0).resolve(JOURNAL_NAME);
+    }
+
+    boolean hasEnded(RestoreId restoreId) {
+        return Files.exists(getEndMarker(restoreId.value()));
+    }
+
+    /** Deletes the restore's directories, and leaves an empty marker so that a late manager cannot import the rows again. */
+    void endRestore(RestoreId restoreId) throws IOException {
+        Path marker = getEndMarker(restoreId.value());
+        MoreFiles.createParentDirectories(marker);
+        MoreFiles.touch(marker);
+        for (Path directory : getDirectories(restoreId)) {
+            deleteFiles(directory, path -> false);
+        }
+    }
+
+    /**
+     * Deletes the staged files of the restores whose IDs {@code isAbandoned} accepts. Such a restore can still resume: its
+     * journal says which tables are imported, and the others are downloaded again.
+     */
+    void deleteAbandonedFiles(Predicate<String> isAbandoned, Instant now) throws IOException {
+        Predicate<Path> isRecent = path ->
+                path.toFile().lastModified() > now.minus(RECORD_RETENTION).toEpochMilli();
+        for (Path parent : getParents()) {
+            for (Path directory : Files.isDirectory(parent) ? MoreFiles.listFiles(parent) : List.<Path>of()) {
+                String restoreId = String.valueOf(directory.getFileName());
+                if (Files.exists(getEndMarker(restoreId))) {
+                    deleteFiles(directory, path -> false);
+                } else if (isAbandoned.test(restoreId)) {
+                    deleteFiles(directory, path -> path.endsWith(JOURNAL_NAME) && isRecent.test(path));
+                }
+            }
+        }
+    }
+
+    /** Deletes the files under {@code directory} that are not retained, and each directory that becomes empty. */
+    static void deleteFiles(Path directory, Predicate<Path> isRetained) throws IOException {
+        for (Path path : MoreFiles.fileTraverser().depthFirstPostOrder(directory)) {
+            try {
+                if (!isRetained.test(path)) {
+                    Files.deleteIfExists(path);
+                }
+            } catch (DirectoryNotEmptyException e) {
+                // It holds a retained file, or one that the worker is still writing for a cancelled task.
+            }
+        }
+    }
+
+    private List<Path> getParents() {
+        return dataDirectories.stream()
+                .map(directory -> directory.resolve(Path.of(ROOT_NAME, UNCHECKED_NAME)))
+                .toList();
+    }
+
+    private Path getEndMarker(String restoreId) {
+        return dataDirectories.get(0).resolve(Path.of(ROOT_NAME, restoreId + ".ended"));
+    }
+}

@@ -1,0 +1,179 @@
+package io.schemafence.agent.restore.estimate;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import io.schemafence.agent.restore.plan.PlannedTable;
+import io.schemafence.agent.restore.plan.ReplicaEntry;
+import io.schemafence.agent.restore.plan.SourceNodes;
+import io.schemafence.agent.restore.stream.ExtentLoader;
+import io.schemafence.agent.restore.stream.SavedFile;
+import io.schemafence.agent.restore.worker.SstableWorker;
+import io.schemafence.agent.restore.worker.WorkerExitException;
+import io.schemafence.protocol.agent.ExpiredRows;
+import io.schemafence.protocol.format.Extent;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.plugin.ExpiredCellsRequest;
+import io.schemafence.protocol.plugin.InputFile;
+import io.schemafence.protocol.plugin.MergeInput;
+import io.schemafence.protocol.plugin.SstableComponents;
+import io.schemafence.repository.pack.Extents;
+import io.schemafence.repository.pack.PackReader;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+
+/** Finds the tables whose saved cells have expired since the backup, from the statistics of one replica's files. */
+final class ExpiryEstimate {
+    /** Up to this many tables, every node examines all of them. */
+    private static final int MAX_UNDIVIDED_TABLE_COUNT = 64;
+
+    private static final int MAX_ENTRY_COUNT = 16;
+    private static final int IMAGE_PREFIX_BYTES = 256 << 10;
+    private static final int MAX_BATCH_BYTES = 8 << 20;
+
+    private final SourceNodes sources;
+    private final PackReader packs;
+    private final Executor executor;
+    private final SstableWorker worker;
+
+    /** The start of the file that describes an entry's expiration times. */
+    private record Probe(ReplicaEntry entry, Extent extent) {
+        int getLength() {
+            return Math.min(
+                    Extents.getContentLength(extent),
+                    entry.memtableImage() ? IMAGE_PREFIX_BYTES : MAX_BATCH_BYTES / MAX_ENTRY_COUNT);
+        }
+    }
+
+    private record TableProbes(PlannedTable table, List<Probe> probes) {}
+
+    ExpiryEstimate(SourceNodes sources, PackReader packs, Executor executor, SstableWorker worker) {
+        this.executor = executor;
+        this.sources = sources;
+        this.packs = packs;
+        this.worker = worker;
+    }
+
+    /** Returns this node's share of the tables with expired cells. Together, the target's nodes examine every table. */
+    List<ExpiredRows> findExpiredRows(List<PlannedTable> tables, Instant now) throws IOException {
+        List<ExpiredRows> expired = new ArrayList<>();
+        List<TableProbes> batch = new ArrayList<>();
+        long batchBytes = 0;
+        for (List<PlannedTable> group : sources.groupTables(tables.stream()
+                .filter(table -> tables.size() <= MAX_UNDIVIDED_TABLE_COUNT || isAssigned(table))
+                .toList())) {
+            for (SourceNodes.TableEntries table : sources.readEntries(group)) {
+                List<Probe> probes = selectProbes(table.entries());
+                batch.add(new TableProbes(table.table(), probes));
+                batchBytes += probes.stream().mapToLong(Probe::getLength).sum();
+                if (batchBytes > MAX_BATCH_BYTES) {
+                    examineBatch(batch, now, expired);
+                    batch.clear();
+                    batchBytes = 0;
+                }
+            }
+        }
+        examineBatch(batch, now, expired);
+        return expired;
+    }
+
+    /** A table is examined by the replicas of one token, which is derived from its ID, and not by every node. */
+    private static boolean isAssigned(PlannedTable table) {
+        long token = Hashing.farmHashFingerprint64()
+                .hashUnencodedChars(table.id().toString())
+                .asLong();
+        return table.targetRanges().contains(token);
+    }
+
+    /** Takes evenly spaced entries of the node that has the most bytes. */
+    private static List<Probe> selectProbes(List<ReplicaEntry> entries) {
+        List<ReplicaEntry> candidates =
+                entries.stream().collect(Collectors.groupingBy(ReplicaEntry::hostId)).values().stream()
+                        .max(Comparator.comparingLong(list ->
+                                list.stream().mapToLong(ReplicaEntry::size).sum()))
+                        .orElse(List.of());
+        int count = Math.min(MAX_ENTRY_COUNT, candidates.size());
+        List<Probe> probes = new ArrayList<>();
+        for (int index = 0; index < count; index++) {
+            ReplicaEntry entry = candidates.get(index * candidates.size() / count);
+            SavedFile file =
+                    entry.files().get(entry.memtableImage() ? SstableComponents.DATA : SstableComponents.STATISTICS);
+            if (file != null) {
+                Iterables.limit(file.getExtents(), 1).forEach(extent -> probes.add(new Probe(entry, extent)));
+            }
+        }
+        return probes;
+    }
+
+    private void examineBatch(List<TableProbes> batch, Instant now, List<ExpiredRows> expired) throws IOException {
+        Map<Extent, ByteString> contents = readProbes(
+                batch.stream().flatMap(table -> table.probes().stream()).toList());
+        for (TableProbes table : batch) {
+            ExpiredCellsRequest.Builder request = ExpiredCellsRequest.newBuilder()
+                    .setTable(table.table().parseDefinition())
+                    .setStartSeconds(BackupId.parse(sources.getRoot().getBackupId())
+                            .parseTime()
+                            .getEpochSecond())
+                    .setEndSeconds(now.getEpochSecond());
+            for (Probe probe : table.probes()) {
+                Optional.ofNullable(contents.get(probe.extent()))
+                        .ifPresent(content -> request.addInputs(describeInput(probe.entry(), content)));
+            }
+            double fraction = request.getInputsCount() == 0 ? 0 : computeFraction(request.build());
+            if (fraction > 0) {
+                expired.add(ExpiredRows.newBuilder()
+                        .setSourceTableId(table.table().id().toBytes())
+                        .setFraction(fraction)
+                        .build());
+            }
+        }
+    }
+
+    /** Repeats the call once, because a merge of another restore can end the worker. */
+    private double computeFraction(ExpiredCellsRequest request) throws IOException {
+        try {
+            return worker.countExpiredCells(request).getFraction();
+        } catch (WorkerExitException e) {
+            return worker.countExpiredCells(request).getFraction();
+        }
+    }
+
+    /** Leaves out what is damaged, which staging reports. */
+    private Map<Extent, ByteString> readProbes(List<Probe> probes) {
+        Map<Extent, Integer> lengths = new HashMap<>();
+        probes.forEach(probe -> lengths.put(probe.extent(), probe.getLength()));
+        Map<Extent, ByteString> contents = new ConcurrentHashMap<>();
+        ExtentLoader.readIntactExtents(
+                packs,
+                lengths.keySet(),
+                executor,
+                (extent, bytes) ->
+                        contents.put(extent, ByteString.copyFrom(bytes, 0, requireNonNull(lengths.get(extent)))));
+        return contents;
+    }
+
+    private static MergeInput describeInput(ReplicaEntry entry, ByteString content) {
+        return MergeInput.newBuilder()
+                .setMemtableImage(entry.memtableImage())
+                .setName(entry.name())
+                .setSelectedFraction((double) content.size() / (double) entry.size())
+                .putFiles(
+                        entry.memtableImage() ? SstableComponents.DATA : SstableComponents.STATISTICS,
+                        InputFile.newBuilder()
+                                .setSize(content.size())
+                                .setContent(content)
+                                .build())
+                .build();
+    }
+}

@@ -1,0 +1,100 @@
+package io.schemafence.agent.restore.estimate;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Streams;
+import io.schemafence.agent.restore.plan.BuildTask;
+import io.schemafence.agent.restore.plan.PlannedTable;
+import io.schemafence.agent.restore.plan.SourceNodes;
+import io.schemafence.agent.restore.plan.TableWork;
+import io.schemafence.agent.restore.worker.SstableWorker;
+import io.schemafence.protocol.agent.ExpiredRows;
+import io.schemafence.protocol.agent.RestoreEstimate;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.repository.pack.PackReader;
+import io.schemafence.repository.store.ObjectStore;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Estimates a restore by planning it, as staging does. Of many tables it plans a sample, drawn in proportion to their size. */
+public final class RestoreEstimator {
+    private static final Logger LOG = LoggerFactory.getLogger(RestoreEstimator.class);
+    private static final int SAMPLE_SIZE = 64;
+
+    private final ExpiryEstimate expiry;
+    private final SourceNodes sources;
+
+    public RestoreEstimator(SourceNodes sources, ObjectStore store, Executor executor, SstableWorker worker) {
+        this.expiry = new ExpiryEstimate(sources, new PackReader(store), executor, worker);
+        this.sources = sources;
+    }
+
+    /** Returns the estimate without the node's free space. */
+    public RestoreEstimate.Builder estimateRestore(List<PlannedTable> tables, Instant now) throws IOException {
+        Map<TableId, Double> weights = drawSample(sources.sumSavedBytes(tables));
+        double restoredBytes = 0;
+        double downloadBytes = 0;
+        for (List<PlannedTable> group : sources.groupTables(
+                tables.stream().filter(table -> weights.containsKey(table.id())).toList())) {
+            for (SourceNodes.TableEntries table : sources.readEntries(group)) {
+                double weight = requireNonNull(weights.get(table.table().id()));
+                Iterable<BuildTask> tasks = TableWork.planTable(table.table(), table.entries(), "estimate")
+                        .tasks();
+                restoredBytes += weight
+                        * (double) Streams.stream(tasks)
+                                .mapToLong(BuildTask::expectedBytes)
+                                .sum();
+                downloadBytes += weight * (double) DownloadEstimate.estimateBytes(tasks);
+            }
+        }
+        return RestoreEstimate.newBuilder()
+                .setRestoredBytes(Math.round(restoredBytes))
+                .setDownloadBytes(Math.round(downloadBytes))
+                .addAllExpiredRows(findExpiredRows(tables, now));
+    }
+
+    /** The result only feeds a warning, so a failure does not refuse a restore that would wait for the store. */
+    private List<ExpiredRows> findExpiredRows(List<PlannedTable> tables, Instant now) throws IOException {
+        try {
+            return expiry.findExpiredRows(tables, now);
+        } catch (RuntimeException e) {
+            LOG.warn("Cannot tell whether saved rows have expired: {}", e.toString());
+            return List.of();
+        }
+    }
+
+    /**
+     * Returns the sampled tables, each with the factor by which its figures count. A table with at least one sample's
+     * share of the bytes stands for itself. Each run of smaller tables with that share is represented by one of them.
+     */
+    static Map<TableId, Double> drawSample(Map<TableId, Long> sizes) {
+        double share = sizes.size() <= SAMPLE_SIZE
+                ? 0
+                : (double) sizes.values().stream().mapToLong(Long::longValue).sum() / SAMPLE_SIZE;
+        List<Map.Entry<TableId, Long>> tables = sizes.entrySet().stream()
+                .filter(table -> table.getValue() > 0)
+                .sorted(Map.Entry.<TableId, Long>comparingByValue()
+                        .reversed()
+                        .thenComparing(Map.Entry.comparingByKey()))
+                .toList();
+        Map<TableId, Double> weights = new HashMap<>();
+        int runStart = 0;
+        double runBytes = 0;
+        for (int index = 0; index < tables.size(); index++) {
+            runBytes += tables.get(index).getValue().doubleValue();
+            if (runBytes >= share || index == tables.size() - 1) {
+                Map.Entry<TableId, Long> median = tables.get((runStart + index) / 2);
+                weights.put(median.getKey(), runBytes / median.getValue().doubleValue());
+                runStart = index + 1;
+                runBytes = 0;
+            }
+        }
+        return weights;
+    }
+}

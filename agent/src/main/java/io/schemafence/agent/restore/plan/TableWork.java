@@ -1,0 +1,72 @@
+package io.schemafence.agent.restore.plan;
+
+import com.google.common.collect.Iterables;
+import io.schemafence.agent.restore.stream.SavedFile;
+import io.schemafence.protocol.format.Extent;
+import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.repository.pack.Extents;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The tasks of a table, or of a part of it.
+ *
+ * @param counterSalt not empty if the shards of the table's counters get new IDs
+ * @param sharedFiles the files that several tasks read
+ * @param smallExtents the extents that are read ahead, together with those of other tables
+ * @param memoryBytes the heap that this takes once its small extents are read
+ */
+public record TableWork(
+        PlannedTable table,
+        TableDefinition definition,
+        String counterSalt,
+        Iterable<BuildTask> tasks,
+        int taskCount,
+        Set<SavedFile> sharedFiles,
+        Set<Extent> smallExtents,
+        long memoryBytes) {
+    private static final int MAX_PREFETCHED_FILE_BYTES = 1 << 20;
+    private static final int MAX_PREFETCHED_TABLE_BYTES = 8 << 20;
+    private static final int DEFINITION_MEMORY_BYTES = 32 << 10;
+
+    /** Plans the tasks. If {@code counterSalt} is not empty, counter shards get IDs that are derived from it. */
+    public static TableWork planTable(PlannedTable table, List<ReplicaEntry> entries, String counterSalt) {
+        TableDefinition definition = table.parseDefinition();
+        String salt = definition.getFlagsList().contains("COUNTER") ? counterSalt : "";
+        Iterable<BuildTask> tasks = new TaskPlanner(table, definition, !salt.isEmpty()).planTasks(entries);
+        Set<SavedFile> files = new LinkedHashSet<>();
+        Set<SavedFile> sharedFiles = new HashSet<>();
+        int taskCount = 0;
+        for (BuildTask task : tasks) {
+            taskCount++;
+            for (TaskInput input : task.inputs()) {
+                input.getFiles().values().stream()
+                        .filter(file -> !files.add(file))
+                        .forEach(sharedFiles::add);
+            }
+        }
+        Set<Extent> smallExtents = selectSmallExtents(files);
+        long memoryBytes = DEFINITION_MEMORY_BYTES
+                + SourceNodes.ENTRY_MEMORY_BYTES * entries.size()
+                + smallExtents.stream().mapToLong(Extents::getContentLength).sum();
+        return new TableWork(table, definition, salt, tasks, taskCount, sharedFiles, smallExtents, memoryBytes);
+    }
+
+    /** Prefers the smallest files, because each file that is left out costs a request. */
+    private static Set<Extent> selectSmallExtents(Set<SavedFile> files) {
+        Set<Extent> extents = new HashSet<>();
+        long totalBytes = 0;
+        for (SavedFile file : files.stream()
+                .sorted(Comparator.comparingLong(SavedFile::getSize))
+                .toList()) {
+            if (file.getSize() <= Math.min(MAX_PREFETCHED_FILE_BYTES, MAX_PREFETCHED_TABLE_BYTES - totalBytes)
+                    && Iterables.addAll(extents, file.getExtents())) {
+                totalBytes += file.getSize();
+            }
+        }
+        return extents;
+    }
+}

@@ -1,0 +1,35 @@
+package io.schemafence.agent.restore.stream;
+
+import com.google.common.base.Throwables;
+import io.schemafence.repository.store.CorruptObjectException;
+import io.schemafence.repository.store.ObjectNotFoundException;
+import io.schemafence.repository.store.StoreException;
+import java.util.Optional;
+
+/** Tells an object that is missing or corrupt from a store that is unavailable. */
+public final class DamagedObjects {
+    private DamagedObjects() {}
+
+    /** Returns the key of the missing or corrupt object that has caused {@code failure}, if one has. */
+    public static Optional<String> findKey(Throwable failure) {
+        for (Throwable cause : Throwables.getCausalChain(failure)) {
+            if (cause instanceof ObjectNotFoundException missing) {
+                return Optional.of(missing.getKey());
+            }
+            if (cause instanceof CorruptObjectException corrupt) {
+                return Optional.of(corrupt.getKey());
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Runs {@code read}, and returns its failure if a damaged object is the cause. Any other failure is thrown. */
+    public static Optional<StoreException> catchDamage(Runnable read) {
+        try {
+            read.run();
+            return Optional.empty();
+        } catch (ObjectNotFoundException | CorruptObjectException e) {
+            return Optional.of(e);
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package io.schemafence.agent.restore.stream;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.schemafence.protocol.format.Extent;
+import io.schemafence.protocol.format.StoredFile;
+import io.schemafence.repository.pack.Extents;
+import java.io.EOFException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** A file of a backup. A long list of extents stays on disk, so the memory for a file of any size is small. Thread-safe. */
+public final class SavedFile {
+    private static final int MAX_INLINE_EXTENT_COUNT = 4;
+    private static final int PAGE_EXTENT_COUNT = 256;
+
+    private final String name;
+    private final long size;
+    private final int extentCount;
+    private final List<Extent> inlineExtents;
+    private final List<ExtentSpool.Location> pages = new ArrayList<>(0);
+    private final long[] pageOffsets;
+    private final ExtentSpool spool;
+
+    /** An extent, and the offset of its first byte in the file. */
+    public record Piece(long offset, Extent extent) {
+        public long getEndOffset() {
+            return offset + Extents.getContentLength(extent);
+        }
+    }
+
+    public SavedFile(StoredFile file, ExtentSpool spool) {
+        this.spool = spool;
+        name = file.getName();
+        size = file.getSize();
+        extentCount = file.getExtentsCount();
+        inlineExtents = extentCount <= MAX_INLINE_EXTENT_COUNT ? List.copyOf(file.getExtentsList()) : List.of();
+        List<List<Extent>> lists =
+                inlineExtents.isEmpty() ? Lists.partition(file.getExtentsList(), PAGE_EXTENT_COUNT) : List.of();
+        pageOffsets = new long[lists.size()];
+        long offset = 0;
+        for (List<Extent> list : lists) {
+            pageOffsets[pages.size()] = offset;
+            pages.add(spool.writeExtents(list));
+            offset += list.stream().mapToLong(Extents::getContentLength).sum();
+        }
+    }
+
+    public long getSize() {
+        return size;
+    }
+
+    public int getExtentCount() {
+        return extentCount;
+    }
+
+    /** Returns the extents in order, reading them as they are consumed. */
+    public Iterable<Extent> getExtents() {
+        return pages.isEmpty() ? inlineExtents : Iterables.concat(Lists.transform(pages, spool::readExtents));
+    }
+
+    /** Returns the extent that holds the byte at {@code offset}. */
+    public Piece findPiece(long offset) throws EOFException {
+        long start = 0;
+        List<Extent> extents = inlineExtents;
+        if (!pages.isEmpty()) {
+            int searchResult = Arrays.binarySearch(pageOffsets, offset);
+            int pageIndex = searchResult >= 0 ? searchResult : -searchResult - 2;
+            start = pageOffsets[pageIndex];
+            extents = spool.readExtents(pages.get(pageIndex));
+        }
+        for (Extent extent : extents) {
+            Piece piece = new Piece(start, extent);
+            if (offset < piece.getEndOffset()) {
+                return piece;
+            }
+            start = piece.getEndOffset();
+        }
+        throw new EOFException("Offset " + offset + " is past the end of " + name);
+    }
+}

@@ -1,0 +1,195 @@
+package io.schemafence.acceptance.restoredata;
+
+import static io.schemafence.acceptance.restoredata.TableRows.readRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.schemafence.acceptance.AcceptanceFixture;
+import io.schemafence.acceptance.TestCluster;
+import io.schemafence.testkit.cluster.NodeSettings;
+import io.schemafence.testkit.process.CommandResult;
+import io.schemafence.testkit.process.Polling;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restores into a live cluster of three replicas from inputs that are damaged or exhaust a heap. No node may exit. */
+class UnreadableReplicaIT {
+    @RegisterExtension
+    static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
+
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = FIXTURE.startCluster(settings -> settings.nodeCount(3)
+                .cmsCount(1)
+                .configureNodes(TableRows::extendTimeouts)
+                .configureNodes(NodeSettings.Builder::skipSchemaFlushes));
+        cluster.executeDdl(TableRows.createKeyspace("shop", 3));
+    }
+
+    @Test
+    void restoresAPartitionWhoseRowsTogetherExceedEveryHeap() {
+        cluster.executeDdl(
+                "CREATE TABLE shop.wide (k int, c int, v blob, PRIMARY KEY (k, c)) WITH compaction = {'class': 'SizeTieredCompactionStrategy', 'enabled': false}");
+        ByteBuffer value = ByteBuffer.allocate(12_000_000);
+        for (int row = 0; row < 40; row++) {
+            cluster.executeOnNode(
+                    1,
+                    ConsistencyLevel.ALL,
+                    "INSERT INTO shop.wide (k, c, v) VALUES (1, ?, ?)",
+                    row,
+                    value.putInt(0, row));
+            cluster.getNodes().forEach(node -> node.flushTables("shop", "wide"));
+        }
+
+        restoreCopy(backUpTable("wide"), "wide", "wide_copy").requireSuccess();
+
+        assertThat(cluster.getAgent(1).readLog()).contains("The SSTable worker ran out of memory");
+        for (int row = 0; row < 40; row++) {
+            ByteBuffer restored = cluster.executeOnNode(
+                            row % 3 + 1,
+                            ConsistencyLevel.ALL,
+                            "SELECT v FROM shop.wide_copy WHERE k = 1 AND c = ?",
+                            row)
+                    .one()
+                    .getByteBuffer(0);
+            assertThat(restored.mismatch(value.putInt(0, row))).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void restoresAlthoughOneReplicaHadAWrongChunkOffset() throws IOException {
+        List<String> expected = createTable("offsets");
+        Path info = TableFiles.listTableFiles(cluster.getNode(2), "shop", "offsets").stream()
+                .filter(file -> file.toString().endsWith("CompressionInfo.db"))
+                .findFirst()
+                .orElseThrow();
+        byte[] content = Files.readAllBytes(info);
+        content[content.length - 10 * Long.BYTES - 4] ^= 0x40;
+        Files.write(info, content);
+
+        restoreCopy(backUpTable("offsets"), "offsets", "offsets_copy").requireSuccess();
+
+        assertEveryReplicaHolds("offsets_copy", expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"pack", "segment", "manifest"})
+    void restoresWithoutOneDamagedReplicaButNotWithoutTwo(String objectKind) throws IOException {
+        List<String> expected = createTable(objectKind);
+        String backupId = backUpTable(objectKind);
+
+        for (Path object : listObjects(backupId, 1, objectKind)) {
+            Files.delete(object);
+        }
+        restoreCopy(backupId, objectKind, objectKind + "_copy").requireSuccess();
+        assertEveryReplicaHolds(objectKind + "_copy", expected);
+
+        for (Path object : listObjects(backupId, 2, objectKind)) {
+            Files.write(object, new byte[Math.toIntExact(Files.size(object))]);
+        }
+        CommandResult refusal = restoreCopy(backupId, objectKind, objectKind + "_uncovered");
+        assertThat(refusal.exitCode()).isEqualTo(1);
+        assertThat(refusal.stdout()).contains("too few saved replicas");
+        assertThat(cluster.getNodes())
+                .allMatch(node -> TableFiles.listDataFiles(node, "shop", objectKind + "_uncovered")
+                        .isEmpty());
+    }
+
+    @Test
+    void aNodeWhoseOwnFilesAreLostReadsTheOtherReplicas() throws IOException {
+        List<String> expected = createTable("own");
+        String backupId = backUpTable("own");
+        for (Path object : listObjects(backupId, 3, "pack")) {
+            Files.delete(object);
+        }
+
+        restoreCopy(backupId, "own", "own_copy", "--own-files").requireSuccess();
+
+        assertEveryReplicaHolds("own_copy", expected);
+    }
+
+    @Test
+    void aWorkerEndsWithItsAgent() {
+        createTable("orphan");
+        restoreCopy(backUpTable("orphan"), "orphan", "orphan_copy").requireSuccess();
+        ProcessHandle worker = findWorker().orElseThrow();
+
+        cluster.getAgent(1).kill();
+
+        // A process that has ended has no command line, even before its new parent has collected it.
+        Polling.waitUntil(
+                "the worker has ended", () -> worker.info().arguments().isEmpty());
+        cluster.getAgent(1).start();
+    }
+
+    private static Optional<ProcessHandle> findWorker() {
+        return ProcessHandle.of(cluster.getAgent(1).findPid().orElseThrow())
+                .orElseThrow()
+                .descendants()
+                .filter(process -> process.info().commandLine().orElse("").contains("/worker/jvm"))
+                .findFirst();
+    }
+
+    private static List<String> createTable(String table) {
+        cluster.executeDdl("CREATE TABLE shop." + table + " (k int PRIMARY KEY, v blob) WITH read_repair = 'NONE'");
+        TableRows.insertBlobs(cluster, "shop." + table, table.hashCode() / 2, 300, 5000);
+        cluster.getNodes().forEach(node -> node.flushTables("shop", table));
+        return readRows(cluster, "SELECT * FROM shop." + table);
+    }
+
+    private static String backUpTable(String table) {
+        JsonNode backup = cluster.runJson("backup", "--include", "shop." + table);
+        assertThat(backup.get("nodes")).hasSize(3);
+        return backup.get("id").asText();
+    }
+
+    private static CommandResult restoreCopy(String backupId, String table, String copy, String... options) {
+        CompletableFuture<CommandResult> restore = cluster.getCli()
+                .runAsync(Stream.concat(
+                                Stream.of(
+                                        "restore",
+                                        backupId,
+                                        "--json",
+                                        "--include",
+                                        "shop." + table,
+                                        "--rename",
+                                        "shop." + table + "=shop." + copy),
+                                Stream.of(options))
+                        .toArray(String[]::new));
+        Polling.waitUntil(
+                "the restore or a node has ended",
+                () -> restore.isDone() || cluster.getRunningNodes().size() < 3);
+        assertThat(cluster.getRunningNodes()).hasSize(3);
+        return restore.join();
+    }
+
+    private static List<Path> listObjects(String backupId, int nodeNumber, String kind) {
+        String prefix = cluster.getNode(nodeNumber).getHostId() + "/" + backupId + "/" + kind;
+        List<Path> objects = TableFiles.listFiles(cluster.getRepositoryDirectory()).stream()
+                .filter(file -> file.toString().contains(prefix))
+                .toList();
+        assertThat(objects).isNotEmpty();
+        return objects;
+    }
+
+    private static void assertEveryReplicaHolds(String table, List<String> expected) {
+        assertThat(readRows(cluster, "SELECT * FROM shop." + table)).isEqualTo(expected);
+        assertThat(cluster.getNodes())
+                .allSatisfy(node -> assertThat(TableFiles.sumSizes(TableFiles.listDataFiles(node, "shop", table)))
+                        .isBetween(1_500_000L, 1_600_000L));
+    }
+}

@@ -1,0 +1,65 @@
+package io.schemafence.plugin.worker;
+
+import io.schemafence.protocol.plugin.BuildResult;
+import io.schemafence.protocol.plugin.BuildSstableRequest;
+import io.schemafence.protocol.plugin.SstableComponents;
+import io.schemafence.protocol.plugin.UnreadableInput;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.apache.cassandra.config.DatabaseDescriptor;
+import org.apache.cassandra.db.compression.CompressionDictionary;
+
+/** Builds the staged SSTables of one task. It needs neither a node's schema nor its ring. */
+final class SstableBuilder {
+    private SstableBuilder() {}
+
+    /** Returns the SSTables, or the input that cannot be read. After a failure, the caller empties the output directory. */
+    static BuildResult buildSstables(BuildSstableRequest request) throws IOException {
+        TableLayout layout = new TableLayout(request.getTable());
+        if (request.hasSettings()) {
+            DatabaseDescriptor.setColumnIndexSizeInKiB(request.getSettings().getColumnIndexKibibytes());
+        }
+        BuildResult.Builder result = BuildResult.newBuilder();
+        try (InputFiles files = new InputFiles(request.getStreamSocket())) {
+            List<MergeSource> inputs = MergeSource.openInputs(files, request.getInputsList(), layout);
+            Optional<CompressionDictionary> dictionary = Dictionaries.findNewest(inputs)
+                    .filter(unused -> layout.getMetadata().params.compression.isDictionaryCompressionEnabled());
+            if (request.getAdoptInput()) {
+                SstableAdoption.tryAdoptSstable(
+                                files, (SstableSource) inputs.get(0).source(), request, layout)
+                        .ifPresent(result::addSstables);
+            }
+            if (result.getSstablesCount() == 0) {
+                try (SstableMerge merge = new SstableMerge(request, layout, inputs, dictionary)) {
+                    result.addAllSstables(merge.writeSstables());
+                }
+            }
+            if (dictionary.isPresent()) {
+                Path file = Path.of(request.getOutputDirectory(), "dictionary");
+                Dictionaries.appendDictionary(file, dictionary.get());
+                result.getDictionaryBuilder().setPath(file.toString()).setSize(Files.size(file));
+            }
+        } catch (UnreadableInputException e) {
+            if (e.getInputIndex() == MergeSource.INTERMEDIATE) {
+                throw new IOException("Cannot read a temporary file in " + request.getOutputDirectory(), e);
+            }
+            return BuildResult.newBuilder()
+                    .setUnreadableInput(UnreadableInput.newBuilder()
+                            .setInputIndex(e.getInputIndex())
+                            .setReason(String.valueOf(e.getMessage())))
+                    .build();
+        }
+        if (request.getSync()) {
+            for (Path file : SstableComponents.listFiles(result.build()).keySet()) {
+                try (FileChannel channel = FileChannel.open(file)) {
+                    channel.force(false);
+                }
+            }
+        }
+        return result.build();
+    }
+}

@@ -1,0 +1,177 @@
+package io.schemafence.plugin.worker;
+
+import com.google.common.io.Closer;
+import io.schemafence.protocol.plugin.BuildSstableRequest;
+import io.schemafence.protocol.plugin.SstableComponents;
+import io.schemafence.protocol.plugin.SstableSettings;
+import io.schemafence.protocol.plugin.StagedSstable;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.apache.cassandra.db.compression.CompressionDictionary;
+import org.apache.cassandra.db.transform.Transformation;
+import org.apache.cassandra.io.sstable.Component;
+import org.apache.cassandra.io.sstable.Descriptor;
+import org.apache.cassandra.io.sstable.format.SSTableFormat;
+import org.apache.cassandra.io.sstable.format.Version;
+import org.apache.cassandra.schema.TableMetadata;
+
+/** Reconciles the inputs of one request into SSTables that are laid out as the table's compaction strategy needs. */
+final class SstableMerge implements Closeable {
+    /** A pass holds about two rows of each of its inputs, in a heap of five times this size. */
+    private static final long MAX_PASS_BYTES = 256L << 20;
+
+    private static final long SOURCE_BUFFER_BYTES = 512 << 10;
+
+    private final BuildSstableRequest request;
+    private final TableLayout layout;
+    private final List<MergeSource> inputs;
+    private final Version version;
+    private final Optional<CompressionDictionary> dictionary;
+    private final Closer spillFiles = Closer.create();
+    private final List<StagedSstable> sstables = new ArrayList<>();
+    private int sequence;
+
+    SstableMerge(
+            BuildSstableRequest request,
+            TableLayout layout,
+            List<MergeSource> inputs,
+            Optional<CompressionDictionary> dictionary) {
+        this.request = request;
+        this.layout = layout;
+        this.inputs = inputs;
+        this.dictionary = dictionary;
+        SstableSettings settings = request.getSettings();
+        // Without a target node, the result gets a version that the source cluster could read.
+        version = request.hasSettings()
+                ? SstableName.parseVersion(settings.getFormat(), settings.getVersionsOrThrow(settings.getFormat()))
+                : inputs.get(inputs.size() - 1).source().getVersion();
+    }
+
+    /** Writes the SSTables. Repaired and unrepaired rows stay apart, as Cassandra's own compactions keep them. */
+    List<StagedSstable> writeSstables() throws IOException {
+        for (List<MergeSource> sources : inputs.stream()
+                .collect(Collectors.groupingBy(input -> getRepairedAt(input.source(), request) > 0))
+                .values()) {
+            long repairedAt = sources.stream()
+                    .mapToLong(input -> getRepairedAt(input.source(), request))
+                    .min()
+                    .orElseThrow();
+            Set<Long> windowEnds =
+                    TimeWindows.findWindowEnds(request.getTable().getOptions().getCompactionMap(), sources);
+            PartitionMerge merge = new PartitionMerge(request.getLimitMemory() ? reduceSources(sources) : sources);
+            long expectedBytes = (long) ((double) request.getExpectedBytes() * sumBytes(sources) / sumBytes(inputs));
+            for (PartitionMerge window : windowEnds.size() > 1 ? splitWindows(merge, windowEnds) : List.of(merge)) {
+                writeSeries(window, expectedBytes, repairedAt);
+            }
+        }
+        return sstables;
+    }
+
+    /**
+     * Returns the repair time that the source's rows keep. A restore gives them to every replica, so they are as repaired as
+     * they were. Without a target node, nothing says where they will be loaded.
+     */
+    static long getRepairedAt(PartitionSource source, BuildSstableRequest request) {
+        return request.hasSettings() ? source.getRepairedAt() : 0;
+    }
+
+    @Override
+    public void close() throws IOException {
+        spillFiles.close();
+    }
+
+    private double sumBytes(List<MergeSource> sources) {
+        return sources.stream()
+                .map(source -> request.getInputs(source.inputIndex()))
+                .mapToDouble(input -> input.getSelectedFraction()
+                        * (double) input.getFilesOrThrow(SstableComponents.DATA).getSize())
+                .sum();
+    }
+
+    /** Merges groups of sources into temporary files, until the largest rows of those that remain fit in the heap. */
+    private List<MergeSource> reduceSources(List<MergeSource> sources) throws IOException {
+        Queue<MergeSource> remaining = new ArrayDeque<>(sources);
+        while (true) {
+            List<MergeSource> group = new ArrayList<>();
+            long groupBytes = 0;
+            while (!remaining.isEmpty()) {
+                groupBytes += SOURCE_BUFFER_BYTES
+                        + Math.min(MAX_PASS_BYTES, remaining.element().source().getMaxRowBytes());
+                if (groupBytes > MAX_PASS_BYTES && group.size() >= 2) {
+                    break;
+                }
+                group.add(remaining.remove());
+            }
+            if (remaining.isEmpty()) {
+                return group;
+            }
+            PartitionMerge merge = new PartitionMerge(group);
+            SpillFile file = createSpillFile(merge);
+            merge.mergePartitions(file::appendPartition);
+            remaining.add(file.finishWriting());
+        }
+    }
+
+    private List<PartitionMerge> splitWindows(PartitionMerge merge, Set<Long> windowEnds) throws IOException {
+        NavigableMap<Long, SpillFile> files = new TreeMap<>();
+        for (long windowEnd : windowEnds) {
+            files.put(windowEnd, createSpillFile(merge));
+        }
+        merge.mergePartitions(new TimeWindows(files));
+        List<PartitionMerge> windows = new ArrayList<>();
+        for (SpillFile file : files.values()) {
+            windows.add(new PartitionMerge(List.of(file.finishWriting())));
+        }
+        return windows;
+    }
+
+    private SpillFile createSpillFile(PartitionMerge merge) throws IOException {
+        return spillFiles.register(
+                new SpillFile(Path.of(request.getOutputDirectory()), layout, merge.getEncodingStats()));
+    }
+
+    private void writeSeries(PartitionMerge merge, long expectedBytes, long repairedAt) throws IOException {
+        TableMetadata metadata = dictionary
+                .map(value -> Dictionaries.applyDictionary(layout.getMetadata(), value))
+                .orElse(layout.getMetadata());
+        var contents = new SstableSeries.Contents(
+                layout.createHeader(merge.getEncodingStats()),
+                merge.estimateKeyCount(),
+                expectedBytes,
+                request.getDisk().getExpectedBytes(),
+                repairedAt);
+        CounterShardRenaming renaming = new CounterShardRenaming(request.getCounterSalt());
+        try (SstableSeries series = new SstableSeries(
+                () -> SstableName.createOutputDescriptor(request, version, ++sequence),
+                metadata,
+                OutputLayout.create(request),
+                contents)) {
+            merge.mergePartitions(
+                    request.getCounterSalt().isEmpty()
+                            ? series
+                            : partition -> series.appendPartition(Transformation.apply(partition, renaming)));
+            for (Map.Entry<Descriptor, Set<Component>> sstable :
+                    series.finishSeries().entrySet()) {
+                if (dictionary.isPresent()) {
+                    Dictionaries.appendDictionary(
+                            sstable.getKey()
+                                    .fileFor(SSTableFormat.Components.COMPRESSION_INFO)
+                                    .toPath(),
+                            dictionary.get());
+                }
+                sstables.add(SstableName.describeFiles(sstable.getKey(), sstable.getValue()));
+            }
+        }
+    }
+}

@@ -1,0 +1,154 @@
+package io.schemafence.plugin.worker;
+
+import io.schemafence.plugin.schema.TypeConverter;
+import io.schemafence.protocol.format.ColumnDefinition;
+import io.schemafence.protocol.format.ColumnKind;
+import io.schemafence.protocol.format.DroppedColumnDefinition;
+import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.format.TableOptions;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.cassandra.cql3.ColumnIdentifier;
+import org.apache.cassandra.db.SerializationHeader;
+import org.apache.cassandra.db.marshal.AbstractType;
+import org.apache.cassandra.db.marshal.BytesType;
+import org.apache.cassandra.db.rows.DeserializationHelper;
+import org.apache.cassandra.db.rows.EncodingStats;
+import org.apache.cassandra.dht.Murmur3Partitioner;
+import org.apache.cassandra.schema.ColumnMetadata;
+import org.apache.cassandra.schema.CompressionParams;
+import org.apache.cassandra.schema.DroppedColumn;
+import org.apache.cassandra.schema.TableId;
+import org.apache.cassandra.schema.TableMetadata;
+import org.apache.cassandra.schema.TableParams;
+import org.apache.cassandra.utils.ByteBufferUtil;
+
+/**
+ * What is needed to read and write a table's files, built from its saved definition. The table need not exist on this
+ * node. Files do not record the names of key columns, so these get names that no other column has; a key column may
+ * have been given the name of a dropped one.
+ */
+final class TableLayout {
+    private static final String KEY_NAME_PREFIX = "\0key";
+
+    private final TableDefinition definition;
+    private final TableMetadata keyMetadata;
+    private final TableMetadata metadata;
+    private final TableMetadata dropMetadata;
+
+    TableLayout(TableDefinition definition) {
+        this.definition = definition;
+        this.keyMetadata = buildKeyMetadata(definition);
+        TableMetadata.Builder builder = keyMetadata.unbuild().offline();
+        for (ColumnDefinition column : definition.getColumnsList()) {
+            ColumnIdentifier name = new ColumnIdentifier(column.getName(), true);
+            if (column.getKind() == ColumnKind.COLUMN_KIND_STATIC) {
+                builder.addStaticColumn(name, convertType(definition, column));
+            } else if (column.getKind() == ColumnKind.COLUMN_KIND_REGULAR) {
+                builder.addRegularColumn(name, convertType(definition, column));
+            }
+        }
+        this.metadata = builder.build();
+        this.dropMetadata = buildDropMetadata();
+    }
+
+    /** Returns the table with its live columns only. */
+    TableMetadata getMetadata() {
+        return metadata;
+    }
+
+    /** Returns the header of a new file, which has every live column. */
+    SerializationHeader createHeader(EncodingStats stats) {
+        return new SerializationHeader(true, metadata, metadata.regularAndStaticColumns(), stats);
+    }
+
+    /** Resolves a file's header. A dropped column gets the kind and type that the header records. */
+    SerializationHeader resolveHeader(SerializationHeader.Component header) throws IOException {
+        Map<ColumnIdentifier, AbstractType<?>> droppedStatic = findDroppedColumns(header.getStaticColumns());
+        Map<ColumnIdentifier, AbstractType<?>> droppedRegular = findDroppedColumns(header.getRegularColumns());
+        if (droppedStatic.isEmpty() && droppedRegular.isEmpty()) {
+            return header.toHeader(metadata);
+        }
+        TableMetadata.Builder builder = metadata.unbuild().offline();
+        droppedStatic.forEach(builder::addStaticColumn);
+        droppedRegular.forEach(builder::addRegularColumn);
+        return header.toHeader(builder.build());
+    }
+
+    /**
+     * Returns a helper that discards every cell of a dropped column and, for a column that was added again, the cells
+     * written up to its drop.
+     */
+    DeserializationHelper createHelper(int messagingVersion) {
+        return new DeserializationHelper(dropMetadata, messagingVersion, DeserializationHelper.Flag.LOCAL);
+    }
+
+    private TableMetadata buildDropMetadata() {
+        TableMetadata.Builder builder = keyMetadata.unbuild().offline();
+        Map<ByteBuffer, DroppedColumn> drops = new HashMap<>();
+        for (DroppedColumnDefinition dropped : definition.getDroppedColumnsList()) {
+            ColumnMetadata column = ColumnMetadata.regularColumn(
+                    keyMetadata,
+                    ByteBufferUtil.bytes(dropped.getName()),
+                    BytesType.instance,
+                    keyMetadata.columns().size() + drops.size());
+            boolean addedAgain = metadata.getColumn(column.name.bytes) != null;
+            drops.put(
+                    column.name.bytes,
+                    new DroppedColumn(column, addedAgain ? dropped.getDroppedAtMicros() : Long.MAX_VALUE));
+        }
+        return builder.droppedColumns(drops).build();
+    }
+
+    private Map<ColumnIdentifier, AbstractType<?>> findDroppedColumns(Map<ByteBuffer, AbstractType<?>> headerColumns)
+            throws IOException {
+        Map<ColumnIdentifier, AbstractType<?>> dropped = new HashMap<>();
+        for (Map.Entry<ByteBuffer, AbstractType<?>> column : headerColumns.entrySet()) {
+            if (metadata.getColumn(column.getKey()) == null) {
+                String name = ByteBufferUtil.string(column.getKey());
+                if (definition.getDroppedColumnsList().stream()
+                        .noneMatch(drop -> drop.getName().equals(name))) {
+                    throw new IOException(
+                            "A saved file has the column " + name + ", which is neither live nor dropped");
+                }
+                dropped.put(new ColumnIdentifier(name, true), column.getValue());
+            }
+        }
+        return dropped;
+    }
+
+    private static TableMetadata buildKeyMetadata(TableDefinition definition) {
+        TableMetadata.Builder builder = TableMetadata.builder(
+                        definition.getKeyspace(), definition.getName(), TableId.fromLong(0))
+                .offline()
+                .partitioner(Murmur3Partitioner.instance)
+                .isCounter(definition.getFlagsList().contains("COUNTER"))
+                .params(convertOptions(definition.getOptions()));
+        for (int index = 0; index < definition.getColumnsCount(); index++) {
+            ColumnDefinition column = definition.getColumns(index);
+            ColumnIdentifier name = new ColumnIdentifier(KEY_NAME_PREFIX + index, true);
+            if (column.getKind() == ColumnKind.COLUMN_KIND_PARTITION_KEY) {
+                builder.addPartitionKeyColumn(name, convertType(definition, column));
+            } else if (column.getKind() == ColumnKind.COLUMN_KIND_CLUSTERING) {
+                builder.addClusteringColumn(name, convertType(definition, column));
+            }
+        }
+        return builder.build();
+    }
+
+    /** Converts the options that affect the contents of an SSTable. */
+    private static TableParams convertOptions(TableOptions options) {
+        return TableParams.builder()
+                .compression(CompressionParams.fromMap(options.getCompressionMap()))
+                .bloomFilterFpChance(Double.parseDouble(options.getLiteralsOrThrow("bloom_filter_fp_chance")))
+                .minIndexInterval(Integer.parseInt(options.getLiteralsOrThrow("min_index_interval")))
+                .maxIndexInterval(Integer.parseInt(options.getLiteralsOrThrow("max_index_interval")))
+                .build();
+    }
+
+    private static AbstractType<?> convertType(TableDefinition definition, ColumnDefinition column) {
+        return TypeConverter.toAbstractType(definition.getKeyspace(), column.getType());
+    }
+}

@@ -1,0 +1,127 @@
+package io.schemafence.plugin.worker;
+
+import com.google.common.math.LongMath;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.apache.cassandra.db.DeletionTime;
+import org.apache.cassandra.db.compaction.TimeWindowCompactionStrategy;
+import org.apache.cassandra.db.compaction.TimeWindowCompactionStrategyOptions;
+import org.apache.cassandra.db.rows.ColumnData;
+import org.apache.cassandra.db.rows.RangeTombstoneBoundMarker;
+import org.apache.cassandra.db.rows.RangeTombstoneBoundaryMarker;
+import org.apache.cassandra.db.rows.Row;
+import org.apache.cassandra.db.rows.Rows;
+import org.apache.cassandra.db.rows.Unfiltered;
+import org.apache.cassandra.db.rows.UnfilteredRowIterator;
+
+/**
+ * Divides merged rows among the time windows that the saved SSTables had, so that each window still expires as a whole.
+ * Replicas flush at different times, so rows are assigned by their own timestamps and not by their files.
+ */
+final class TimeWindows implements PartitionMerge.PartitionConsumer {
+    /** By the last write timestamp of their window. */
+    private final NavigableMap<Long, SpillFile> files;
+
+    private final Set<SpillFile> startedFiles = new HashSet<>();
+
+    TimeWindows(NavigableMap<Long, SpillFile> files) {
+        this.files = files;
+    }
+
+    /** Returns the last write timestamp of each source's window, or nothing if the table has no time windows. */
+    static Set<Long> findWindowEnds(Map<String, String> compaction, List<MergeSource> sources) {
+        if (!OutputLayout.hasStrategy(compaction, TimeWindowCompactionStrategy.class)) {
+            return Set.of();
+        }
+        TimeUnit resolution = TimeUnit.valueOf(
+                compaction.getOrDefault(TimeWindowCompactionStrategyOptions.TIMESTAMP_RESOLUTION_KEY, "MICROSECONDS"));
+        long windowLength = resolution.convert(
+                Long.parseLong(
+                        compaction.getOrDefault(TimeWindowCompactionStrategyOptions.COMPACTION_WINDOW_SIZE_KEY, "1")),
+                TimeUnit.valueOf(compaction.getOrDefault(
+                        TimeWindowCompactionStrategyOptions.COMPACTION_WINDOW_UNIT_KEY, "DAYS")));
+        return sources.stream()
+                .map(input -> input.source().getMaxTimestamp())
+                .map(timestamp ->
+                        LongMath.saturatedAdd(timestamp, windowLength - 1 - Math.floorMod(timestamp, windowLength)))
+                .collect(Collectors.toSet());
+    }
+
+    @Override
+    public void appendPartition(UnfilteredRowIterator partition) throws IOException {
+        if (!partition.partitionLevelDeletion().isLive()) {
+            openPartition(partition, partition.partitionLevelDeletion().markedForDeleteAt());
+        }
+        if (!partition.staticRow().isEmpty()) {
+            openPartition(partition, getMaxTimestamp(partition.staticRow()));
+        }
+        while (partition.hasNext()) {
+            Unfiltered next = partition.next();
+            if (next instanceof Row row) {
+                openPartition(partition, getMaxTimestamp(row)).appendRow(row);
+            } else if (next instanceof RangeTombstoneBoundaryMarker boundary) {
+                appendBoundary(partition, boundary);
+            } else {
+                openPartition(
+                                partition,
+                                ((RangeTombstoneBoundMarker) next)
+                                        .deletionTime()
+                                        .markedForDeleteAt())
+                        .appendRow(next);
+            }
+        }
+        for (SpillFile file : startedFiles) {
+            file.endPartition();
+        }
+        startedFiles.clear();
+    }
+
+    /** Both ends of a range deletion have its timestamp, so they reach the same window. */
+    private void appendBoundary(UnfilteredRowIterator partition, RangeTombstoneBoundaryMarker boundary)
+            throws IOException {
+        SpillFile closing = openPartition(partition, boundary.endDeletionTime().markedForDeleteAt());
+        SpillFile opening =
+                openPartition(partition, boundary.startDeletionTime().markedForDeleteAt());
+        if (closing.equals(opening)) {
+            closing.appendRow(boundary);
+        } else {
+            closing.appendRow(boundary.createCorrespondingCloseMarker(false));
+            opening.appendRow(boundary.createCorrespondingOpenMarker(false));
+        }
+    }
+
+    /** Returns the file of the timestamp's window, in which the partition has been started. */
+    private SpillFile openPartition(UnfilteredRowIterator partition, long timestamp) throws IOException {
+        SpillFile file = findFile(timestamp);
+        if (startedFiles.add(file)) {
+            DeletionTime deletion = partition.partitionLevelDeletion();
+            Row staticRow = partition.staticRow();
+            file.startPartition(
+                    partition.partitionKey(),
+                    findFile(deletion.markedForDeleteAt()).equals(file) ? deletion : DeletionTime.LIVE,
+                    findFile(getMaxTimestamp(staticRow)).equals(file) ? staticRow : Rows.EMPTY_STATIC_ROW);
+        }
+        return file;
+    }
+
+    private SpillFile findFile(long timestamp) {
+        return Objects.requireNonNullElseGet(files.ceilingEntry(timestamp), files::lastEntry)
+                .getValue();
+    }
+
+    private static long getMaxTimestamp(Row row) {
+        long timestamp = Math.max(
+                row.primaryKeyLivenessInfo().timestamp(), row.deletion().time().markedForDeleteAt());
+        for (ColumnData data : row) {
+            timestamp = Math.max(timestamp, data.maxTimestamp());
+        }
+        return timestamp;
+    }
+}
