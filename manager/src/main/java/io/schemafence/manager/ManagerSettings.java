@@ -3,6 +3,7 @@ package io.schemafence.manager;
 import io.schemafence.manager.backup.BackupSettings;
 import io.schemafence.manager.cluster.AgentConnectionSettings;
 import io.schemafence.manager.schedule.BackupSchedule;
+import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.repository.RepositorySettings;
 import io.schemafence.repository.catalog.RetentionPolicy;
 import java.util.List;
@@ -24,11 +25,11 @@ public record ManagerSettings(
         @Nullable RetentionPolicy retention) {
     public ManagerSettings {
         if (name.isBlank()) {
-            throw new IllegalArgumentException("name must not be blank");
+            throw new InvalidInputException("name must not be blank");
         }
         schedules = List.copyOf(schedules);
         if (schedules.stream().map(BackupSchedule::name).distinct().count() < schedules.size()) {
-            throw new IllegalArgumentException("schedules must have distinct names");
+            throw new InvalidInputException("schedules must have distinct names");
         }
     }
 }

@@ -59,8 +59,7 @@ public final class CallErrors {
                 return e.getKind().isRetryable() ? Kind.STORE_UNAVAILABLE : Kind.REFUSED;
             } else if (cause instanceof StoreException || cause instanceof IOException) {
                 return classifyLocalFailure(cause);
-            } else if (cause instanceof InvalidInputException) {
-                return Kind.REFUSED;
+
             } else if (cause instanceof InterruptedException || cause instanceof CancellationException) {
                 return Kind.FAILED;
             }
@@ -91,6 +90,8 @@ public final class CallErrors {
     private static Optional<Status.Code> findCode(Throwable failure) {
         if (failure instanceof StatusRuntimeException e) {
             return Optional.of(e.getStatus().getCode());
+        } else if (failure instanceof InvalidInputException) {
+            return Optional.of(Status.Code.INVALID_ARGUMENT);
         }
         return failure instanceof PluginException e
                 ? Optional.of(Status.Code.valueOf(e.getCode().name()))

@@ -18,6 +18,7 @@ import io.schemafence.protocol.format.StandaloneTable;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.protocol.plugin.BuildSstableRequest;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.Repository;
@@ -85,7 +86,7 @@ public final class BackupDownloader {
         List<String> droppedTables = listDroppedTables(root, request.selection());
         List<String> unmatched = request.selection().findUnmatchedIncludes(tableNames);
         if (!unmatched.isEmpty()) {
-            throw new IllegalArgumentException(
+            throw new InvalidInputException(
                     "No table of backup " + backup.id() + " matches " + String.join(", ", unmatched)
                             + (droppedTables.isEmpty() ? "" : ". " + describeDroppedTables(droppedTables)));
         }
@@ -183,8 +184,7 @@ public final class BackupDownloader {
                         || hostId.get().toBytes().equals(node.getNode().getHostId()))
                 .toList();
         if (nodes.isEmpty() && hostId.isPresent()) {
-            throw new IllegalArgumentException(
-                    "Backup " + root.getBackupId() + " holds no data of node " + hostId.get());
+            throw new InvalidInputException("Backup " + root.getBackupId() + " holds no data of node " + hostId.get());
         }
         return nodes;
     }
@@ -223,7 +223,7 @@ public final class BackupDownloader {
         if (Files.exists(directory)
                 && (!Files.isDirectory(directory)
                         || !MoreFiles.listFiles(directory).isEmpty())) {
-            throw new IllegalArgumentException(
+            throw new InvalidInputException(
                     "The output directory " + directory + " exists and is not an empty directory");
         }
         return Files.createDirectories(directory).toRealPath();

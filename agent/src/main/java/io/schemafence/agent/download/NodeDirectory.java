@@ -7,6 +7,7 @@ import io.schemafence.agent.restore.plan.BuildTask;
 import io.schemafence.agent.restore.plan.PlannedTable;
 import io.schemafence.agent.restore.plan.UnreadableReplicaException;
 import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.protocol.plugin.BuildResult;
 import io.schemafence.protocol.plugin.SstableComponents;
 import io.schemafence.protocol.plugin.StagedSstable;
@@ -69,7 +70,7 @@ final class NodeDirectory implements SstableDestination {
 
     private static String checkName(String name) {
         if (!name.matches("\\w+")) {
-            throw new IllegalArgumentException(
+            throw new InvalidInputException(
                     "The stored schema has the name '" + name + "', which Cassandra does not allow");
         }
         return name;

@@ -41,7 +41,8 @@ final class BackupCommand extends Subcommand {
             getOutput().printResult(client.sendRequest(start), BackupText::renderPlan);
             return ExitCode.SUCCESS;
         }
-        ProgressLine progress = new ProgressLine(getOutput(), BackupText::renderProgress);
+        UploadTotals totals = new UploadTotals();
+        ProgressLine progress = new ProgressLine(getOutput(), running -> BackupText.renderProgress(running, totals));
         JsonNode backup = detach
                 ? client.sendRequest(start)
                 : client.awaitOperation(

@@ -138,21 +138,18 @@ final class BackupText {
                 + "Dry run: no backup was started.";
     }
 
-    static String renderProgress(JsonNode backup) {
+    static String renderProgress(JsonNode backup, UploadTotals totals) {
         JsonNode nodes = backup.path("nodes");
         List<JsonNode> pendingNodes = nodes.valueStream()
                 .filter(node -> !UPLOADED_STATES.contains(node.path("state").asText()))
                 .sorted(Comparator.comparingLong(
                         node -> -node.path("pending_bytes").asLong()))
                 .toList();
-        long uploadedBytes = backup.path("uploaded_bytes").asLong();
-        long pendingBytes = pendingNodes.stream()
-                .mapToLong(node -> node.path("pending_bytes").asLong())
-                .sum();
+        totals.recordProgress(nodes);
         return backup.path("id").asText() + " " + Formats.formatElapsedTime(backup) + " "
                 + backup.path("step").asText("running") + ": "
                 + (nodes.size() - pendingNodes.size()) + "/" + nodes.size() + " nodes, "
-                + Formats.formatBytes(uploadedBytes) + " of " + Formats.formatBytes(uploadedBytes + pendingBytes)
+                + Formats.formatBytes(totals.getCompletedBytes()) + " of " + Formats.formatBytes(totals.getTotalBytes())
                 + (pendingNodes.isEmpty()
                         ? ""
                         : ", slowest " + pendingNodes.get(0).path("address").asText());

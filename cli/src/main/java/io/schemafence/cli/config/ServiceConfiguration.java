@@ -6,6 +6,7 @@ import io.schemafence.manager.api.ApiSettings;
 import io.schemafence.manager.backup.BackupSettings;
 import io.schemafence.manager.cluster.AgentConnectionSettings;
 import io.schemafence.manager.schedule.BackupSchedule;
+import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.protocol.tls.TlsFiles;
 import io.schemafence.repository.catalog.RetentionPolicy;
@@ -149,7 +150,7 @@ public final class ServiceConfiguration {
             return (identifiesHost ? address.get() : InetAddress.getLocalHost().getHostName()) + ":"
                     + getApiSettings().port();
         } catch (UnknownHostException e) {
-            throw new IllegalArgumentException(
+            throw new InvalidInputException(
                     "name is required, because this host's name does not resolve: " + e.getMessage(), e);
         }
     }
@@ -166,7 +167,7 @@ public final class ServiceConfiguration {
         try {
             return InetAddress.getByName(host);
         } catch (UnknownHostException e) {
-            throw new IllegalArgumentException("listen_address '" + host + "' does not resolve", e);
+            throw new InvalidInputException("listen_address '" + host + "' does not resolve", e);
         }
     }
 }

@@ -18,6 +18,7 @@ import com.fasterxml.jackson.databind.ser.std.ToStringSerializerBase;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.OperationId;
 import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.repository.backup.BackupView;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -79,14 +80,14 @@ public final class ApiJson {
         try {
             T value = MAPPER.readValue(body.isBlank() ? "{}" : body, type);
             if (value == null) {
-                throw new IllegalArgumentException("The request body must be a JSON object");
+                throw new InvalidInputException("The request body must be a JSON object");
             }
             return value;
         } catch (UnrecognizedPropertyException e) {
-            throw new IllegalArgumentException(
+            throw new InvalidInputException(
                     "Unknown field '" + e.getPropertyName() + "'; expected one of " + e.getKnownPropertyIds(), e);
         } catch (JsonProcessingException e) {
-            throw new IllegalArgumentException(describeError(e), e);
+            throw new InvalidInputException(describeError(e), e);
         }
     }
 

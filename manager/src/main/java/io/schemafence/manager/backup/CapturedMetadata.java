@@ -2,6 +2,7 @@ package io.schemafence.manager.backup;
 
 import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.protocol.plugin.CaptureSchemaResponse;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.selection.TableSelection;
@@ -33,7 +34,7 @@ record CapturedMetadata(ClusterSchema schema, CaptureSchemaResponse response) {
     void checkSelection(TableSelection selection) {
         List<String> unmatched = findUnmatchedIncludes(selection);
         if (!unmatched.isEmpty()) {
-            throw new IllegalArgumentException("No table matches the include glob " + String.join(", ", unmatched));
+            throw new InvalidInputException("No table matches the include glob " + String.join(", ", unmatched));
         }
         checkAnyTableMatches(selection);
     }
@@ -43,7 +44,7 @@ record CapturedMetadata(ClusterSchema schema, CaptureSchemaResponse response) {
         if (!selection.isWholeCluster()
                 && schema.getTablesList().stream()
                         .noneMatch(table -> selection.matches(table.getKeyspace(), table.getName()))) {
-            throw new IllegalArgumentException("The include globs " + selection.includes() + " and the exclude globs "
+            throw new InvalidInputException("The include globs " + selection.includes() + " and the exclude globs "
                     + selection.excludes() + " leave no table");
         }
     }

@@ -11,6 +11,7 @@ import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.repository.Repository;
 import io.schemafence.repository.backup.BackupResolver;
 import io.schemafence.repository.backup.BackupView;
@@ -71,7 +72,7 @@ public final class SchemaHistory {
     public List<JsonNode> listBackupsOfTable(String qualifiedName) {
         String[] names = qualifiedName.split("\\.");
         if (!qualifiedName.matches("\\w+\\.\\w+")) {
-            throw new IllegalArgumentException("table must be KEYSPACE.TABLE, but is '" + qualifiedName + "'");
+            throw new InvalidInputException("table must be KEYSPACE.TABLE, but is '" + qualifiedName + "'");
         }
         CatalogState state = repository.getCatalog().read();
         TableFinder finder = new TableFinder(repository.getStore(), qualifiedName);

@@ -1,6 +1,7 @@
 package io.schemafence.repository.catalog;
 
 import io.schemafence.protocol.id.OperationId;
+import io.schemafence.protocol.input.InvalidInputException;
 import org.jspecify.annotations.Nullable;
 
 /** The events that change leases and operator settings. {@link ControlRules} gives their meaning, and {@link ControlFormat} their stored form. */
@@ -17,7 +18,7 @@ public final class ControlEvents {
     public record RateLimitChanged(@Nullable Long bytesPerSecond) implements CatalogEvent {
         public RateLimitChanged {
             if (bytesPerSecond != null && bytesPerSecond < 0) {
-                throw new IllegalArgumentException("bytesPerSecond must not be negative, but is " + bytesPerSecond);
+                throw new InvalidInputException("bytesPerSecond must not be negative, but is " + bytesPerSecond);
             }
         }
     }

@@ -1,5 +1,6 @@
 package io.schemafence.repository.catalog;
 
+import io.schemafence.protocol.input.InvalidInputException;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -18,7 +19,7 @@ public record RetentionPolicy(int last, int hourly, int daily, int weekly, int m
 
     public RetentionPolicy {
         if (IntStream.of(last, hourly, daily, weekly, monthly).anyMatch(count -> count < 0)) {
-            throw new IllegalArgumentException("last, hourly, daily, weekly and monthly must not be negative, but are "
+            throw new InvalidInputException("last, hourly, daily, weekly and monthly must not be negative, but are "
                     + List.of(last, hourly, daily, weekly, monthly));
         }
     }

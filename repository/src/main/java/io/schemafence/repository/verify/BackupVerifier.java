@@ -1,6 +1,6 @@
 package io.schemafence.repository.verify;
 
-import static com.google.common.base.Preconditions.checkArgument;
+import static io.schemafence.protocol.input.InvalidInputException.checkInput;
 
 import com.google.common.collect.Lists;
 import io.schemafence.protocol.format.BlobReference;
@@ -97,7 +97,7 @@ public final class BackupVerifier {
         List<SavedNode> nodes = root.getNodesList().stream()
                 .filter(node -> node.getNode().getHostId().equals(hostId.toBytes()))
                 .toList();
-        checkArgument(!nodes.isEmpty(), "Backup %s holds no data of the node %s", root.getBackupId(), hostId);
+        checkInput(!nodes.isEmpty(), "Backup %s holds no data of the node %s", root.getBackupId(), hostId);
         return nodes;
     }
 
