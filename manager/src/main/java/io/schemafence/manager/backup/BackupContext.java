@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,6 +47,7 @@ final class BackupContext {
     private final Duration remainingTime;
     private final Duration retention;
     private final Map<BackupId, Map<ByteString, BlobReference>> pinnedNodeManifests = new HashMap<>();
+    private final Set<Long> earlierRunIds = new HashSet<>();
     private final List<SchemaReference> pinnedSchemas = new ArrayList<>();
     private final Set<String> suspectKeys = ConcurrentHashMap.newKeySet();
     private final List<ObjectSeries> suspectSeries = new ArrayList<>();
@@ -80,6 +82,11 @@ final class BackupContext {
         return pinnedSchemas.stream()
                 .map(schema -> new Epoch(schema.getEpoch()))
                 .reduce(parameters.requestEpoch(), Epoch::max);
+    }
+
+    /** Returns the runs of plugins that are known to have started before this backup. */
+    Set<Long> getEarlierRunIds() {
+        return Set.copyOf(earlierRunIds);
     }
 
     /** Returns the nodes without which the previous backup ended. */
@@ -187,6 +194,7 @@ final class BackupContext {
                     pinned.id(),
                     manifest.getNodesList().stream()
                             .collect(Collectors.toMap(node -> node.getNode().getHostId(), SavedNode::getManifest)));
+            manifest.getNodesList().forEach(node -> earlierRunIds.add(node.getRunId()));
             if (manifest.hasSchema()) {
                 pinnedSchemas.add(manifest.getSchema());
             }

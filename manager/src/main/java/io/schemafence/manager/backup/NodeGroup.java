@@ -4,6 +4,7 @@ import io.schemafence.manager.backup.NodeDriver.Phase;
 import io.schemafence.manager.cluster.ClusterView;
 import io.schemafence.manager.coverage.SavedReplica;
 import io.schemafence.protocol.agent.FinishAttemptRequest;
+import io.schemafence.protocol.format.DataGapReport;
 import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.plugin.ClusterMember;
@@ -12,6 +13,7 @@ import io.schemafence.repository.backup.BackupView;
 import io.schemafence.repository.catalog.ReasonCode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -31,10 +33,14 @@ final class NodeGroup {
 
     private final SortedMap<HostId, NodeDriver> drivers = new TreeMap<>();
     private final BackupContext context;
+    /** The runs of plugins that started before every current snapshot. */
+    private final Set<Long> earlierRunIds;
+
     private int provisionalPollCount;
 
     NodeGroup(BackupContext context) {
         this.context = context;
+        earlierRunIds = new HashSet<>(context.getEarlierRunIds());
     }
 
     /** Starts a snapshot on each member that is not part of the backup yet. */
@@ -68,11 +74,24 @@ final class NodeGroup {
      */
     List<NodeSnapshot> awaitSnapshots() throws InterruptedException {
         context.loop.runUntil(() -> hasSettled(Phase.UPLOADING));
+        // A repair can copy a row to a node after its snapshot, from one that then loses the row before its own.
+        while (earlierRunIds.addAll(findRunsWithLostData())) {
+            repeatSnapshots();
+            context.loop.runUntil(() -> hasSettled(Phase.UPLOADING));
+        }
         List<NodeSnapshot> snapshots = getSnapshots();
         if (snapshots.isEmpty()) {
             throw createNoNodeFailure();
         }
         return snapshots;
+    }
+
+    private List<Long> findRunsWithLostData() {
+        return getSnapshots().stream()
+                .map(snapshot -> snapshot.stateBefore().getDataGaps())
+                .filter(DataGapReport::getHasLostData)
+                .map(DataGapReport::getRunId)
+                .toList();
     }
 
     boolean hasSnapshotOutside(List<NodeSnapshot> snapshots) {
@@ -125,13 +144,20 @@ final class NodeGroup {
         streamDrivers(snapshots).forEach(NodeDriver::requestStateAfter);
     }
 
-    /** Waits for {@link #requestTruncations}. A node that does not answer loses its snapshot, which cannot be checked. */
+    /** Waits for {@link #requestTruncations}. A node that does not answer loses its snapshot, which cannot be checked. So does one that has restarted since it reported its data gaps. */
     List<TruncationCheck.NodeStates> awaitTruncations(List<NodeSnapshot> snapshots) throws InterruptedException {
         context.loop.runUntil(() -> streamDrivers(snapshots)
                 .noneMatch(driver ->
                         driver.getStateAfter().isEmpty() && driver.getLiveness().isAwaited()));
         streamDrivers(snapshots)
-                .filter(driver -> driver.getStateAfter().isEmpty())
+                .filter(driver -> driver.getStateAfter()
+                        .filter(state -> state.getDataGaps().getRunId()
+                                == driver.getSnapshot()
+                                        .orElseThrow()
+                                        .stateBefore()
+                                        .getDataGaps()
+                                        .getRunId())
+                        .isEmpty())
                 .forEach(NodeDriver::abandonAttempt);
         return streamDrivers(snapshots)
                 .map(driver -> new TruncationCheck.NodeStates(

@@ -113,6 +113,7 @@ final class RootManifestAssembler {
             root.addNodes(SavedNode.newBuilder()
                     .setNode(member == null ? describeFormerMember(state) : describeMember(member))
                     .setManifest(node.reference())
+                    .setRunId(state.getDataGaps().getRunId())
                     .addAllDataGaps(SavedReplica.findGaps(
                             state, fenced.metadata().response().getPlacementHistory()))
                     .setCassandraVersion(manifest.getCassandraVersion())

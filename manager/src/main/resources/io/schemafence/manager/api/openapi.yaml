@@ -370,6 +370,7 @@ components:
         table_problems: {type: array, items: {$ref: "#/components/schemas/TableProblem"}}
         warnings: {$ref: "#/components/schemas/Strings"}
         dropped_tables: {$ref: "#/components/schemas/Strings"}
+        uncounted_replicas: {type: array, items: {$ref: "#/components/schemas/UncountedReplica"}}
         table_id: {type: string}
         definition_hash: {type: string}
     BackupNode:
@@ -413,6 +414,16 @@ components:
         nodes: {$ref: "#/components/schemas/Strings"}
         missing_nodes: {$ref: "#/components/schemas/Strings"}
         coverage: {type: [string, "null"], enum: [all, quorum, insufficient, null]}
+        uncounted_replicas: {type: array, items: {$ref: "#/components/schemas/UncountedReplica"}}
+    UncountedReplica:
+      type: object
+      properties:
+        host_id: {type: string}
+        address: {type: string}
+        keyspaces: {$ref: "#/components/schemas/Strings"}
+        cause: {type: string}
+        message: {type: string}
+        remedy: {type: string}
     Schema:
       type: object
       properties:

@@ -126,6 +126,19 @@ class FaultCostTest {
     }
 
     @Test
+    void dataLossDuringABackupRepeatsEverySnapshotOnce() throws InterruptedException {
+        nodes.get(0).snapshotMillis = 10_000;
+        environment.scheduler.schedule(5_000, () -> environment.cluster.rollBackDisk(nodes.get(1)));
+
+        assertThat(runBackup().requireResult().coverage()).isEqualTo(Coverage.ALL);
+        long firstMillis = getElapsedMillis();
+        runBackup();
+
+        assertThat(firstMillis).isBetween(20_000L, 25_000L);
+        assertThat(getElapsedMillis() - firstMillis).isLessThan(15_000);
+    }
+
+    @Test
     void gapCheckIsAwaitedOnlyIfCoverageNeedsIt() throws InterruptedException {
         nodes.get(1).checkingGaps = true;
         environment.scheduler.schedule(12_000, () -> nodes.get(1).checkingGaps = false);

@@ -164,6 +164,7 @@ public final class SimulatedCluster {
     /** Restarts a node with a disk that lacks the rows after a random one. */
     public void rollBackDisk(SimulatedNode node) {
         node.agent.restart();
+        node.restartCount++;
         node.rowIds.clear(environment.random.nextInt(rows.size() + 1), rows.size());
         if (environment.bug != PlantedBug.DISK_LOSS_UNREPORTED) {
             IntStream.range(0, RANGE_BOUNDS.size() - 1)

@@ -47,6 +47,7 @@ public final class SimulatedNode {
     final Map<Integer, Long> gapEpochsByRange = new TreeMap<>();
 
     long epoch = 1;
+    int restartCount;
     long epochBeforeSnapshot;
     private final Environment environment;
 
@@ -93,8 +94,11 @@ public final class SimulatedNode {
     }
 
     private DataGapReport describeGaps() {
-        DataGapReport.Builder report =
-                DataGapReport.newBuilder().setEpoch(checkingGaps ? 0 : epoch).setChecking(checkingGaps);
+        DataGapReport.Builder report = DataGapReport.newBuilder()
+                .setEpoch(checkingGaps ? 0 : epoch)
+                .setChecking(checkingGaps)
+                .setRunId((long) restartCount * SimulatedCluster.NODE_COUNT + index)
+                .setHasLostData(gapEpochsByRange.containsValue(0L));
         Maps.filterValues(gapEpochsByRange, gapEpoch -> gapEpoch <= epoch)
                 .forEach((rangeIndex, gapEpoch) -> report.addGapsBuilder()
                         .setCause(gapEpoch == 0 ? DataGap.Cause.DISK_ROLLED_BACK : DataGap.Cause.REPLICATION_CHANGED)

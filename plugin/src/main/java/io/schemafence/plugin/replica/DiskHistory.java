@@ -31,6 +31,10 @@ public final class DiskHistory {
                 LedgerFiles.readMessage(file, DiskHistoryFile.parser()).orElse(DiskHistoryFile.getDefaultInstance()));
     }
 
+    long getRunId() {
+        return runId;
+    }
+
     /** Returns a new mark, which is durable. */
     public synchronized DiskMark advanceCounter() throws IOException {
         DiskMark mark =

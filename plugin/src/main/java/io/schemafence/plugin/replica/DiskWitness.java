@@ -55,6 +55,10 @@ final class DiskWitness implements AutoCloseable {
         this.ledger = ledger;
     }
 
+    long getRunId() {
+        return history.getRunId();
+    }
+
     /** Returns whether the marks of this node's witnesses have been compared with its disk. */
     boolean isConfirmed() {
         return confirmed;

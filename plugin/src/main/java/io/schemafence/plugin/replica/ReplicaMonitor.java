@@ -36,8 +36,7 @@ public final class ReplicaMonitor implements AutoCloseable {
     private final SstableInventory inventory;
     private final CatchUpEvidence evidence;
 
-    private volatile DataGapReport report =
-            DataGapReport.newBuilder().setChecking(true).build();
+    private volatile DataGapReport report;
     private volatile boolean inventoryChecked;
     private volatile long lastCheckNanos = System.nanoTime();
 
@@ -56,6 +55,7 @@ public final class ReplicaMonitor implements AutoCloseable {
         inventory = new SstableInventory(inventoryFile);
         evidence = new CatchUpEvidence(ledger);
         log = ledger.getLog();
+        report = createReport(false);
     }
 
     /**
@@ -115,12 +115,12 @@ public final class ReplicaMonitor implements AutoCloseable {
             evidence.applyRebuilds(metadata);
             evidence.applyOwnRepairs(metadata);
             if (needsRepairHistory && ledger.getGaps().values().stream().anyMatch(gap -> !gap.dataLost())) {
-                publishReport(true);
+                report = createReport(true);
                 evidence.applyRepairHistory(metadata, gapThread);
             }
             needsRepairHistory = false;
         } finally {
-            publishReport(false);
+            report = createReport(false);
         }
         ledger.saveChanges();
     }
@@ -157,10 +157,12 @@ public final class ReplicaMonitor implements AutoCloseable {
         return inventoryChecked && witness.isConfirmed();
     }
 
-    private void publishReport(boolean isReadingRepairs) {
+    private DataGapReport createReport(boolean isReadingRepairs) {
         // Read before the gaps, which then include those that the checks have found.
         boolean isDiskChecked = isDiskChecked();
-        report = DataGapReport.newBuilder()
+        return DataGapReport.newBuilder()
+                .setRunId(witness.getRunId())
+                .setHasLostData(ledger.hasLostData())
                 .setEpoch(isDiskChecked ? log.getEpoch() : 0)
                 .setChecking(isReadingRepairs || !isDiskChecked)
                 .addAllGaps(GapDescriptions.describeGaps(ledger.getGaps(), ClusterMetadata.current()))
