@@ -12,14 +12,9 @@ import io.schemafence.testkit.process.Polling;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/**
- * Checks the rows of backups that overlap changes of the ring. Off by default, because it restores dozens of backups.
- * Run it with {@code -Dcampaign.topology=true} after a change to coverage. See journal/fault-campaign.md.
- */
-@EnabledIfSystemProperty(named = "campaign.topology", matches = "true")
+/** Checks the rows of backups that overlap changes of the ring, under writes and schema changes. */
 class TopologyCampaignIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
