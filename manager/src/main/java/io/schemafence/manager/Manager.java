@@ -8,6 +8,7 @@ import io.schemafence.manager.cluster.AgentChannels;
 import io.schemafence.manager.cluster.Cluster;
 import io.schemafence.manager.cluster.GrpcAgentClient;
 import io.schemafence.manager.cluster.GrpcRestoreAgentClient;
+import io.schemafence.manager.cluster.OwnerRecorder;
 import io.schemafence.manager.eventloop.SystemTaskQueue;
 import io.schemafence.manager.operation.ManagerLiveness;
 import io.schemafence.manager.operation.OperationRunner;
@@ -78,6 +79,7 @@ public final class Manager implements AutoCloseable {
                 agents,
                 storeExecutor,
                 SystemTaskQueue::new);
+        repository.getCatalog().restrictWriter(backupDependencies.ownership());
         backupService = new BackupService(backupDependencies, runner, clock);
         restoreService = new RestoreService(
                 new RestoreDependencies(
@@ -92,7 +94,7 @@ public final class Manager implements AutoCloseable {
         retentionService = new RetentionService(
                 repository.getCatalog(),
                 new Heartbeats(repository.getStore()),
-                cluster::ownsRepository,
+                backupDependencies.ownership()::ownsRepository,
                 runner.getManagerId(),
                 new ManagerPolicy(
                         true,
@@ -102,6 +104,7 @@ public final class Manager implements AutoCloseable {
                 settings,
                 repository,
                 cluster,
+                backupDependencies.ownership(),
                 agents,
                 liveness,
                 restoreService::checkRestores,
@@ -177,6 +180,9 @@ public final class Manager implements AutoCloseable {
         });
         backgroundTasks.startTask("policy", MAX_POLL_RETRY_DELAY, retentionService::publishPolicy);
         backgroundTasks.startTask("damage", MAX_MAINTENANCE_RETRY_DELAY, this::propagateDamage);
+        OwnerRecorder recorder = new OwnerRecorder(
+                cluster, backupDependencies.ownership(), repository.getCatalog(), runner.getManagerId());
+        backgroundTasks.startTask("ownership", MAX_POLL_RETRY_DELAY, recorder::recordChanges);
         AtomicBoolean warmedUp = new AtomicBoolean();
         // Keeps TLS handshakes and dead connections out of a backup's time.
         backgroundTasks.startTask("connections", MAX_POLL_RETRY_DELAY, () -> {
@@ -193,10 +199,15 @@ public final class Manager implements AutoCloseable {
             RepositoryMaintenance maintenance = new RepositoryMaintenance(
                     catalog,
                     new Cleanup(repository.getStore(), catalog, cleanupExecutor),
-                    cluster,
+                    backupDependencies.ownership(),
                     retentionService,
                     runner.getManagerId());
-            backgroundTasks.startTask("schedules", MAX_POLL_RETRY_DELAY, scheduler::startDueBackups);
+            backgroundTasks.startTask(
+                    "schedules",
+                    MAX_POLL_RETRY_DELAY,
+                    () -> backupDependencies.ownership().ownsRepository(catalog.getCachedState())
+                            ? scheduler.startDueBackups()
+                            : OperationRunner.POLL_INTERVAL);
             backgroundTasks.startTask("maintenance", MAX_MAINTENANCE_RETRY_DELAY, maintenance::runDueMaintenance);
         }
     }
@@ -208,8 +219,10 @@ public final class Manager implements AutoCloseable {
         boolean holdsLease = runner.hasRunningOperations()
                 && state.leases().values().stream()
                         .anyMatch(lease -> lease.managerId().equals(runner.getManagerId()));
-        if (holdsLease || cluster.ownsRepository(state)) {
+        if (backupDependencies.ownership().ownsRepository(state)) {
             liveness.sendHeartbeat(holdsLease);
+        } else if (holdsLease) {
+            liveness.sendNonOwnerHeartbeat();
         } else {
             liveness.unregisterManager();
         }
@@ -219,7 +232,7 @@ public final class Manager implements AutoCloseable {
     /** A format 1 record marks only the backup that was verified, so the recorded objects are examined for all backups. */
     private Duration propagateDamage() {
         CatalogState state = repository.getCatalog().getCachedState();
-        if (state.owner() == null || !cluster.ownsRepository(state)) {
+        if (state.owner() == null || !backupDependencies.ownership().ownsRepository(state)) {
             return OperationRunner.POLL_INTERVAL;
         }
         new DamageRecorder(repository.getStore(), repository.getCatalog())

@@ -43,6 +43,7 @@ final class EmptyNodeAgent extends NodeBackupGrpc.NodeBackupImplBase {
                 observer,
                 NodeState.newBuilder()
                         .setHostId(hostId)
+                        .setAddress(metadata.getMembers(0).getAddress())
                         .setNodeFingerprint(hostId)
                         .setReady(true)
                         .setDataGaps(DataGapReport.newBuilder().setEpoch(metadata.getEpoch()))

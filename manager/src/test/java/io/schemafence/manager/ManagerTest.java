@@ -98,7 +98,8 @@ class ManagerTest {
                     .getCatalog()
                     .append(
                             "test",
-                            new OwnershipEvents.RepositoryAdopted(new ClusterIdentity("other", List.of("node"))));
+                            new OwnershipEvents.RepositoryAdopted(
+                                    ClusterIdentity.ofFingerprints("other", List.of("node"))));
             List<StoredObject> expectedObjects = repository.getStore().list("").toList();
             startManager(repository.getStore());
 

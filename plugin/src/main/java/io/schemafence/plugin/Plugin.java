@@ -85,6 +85,7 @@ public final class Plugin implements AutoCloseable {
             registerHandlers(
                     directory.getPath(),
                     directory.loadFingerprint(),
+                    directory.computeMachineId(),
                     directory.resetSpoolDirectory(instanceId),
                     FillRecords.open(directory.getPath()));
         } catch (IOException e) {
@@ -95,7 +96,8 @@ public final class Plugin implements AutoCloseable {
         return true;
     }
 
-    private void registerHandlers(Path path, ByteString fingerprint, Path spoolDirectory, FillRecords fillRecords) {
+    private void registerHandlers(
+            Path path, ByteString fingerprint, String machineId, Path spoolDirectory, FillRecords fillRecords) {
         SchemaConverter converter = new SchemaConverter();
         PlacementLog placements = PlacementLog.start();
         resources.push(placements);
@@ -111,7 +113,8 @@ public final class Plugin implements AutoCloseable {
         SchemaHandlers.register(methods, converter);
         snapshots.register(methods);
         methods.register(
-                PluginMethods.GET_NODE_STATE, new NodeStateReader(fingerprint, replica::readReport)::readState);
+                PluginMethods.GET_NODE_STATE,
+                new NodeStateReader(fingerprint, machineId, replica::getDiskMarks, replica::readReport)::readState);
         methods.register(PluginMethods.READ_ROLES, PeerRoleReader::readRoles);
         methods.register(PluginMethods.READ_BARRIER, request -> SchemaBarrier.readBarrier());
         methods.register(PluginMethods.CAPTURE_SCHEMA, new SchemaCapture(converter, placements)::captureSchema);

@@ -3,6 +3,7 @@ package io.schemafence.repository;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.schemafence.repository.catalog.Catalog;
+import io.schemafence.repository.catalog.ClusterMatch;
 import io.schemafence.repository.s3.S3ObjectStore;
 import io.schemafence.repository.store.FileObjectStore;
 import io.schemafence.repository.store.HedgingObjectStore;
@@ -33,10 +34,11 @@ public final class Repository implements AutoCloseable {
 
     /**
      * Opens a repository for a command, and checks its format version and key. Nothing is written unless the caller
-     * writes. A repository that has not been created yet is empty.
+     * writes, and the catalog refuses the events that are reserved for the owner. A repository that has not been created yet is empty.
      */
     public static Repository openForReading(RepositorySettings settings) {
         Repository repository = openForWriting(settings);
+        repository.catalog.restrictWriter(recorded -> ClusterMatch.UNRELATED);
         try {
             if (!repository.store.checkDescriptor()) {
                 LOGGER.warn("Nothing has been written to repository {} yet", settings.uri());

@@ -11,6 +11,7 @@ import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.testkit.process.CommandResult;
 import java.net.URI;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -34,6 +35,15 @@ class OwnershipIT {
             String last = Orders.takeBackup(first);
 
             assertBackupRefused(second);
+            assertOnlyTheOwnerChangesTheRepository(first, second, last);
+            JsonNode status = second.runCli("status", "--json").parseJson();
+            assertThat(status.at("/nodes/0").hasNonNull("last_backup_at")).isFalse();
+            assertThat(status.path("repository").hasNonNull("newest_restorable_age_seconds"))
+                    .isFalse();
+            assertThat(status.path("managers").findValuesAsText("name"))
+                    .singleElement()
+                    .asString()
+                    .startsWith(second.getManager(1).getAddress());
             second.runJson("restore", last);
             Orders.checkRows(second, "shop.orders", 20);
             second.runJson("repository", "adopt");
@@ -79,6 +89,27 @@ class OwnershipIT {
                     "shop.orders=shop.after");
             Orders.checkRows(cluster, "shop.after", 100);
         }
+    }
+
+    private static void assertOnlyTheOwnerChangesTheRepository(TestCluster owner, TestCluster other, String backupId) {
+        owner.runJson("expire", Orders.takeBackup(owner), "--yes");
+        JsonNode expectedCleanup = owner.runJson("cleanup", "--dry-run").path("deleted_object_count");
+        assertThat(expectedCleanup.asInt()).isPositive();
+        for (String command : List.of(
+                "expire " + backupId + " --yes",
+                "hold " + backupId,
+                "release " + backupId,
+                "schedule pause",
+                "schedule resume",
+                "rate-limit 1MiB/s",
+                "cleanup")) {
+            CommandResult result = other.runCli((command + " --json").split(" "));
+            assertThat(result.parseJson().path("reason_code").asText())
+                    .as(command)
+                    .isEqualTo("foreign_cluster");
+            assertThat(result.exitCode()).isEqualTo(1);
+        }
+        assertThat(owner.runJson("cleanup").path("deleted_object_count")).isEqualTo(expectedCleanup);
     }
 
     private static void assertBackupRefused(TestCluster cluster) {

@@ -9,6 +9,7 @@ import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ControlEvents;
+import io.schemafence.repository.catalog.Refusal;
 import io.schemafence.repository.retention.Expiry;
 import java.io.IOException;
 import java.util.List;
@@ -69,7 +70,7 @@ final class ControlRoutes {
                         expiry.expireBackups(request.actor(), ids, body.dryRun()), body.dryRun(), List.of());
             } catch (CatalogRefusalException e) {
                 // A client repeats a request whose response it has lost.
-                if (body.dryRun() || !haveExpired(ids, catalog.read())) {
+                if (body.dryRun() || e.getRefusal() == Refusal.FOREIGN_CLUSTER || !haveExpired(ids, catalog.read())) {
                     throw e;
                 }
                 return new ExpiryResult(ids, false, List.of());

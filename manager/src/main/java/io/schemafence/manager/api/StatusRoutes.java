@@ -6,6 +6,7 @@ import io.schemafence.manager.Manager;
 import io.schemafence.manager.certificate.CertificateAuthority;
 import io.schemafence.manager.metrics.ManagerMetrics;
 import io.schemafence.manager.status.SystemStatus;
+import io.schemafence.repository.catalog.CatalogState;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -46,7 +47,11 @@ final class StatusRoutes {
                 .toInstant();
         request.context().contentType("text/plain; version=0.0.4; charset=utf-8");
         return metrics.scrapeMetrics(
-                        status, manager.getRepository().getCatalog().getCachedState(), certificateExpiry)
+                        status,
+                        status.repository().foreign()
+                                ? CatalogState.EMPTY
+                                : manager.getRepository().getCatalog().getCachedState(),
+                        certificateExpiry)
                 .getBytes(StandardCharsets.UTF_8);
     }
 }

@@ -2,6 +2,7 @@ package io.schemafence.manager.backup;
 
 import io.schemafence.manager.cluster.AgentClient;
 import io.schemafence.manager.cluster.Cluster;
+import io.schemafence.manager.cluster.ClusterOwnership;
 import io.schemafence.manager.eventloop.TaskQueue;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.schema.SchemaStore;
@@ -25,7 +26,8 @@ public record BackupDependencies(
         Supplier<TaskQueue> taskQueues,
         SchemaStore schemas,
         SchemaCapturer capturer,
-        RootManifestCache rootManifests) {
+        RootManifestCache rootManifests,
+        ClusterOwnership ownership) {
 
     public BackupDependencies(
             BackupSettings settings,
@@ -45,6 +47,7 @@ public record BackupDependencies(
                 taskQueues,
                 new SchemaStore(store),
                 new SchemaCapturer(agents),
-                new RootManifestCache(store));
+                new RootManifestCache(store),
+                new ClusterOwnership(cluster, catalog, store));
     }
 }

@@ -15,6 +15,7 @@ import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ClusterIdentity;
+import io.schemafence.repository.catalog.ClusterMatch;
 import io.schemafence.repository.catalog.Reason;
 import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.manifest.ReferencedObjects;
@@ -68,7 +69,7 @@ public final class BackupLifecycle {
     public StartedBackup startBackup(BackupRequest request) throws InterruptedException {
         NodeState contact = dependencies.cluster().readMembers();
         CatalogState known = catalog.getCachedState().owner() == null ? catalog.read() : catalog.getCachedState();
-        ClusterIdentity identity = dependencies.cluster().identifyCluster(contact, known.owner());
+        ClusterIdentity identity = dependencies.ownership().identifyCluster(contact, known.owner());
         BackupSettings settings = dependencies.settings();
         BackupParameters parameters = new BackupParameters(
                 request.selection(),
@@ -88,7 +89,7 @@ public final class BackupLifecycle {
     /** Returns the members with which to resume a backup, or empty if another cluster owns the repository. */
     public Optional<List<ClusterMember>> findMembersForTakeover(CatalogState state) throws InterruptedException {
         NodeState contact = dependencies.cluster().readMembers();
-        return state.acceptsCluster(dependencies.cluster().identifyCluster(contact, state.owner()))
+        return state.owner() == null || dependencies.ownership().matchCluster(state.owner()) == ClusterMatch.SAME
                 ? Optional.of(contact.getMembersList())
                 : Optional.empty();
     }

@@ -20,9 +20,7 @@ import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.backup.BackupView;
 import io.schemafence.repository.backup.BackupViews;
 import io.schemafence.repository.catalog.BackupStatus;
-import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
-import io.schemafence.repository.catalog.Refusal;
 import io.schemafence.repository.coverage.UncountedReplica;
 import java.time.Clock;
 import java.time.Duration;
@@ -84,11 +82,7 @@ public final class BackupService {
      */
     public BackupPlan planBackup(TableSelection selection) throws InterruptedException {
         ClusterView view = dependencies.cluster().discoverNodes();
-        if (!dependencies.catalog().read().acceptsCluster(view.getIdentity())) {
-            throw new CatalogRefusalException(
-                    Refusal.FOREIGN_CLUSTER,
-                    "The repository belongs to another cluster; see `schemafence repository adopt`");
-        }
+        dependencies.catalog().checkOwner(dependencies.catalog().read());
         CapturedMetadata metadata = captureMetadata(view);
         metadata.checkSelection(selection);
         List<TableDefinition> tables = metadata.streamTables(selection).toList();

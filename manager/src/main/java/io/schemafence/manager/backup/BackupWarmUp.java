@@ -1,5 +1,6 @@
 package io.schemafence.manager.backup;
 
+import io.schemafence.manager.cluster.ClusterOwnership;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.schema.SchemaStore;
@@ -22,17 +23,19 @@ public final class BackupWarmUp {
 
     public static void runWarmUp(BackupDependencies real, Clock clock) throws InterruptedException {
         MemoryObjectStore store = new MemoryObjectStore();
+        Catalog catalog = new Catalog(store, clock, Runnable::run);
         BackupDependencies dependencies = new BackupDependencies(
                 new BackupSettings(TIMEOUT, TIMEOUT, TIMEOUT, false),
                 store,
-                new Catalog(store, clock, Runnable::run),
+                catalog,
                 real.cluster(),
                 new WarmUpAgentClient(real.agents(), store),
                 real.storeExecutor(),
                 real.taskQueues(),
                 new SchemaStore(store),
                 real.capturer(),
-                new RootManifestCache(store));
+                new RootManifestCache(store),
+                new ClusterOwnership(real.cluster(), catalog, store));
         for (int index = 0; index < RUN_COUNT; index++) {
             runProcedure(dependencies, clock);
         }

@@ -1,6 +1,5 @@
 package io.schemafence.manager.cluster;
 
-import com.google.common.net.HostAndPort;
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.manager.eventloop.HedgedCall;
 import io.schemafence.manager.eventloop.TaskQueue;
@@ -9,50 +8,49 @@ import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.NodeStateRequest;
-import io.schemafence.repository.catalog.CatalogState;
-import io.schemafence.repository.catalog.ClusterIdentity;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
-import java.util.HexFormat;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Finds the cluster's members through the seed agents, and addresses each by its host ID. Thread-safe. */
 public final class Cluster {
     private static final Duration HEDGE_DELAY = Duration.ofMillis(200);
     private static final Duration STATE_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration DOWN_NODE_TIMEOUT = Duration.ofSeconds(1);
+    private static final NodeStateRequest MEMBERS_REQUEST =
+            NodeStateRequest.newBuilder().setIncludeMembers(true).build();
 
-    private final Map<HostId, String> seedEndpoints = new ConcurrentHashMap<>();
     private final Map<HostId, NodeState> lastStates = new ConcurrentHashMap<>();
     private final List<String> seeds;
     private final AgentClient agents;
+    private final AgentEndpoints endpoints;
     private final Supplier<TaskQueue> taskQueues;
-    /** The seed that last described the cluster, then the other seeds, then the other members. */
+    /** The seed that last described the cluster, then the other seeds, then the other members that have been seen alive. */
     private volatile List<String> contactPoints;
+
+    private volatile Optional<NodeState> lastContact = Optional.empty();
 
     public Cluster(List<String> seeds, AgentClient agents, Supplier<TaskQueue> taskQueues) {
         this.seeds = List.copyOf(seeds);
         this.agents = agents;
         this.taskQueues = taskQueues;
         contactPoints = this.seeds;
+        endpoints = new AgentEndpoints(seeds, agents);
     }
 
-    /** Returns where the agent of a node listens: at the seed that reported its host ID, or else at its address. */
+    /** Returns where the agent of the node with broadcast address {@code address} listens. */
     public String getEndpoint(HostId hostId, String address) {
-        return seedEndpoints.getOrDefault(hostId, address);
+        return endpoints.getEndpoint(hostId, address);
     }
 
     public String getEndpoint(ClusterMember member) {
@@ -74,7 +72,22 @@ public final class Cluster {
         return readStates(contact, contact.getMembersList(), timeout);
     }
 
-    private ClusterView readStates(NodeState contact, List<ClusterMember> members, Duration timeout)
+    ClusterView readStates(NodeState contact) throws InterruptedException {
+        return readStates(contact, contact.getMembersList(), STATE_TIMEOUT);
+    }
+
+    /** Waits for no node that is down, and only briefly for the others. */
+    List<NodeState> readStatesOfResponsiveNodes(NodeState contact) throws InterruptedException {
+        return readStates(
+                        contact,
+                        contact.getMembersList().stream()
+                                .filter(ClusterMember::getAlive)
+                                .toList(),
+                        DOWN_NODE_TIMEOUT)
+                .getStates();
+    }
+
+    ClusterView readStates(NodeState contact, List<ClusterMember> members, Duration timeout)
             throws InterruptedException {
         EventLoop loop = new EventLoop(taskQueues.get());
         List<ClusterView.Node> nodes = new ArrayList<>();
@@ -97,22 +110,25 @@ public final class Cluster {
      */
     public NodeState readMembers() throws InterruptedException {
         EventLoop loop = new EventLoop(taskQueues.get());
-        NodeStateRequest request =
-                NodeStateRequest.newBuilder().setIncludeMembers(true).build();
+
         CompletableFuture<Map.Entry<String, NodeState>> answer = HedgedCall.start(
                 loop,
                 contactPoints,
                 HEDGE_DELAY,
-                endpoint -> agents.getNodeState(endpoint, request, STATE_TIMEOUT)
+                endpoint -> agents.getNodeState(endpoint, MEMBERS_REQUEST, STATE_TIMEOUT)
                         .thenApply(state -> Map.entry(endpoint, checkContact(endpoint, state))));
         loop.runUntil(answer::isDone);
         try {
             NodeState contact = answer.get().getValue();
-            identifySeeds(loop, contact.getMembersList());
+            recordContact(contact);
+            endpoints.resolveEndpoints(loop, contact.getMembersList());
+            Set<String> knownPoints = Set.copyOf(contactPoints);
             contactPoints = Stream.of(
                             Stream.of(answer.get().getKey()).filter(seeds::contains),
                             seeds.stream(),
-                            contact.getMembersList().stream().map(this::getEndpoint))
+                            contact.getMembersList().stream()
+                                    .filter(member -> member.getAlive() || knownPoints.contains(getEndpoint(member)))
+                                    .map(this::getEndpoint))
                     .flatMap(Function.identity())
                     .distinct()
                     .toList();
@@ -132,7 +148,7 @@ public final class Cluster {
                 .build();
         return agents.getNodeState(endpoint, request, timeout).thenApply(answer -> {
             if (!answer.getHostId().equals(member.getHostId())) {
-                seedEndpoints.remove(hostId);
+                endpoints.removeEndpoint(hostId);
                 throw new AgentException(
                         AgentException.Kind.NODE_UNAVAILABLE,
                         "agent " + endpoint + " serves node " + HostId.fromBytes(answer.getHostId()) + ", not "
@@ -149,49 +165,39 @@ public final class Cluster {
         });
     }
 
-    /**
-     * Identifies the cluster of {@code contact} to a repository. Every node is asked only when {@code owner} does not
-     * know {@code contact}. Otherwise the identity adds the nodes that this manager has seen and {@code owner} has not.
-     *
-     * @throws ClusterUnavailableException if only an unreachable node could show that this cluster is the owner
-     */
-    public ClusterIdentity identifyCluster(NodeState contact, @Nullable ClusterIdentity owner)
-            throws InterruptedException {
-        Set<String> knownFingerprints = new HashSet<>(owner == null ? List.of() : owner.nodeFingerprints());
-        if (!knownFingerprints.contains(formatFingerprint(contact))) {
-            // The cached states may be those of another cluster that had the same addresses.
-            lastStates.clear();
-            // A new repository accepts any identity, so it is not worth waiting for a slow node.
-            ClusterView view = owner == null
-                    ? readStates(
-                            contact,
-                            contact.getMembersList().stream()
-                                    .filter(ClusterMember::getAlive)
-                                    .toList(),
-                            DOWN_NODE_TIMEOUT)
-                    : readStates(contact, contact.getMembersList(), STATE_TIMEOUT);
-            ClusterIdentity identity = createIdentity(
-                    contact.getClusterName(),
-                    Stream.concat(Stream.of(contact), view.getStates().stream()).toList());
-            if (owner != null
-                    && !owner.isSameCluster(identity)
-                    && view.getStates().size() < view.nodes().size()) {
-                throw new ClusterUnavailableException(
-                        "Some nodes are unreachable, and the repository knows none of the others, so it may belong to another cluster."
-                                + " Start those nodes or, if this cluster replaces the owner, run `schemafence repository adopt`");
-            }
-            return identity;
-        }
-        Stream<NodeState> unknownNodes =
-                lastStates.values().stream().filter(state -> !knownFingerprints.contains(formatFingerprint(state)));
-        return createIdentity(
-                contact.getClusterName(),
-                Stream.concat(Stream.of(contact), unknownNodes).toList());
+    /** Returns the state of the node that last listed the members. */
+    Optional<NodeState> findLastContact() {
+        return lastContact;
     }
 
-    /** Returns, without a call, whether a repository is new or belongs to the nodes that this manager has last seen. */
-    public boolean ownsRepository(CatalogState state) {
-        return state.acceptsCluster(createIdentity("", List.copyOf(lastStates.values())));
+    /** Returns, without a call, the last state of each member of {@code contact} that has answered at its current address. */
+    List<NodeState> getLastStates(NodeState contact) {
+        return contact.getMembersList().stream()
+                .flatMap(member -> Stream.ofNullable(lastStates.get(HostId.fromBytes(member.getHostId())))
+                        .filter(state -> state.getAddress().equals(member.getAddress())))
+                .toList();
+    }
+
+    /** Returns the state of {@code member} with the members that it lists, or empty if it does not answer. */
+    Optional<NodeState> readStateWithMembers(ClusterMember member) throws InterruptedException {
+        EventLoop loop = new EventLoop(taskQueues.get());
+        List<Optional<NodeState>> answers = new ArrayList<>();
+        loop.onCompletion(
+                agents.getNodeState(getEndpoint(member), MEMBERS_REQUEST, STATE_TIMEOUT),
+                state -> answers.add(Optional.of(state)),
+                failure -> answers.add(Optional.empty()));
+        loop.runUntil(() -> !answers.isEmpty());
+        return answers.get(0);
+    }
+
+    private void recordContact(NodeState contact) {
+        NodeState known = lastStates.get(HostId.fromBytes(contact.getHostId()));
+        if (known != null && !NodeMatching.identifyNode(known).hasSameLocation(NodeMatching.identifyNode(contact))) {
+            // The cached states may be those of another cluster that had the same addresses.
+            lastStates.clear();
+        }
+        lastStates.put(HostId.fromBytes(contact.getHostId()), contact);
+        lastContact = Optional.of(contact);
     }
 
     /** A node that is joining or has left has an outdated view, and a former member's address may serve another cluster. */
@@ -212,37 +218,5 @@ public final class Cluster {
                     "node " + state.getAddress() + " is starting or streaming, or has left the ring");
         }
         return state;
-    }
-
-    static ClusterIdentity createIdentity(String clusterName, List<NodeState> states) {
-        return new ClusterIdentity(
-                clusterName, states.stream().map(Cluster::formatFingerprint).toList());
-    }
-
-    private static String formatFingerprint(NodeState state) {
-        return HexFormat.of().formatHex(state.getNodeFingerprint().toByteArray());
-    }
-
-    /** Learns the host IDs behind the seeds that have their own port. */
-    private void identifySeeds(EventLoop loop, List<ClusterMember> members) throws InterruptedException {
-        seedEndpoints
-                .keySet()
-                .retainAll(members.stream()
-                        .map(member -> HostId.fromBytes(member.getHostId()))
-                        .collect(Collectors.toSet()));
-        Set<String> pendingSeeds = new LinkedHashSet<>(seeds);
-        pendingSeeds.removeIf(seed -> !HostAndPort.fromString(seed).hasPort());
-        seedEndpoints.values().forEach(pendingSeeds::remove);
-        for (String seed : List.copyOf(pendingSeeds)) {
-            loop.onCompletion(
-                    agents.getNodeState(seed, NodeStateRequest.getDefaultInstance(), STATE_TIMEOUT)
-                            .thenAccept(state -> seedEndpoints.put(HostId.fromBytes(state.getHostId()), seed)),
-                    identified -> pendingSeeds.remove(seed),
-                    failure -> pendingSeeds.remove(seed));
-        }
-        loop.runUntil(() -> pendingSeeds.isEmpty()
-                || members.stream()
-                        .allMatch(member ->
-                                !member.getAlive() || seedEndpoints.containsKey(HostId.fromBytes(member.getHostId()))));
     }
 }

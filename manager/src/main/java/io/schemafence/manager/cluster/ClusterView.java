@@ -36,6 +36,6 @@ public record ClusterView(String clusterName, String partitioner, List<Node> nod
     }
 
     public ClusterIdentity getIdentity() {
-        return Cluster.createIdentity(clusterName, getStates());
+        return NodeMatching.createIdentity(clusterName, getStates());
     }
 }

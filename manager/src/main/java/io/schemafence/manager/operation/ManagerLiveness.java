@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +27,12 @@ public final class ManagerLiveness {
     private static final int FORGOTTEN_POLL_COUNT = 3_600;
     private static final char INSTANCE_SEPARATOR = '-';
 
+    /**
+     * Marks the sender of a manager that only restores from the repository. A clone's manager has the name of one of the
+     * owner's, and must be neither listed as that manager nor taken for its successor.
+     */
+    private static final String NON_OWNER_PREFIX = "non-owner_";
+
     /** A manager that has used the repository within the last hour and was not stopped in an orderly way. */
     public record ManagerStatus(String name, boolean alive) {}
 
@@ -35,7 +42,7 @@ public final class ManagerLiveness {
     private final String managerId;
     private final Set<String> predecessors = ConcurrentHashMap.newKeySet();
     private volatile Map<String, Observation> observations = Map.of();
-    private volatile boolean registered;
+    private volatile @Nullable String registeredSender;
     private int callsSinceHeartbeat = IDLE_CALL_INTERVAL;
     private int callsSinceObservation = IDLE_CALL_INTERVAL;
 
@@ -47,6 +54,11 @@ public final class ManagerLiveness {
                 + ObjectKeys.createToken().substring(0, 8);
     }
 
+    /** Returns whether {@code sender}, or a manager name derived from it, is that of one of the owner's managers. */
+    public static boolean isOwnerSender(String sender) {
+        return !sender.startsWith(NON_OWNER_PREFIX);
+    }
+
     public String getManagerId() {
         return managerId;
     }
@@ -54,9 +66,10 @@ public final class ManagerLiveness {
     /** Removes this manager's heartbeat, if it has one and the store allows it. */
     public void unregisterManager() {
         try {
-            if (registered) {
-                heartbeats.removeSender(managerId);
-                registered = false;
+            String sender = registeredSender;
+            if (sender != null) {
+                heartbeats.removeSender(sender);
+                registeredSender = null;
             }
         } catch (StoreException e) {
             LOGGER.warn("Cannot remove the heartbeat of manager {}: {}", managerId, e.getMessage());
@@ -65,18 +78,33 @@ public final class ManagerLiveness {
 
     /** One thread calls this every {@link OperationRunner#POLL_INTERVAL}. */
     public void sendHeartbeat(boolean holdsLease) {
-        if (!registered) {
-            removePredecessors();
+        sendHeartbeatAs(managerId, holdsLease);
+    }
+
+    /** Replaces {@link #sendHeartbeat} while this manager runs a restore from another cluster's repository. */
+    public void sendNonOwnerHeartbeat() {
+        sendHeartbeatAs(NON_OWNER_PREFIX + managerId, true);
+    }
+
+    private void sendHeartbeatAs(String sender, boolean holdsLease) {
+        if (!sender.equals(registeredSender)) {
+            unregisterManager();
+            removePredecessors(sender);
+            callsSinceHeartbeat = IDLE_CALL_INTERVAL;
         }
         callsSinceHeartbeat++;
         if (holdsLease || callsSinceHeartbeat >= IDLE_CALL_INTERVAL) {
-            heartbeats.sendHeartbeat(managerId);
+            heartbeats.sendHeartbeat(sender);
             callsSinceHeartbeat = 0;
-            registered = true;
+            registeredSender = sender;
         }
     }
 
-    /** Returns this manager and the others, by name. */
+    public ManagerStatus getOwnStatus() {
+        return new ManagerStatus(Heartbeats.getManagerName(managerId), true);
+    }
+
+    /** Returns this manager and the owner's, by name. */
     public List<ManagerStatus> listManagers() {
         Map<String, Boolean> aliveByName = new TreeMap<>(Map.of(Heartbeats.getManagerName(managerId), true));
         heartbeats
@@ -86,6 +114,7 @@ public final class ManagerLiveness {
                         countSilentPolls(sender, version, 0) < UNRESPONSIVE_POLL_COUNT,
                         Boolean::logicalOr));
         return aliveByName.entrySet().stream()
+                .filter(entry -> isOwnerSender(entry.getKey()))
                 .map(entry -> new ManagerStatus(entry.getKey(), entry.getValue()))
                 .toList();
     }
@@ -110,19 +139,20 @@ public final class ManagerLiveness {
     }
 
     boolean isPredecessor(String otherManagerId) {
-        return predecessors.contains(otherManagerId);
+        return predecessors.contains(otherManagerId) || predecessors.contains(NON_OWNER_PREFIX + otherManagerId);
     }
 
     boolean isOtherManagerActive(String otherManagerId, int pollCount) {
-        Observation observation = observations.get(otherManagerId);
+        Observation observation =
+                observations.getOrDefault(otherManagerId, observations.get(NON_OWNER_PREFIX + otherManagerId));
         return !otherManagerId.equals(managerId) && observation != null && observation.silentPollCount() < pollCount;
     }
 
     /** Removes the heartbeats of earlier processes with this manager's name, whose leases need no timeout. */
-    private void removePredecessors() {
+    private void removePredecessors(String ownSender) {
         for (String sender : heartbeats.readVersions().keySet()) {
-            if (!sender.equals(managerId)
-                    && Heartbeats.getManagerName(sender).equals(Heartbeats.getManagerName(managerId))) {
+            if (!sender.equals(ownSender)
+                    && Heartbeats.getManagerName(sender).equals(Heartbeats.getManagerName(ownSender))) {
                 predecessors.add(sender);
                 heartbeats.removeSender(sender);
             }

@@ -2,7 +2,6 @@ package io.schemafence.manager.restore;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemafence.manager.cluster.Cluster;
 import io.schemafence.manager.cluster.ClusterView;
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.manager.eventloop.HedgedCall;
@@ -19,7 +18,6 @@ import io.schemafence.protocol.schema.DescribeSchemaRequest;
 import io.schemafence.protocol.schema.SchemaDescription;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogState;
-import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.RestoreEntry;
 import java.time.Clock;
 import java.time.Duration;
@@ -162,19 +160,9 @@ public final class RestoreService {
     private Optional<Operation> prepareTakeover(OperationId id, CatalogState state) {
         return id instanceof RestoreId restoreId
                 ? state.findRestore(restoreId)
-                        .filter(entry -> hasIdentity(entry.cluster()))
+                        .filter(entry -> catalog.writesFor(entry.cluster()))
                         .map(entry -> createOperation(restoreId))
                 : Optional.empty();
-    }
-
-    private boolean hasIdentity(ClusterIdentity identity) {
-        Cluster cluster = dependencies.cluster();
-        try {
-            return cluster.identifyCluster(cluster.readMembers(), identity).isSameCluster(identity);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            return false;
-        }
     }
 
     private Operation createOperation(RestoreId id) {

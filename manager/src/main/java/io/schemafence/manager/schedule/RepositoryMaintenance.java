@@ -1,6 +1,6 @@
 package io.schemafence.manager.schedule;
 
-import io.schemafence.manager.cluster.Cluster;
+import io.schemafence.manager.cluster.ClusterOwnership;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogState;
@@ -26,7 +26,7 @@ public final class RepositoryMaintenance {
 
     private final Catalog catalog;
     private final Cleanup cleanup;
-    private final Cluster cluster;
+    private final ClusterOwnership ownership;
     private final RetentionService retention;
     private final String managerId;
     private int duePollCount;
@@ -34,10 +34,14 @@ public final class RepositoryMaintenance {
     private boolean due;
 
     public RepositoryMaintenance(
-            Catalog catalog, Cleanup cleanup, Cluster cluster, RetentionService retention, String managerId) {
+            Catalog catalog,
+            Cleanup cleanup,
+            ClusterOwnership ownership,
+            RetentionService retention,
+            String managerId) {
         this.catalog = catalog;
         this.cleanup = cleanup;
-        this.cluster = cluster;
+        this.ownership = ownership;
         this.retention = retention;
         this.managerId = managerId;
     }
@@ -52,7 +56,7 @@ public final class RepositoryMaintenance {
         duePollCount = due ? duePollCount + 1 : 0;
         if (duePollCount > (hasEndedNewestBackup(state) ? 0 : STANDBY_POLL_COUNT)) {
             // A cluster that only restores from the repository must not apply its own policy to it.
-            if (state.acceptsCluster(cluster.identifyCluster(cluster.readMembers(), state.owner()))) {
+            if (ownership.ownsRepository(state)) {
                 List<BackupId> expired = retention.applyPolicies(managerId, false);
                 CleanupReport report = cleanup.run(managerId, CleanupOptions.DEFAULT);
                 LOGGER.info("Expired backups {}; {}", expired, report);

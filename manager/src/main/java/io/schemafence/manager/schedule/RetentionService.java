@@ -1,6 +1,7 @@
 package io.schemafence.manager.schedule;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.schemafence.manager.operation.ManagerLiveness;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogRefusalException;
@@ -136,9 +137,8 @@ public final class RetentionService {
     private Map<String, ManagerPolicy> readPolicies(CatalogState state) {
         Map<String, ManagerPolicy> policies = new TreeMap<>(state.managerPolicies());
         policies.putIfAbsent(managerName, policy);
-        heartbeats
-                .readVersions()
-                .keySet()
+        heartbeats.readVersions().keySet().stream()
+                .filter(ManagerLiveness::isOwnerSender)
                 .forEach(sender -> policies.putIfAbsent(Heartbeats.getManagerName(sender), ManagerPolicy.UNPUBLISHED));
         return policies;
     }

@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class BackupAges {
     private BackupAges() {}
 
-    static SystemStatus.RepositoryStatus describeRepository(boolean reachable, CatalogState state, Instant now) {
-        BackupHistory history = new BackupHistory(state);
+    static SystemStatus.RepositoryStatus describeRepository(
+            boolean reachable, boolean foreign, CatalogState state, Instant now) {
+        BackupHistory history = new BackupHistory(foreign ? CatalogState.EMPTY : state);
         Optional<BackupEntry> newest = history.findNewestOfCluster(BackupEntry::hasRestorableTables);
         Map<String, SystemStatus.OutdatedTable> outdatedByGlob = new TreeMap<>();
         Stream.concat(
@@ -31,6 +32,7 @@ final class BackupAges {
                 .forEach(table -> outdatedByGlob.putIfAbsent(table.table(), table));
         return new SystemStatus.RepositoryStatus(
                 reachable,
+                foreign,
                 state.backups().size(),
                 state.leases().keySet().stream().map(OperationId::value).toList(),
                 getId(newest),

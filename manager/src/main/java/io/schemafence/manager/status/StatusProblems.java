@@ -13,8 +13,8 @@ import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.repository.catalog.BackupHistory;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.CatalogState;
-import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.RestoreEntry;
+import io.schemafence.repository.catalog.WriterAuthorization;
 import io.schemafence.repository.store.StoreException;
 import java.time.Duration;
 import java.time.Instant;
@@ -60,13 +60,8 @@ final class StatusProblems {
                 "Resolve the other problems, then run `schemafence status` again");
     }
 
-    void checkOwnership(CatalogState state, ClusterIdentity identity) {
-        if (!state.acceptsCluster(identity)) {
-            addProblem(
-                    "foreign_repository",
-                    "The repository belongs to another cluster, so this one can only restore from it",
-                    "If this cluster replaces that one, run `schemafence repository adopt`; otherwise back up to another prefix");
-        }
+    void addOwnershipDenial(WriterAuthorization.Denial denial) {
+        addProblem("foreign_repository", denial.reason(), denial.remedy());
     }
 
     void checkNodes(List<NodeStatus> nodes, CmsStatus cms) {

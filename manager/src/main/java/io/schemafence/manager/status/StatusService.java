@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import io.schemafence.manager.ManagerSettings;
 import io.schemafence.manager.certificate.CertificateAuthority;
 import io.schemafence.manager.cluster.Cluster;
+import io.schemafence.manager.cluster.ClusterOwnership;
 import io.schemafence.manager.cluster.ClusterUnavailableException;
 import io.schemafence.manager.cluster.ClusterView;
 import io.schemafence.manager.cluster.GrpcAgentClient;
@@ -23,6 +24,9 @@ import io.schemafence.protocol.plugin.TaskState;
 import io.schemafence.protocol.task.BackgroundTasks;
 import io.schemafence.repository.Repository;
 import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.ClusterIdentity;
+import io.schemafence.repository.catalog.ClusterMatch;
+import io.schemafence.repository.catalog.WriterAuthorization;
 import io.schemafence.repository.store.StoreException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -48,6 +52,7 @@ public final class StatusService {
     private final ManagerSettings settings;
     private final Repository repository;
     private final Cluster cluster;
+    private final ClusterOwnership ownership;
     private final GrpcAgentClient agents;
     private final ManagerLiveness liveness;
     private final RestoreCheck restoreCheck;
@@ -59,6 +64,7 @@ public final class StatusService {
             ManagerSettings settings,
             Repository repository,
             Cluster cluster,
+            ClusterOwnership ownership,
             GrpcAgentClient agents,
             ManagerLiveness liveness,
             RestoreCheck restoreCheck,
@@ -68,6 +74,7 @@ public final class StatusService {
         this.settings = settings;
         this.repository = repository;
         this.cluster = cluster;
+        this.ownership = ownership;
         this.agents = agents;
         this.liveness = liveness;
         this.restoreCheck = restoreCheck;
@@ -84,18 +91,26 @@ public final class StatusService {
         try {
             state = Optional.of(repository.getCatalog().read());
             managers = liveness.listManagers();
-            retention.findMismatch(state.get()).ifPresent(problems::addRetentionMismatch);
+            state.filter(ownership::ownsRepository)
+                    .flatMap(retention::findMismatch)
+                    .ifPresent(problems::addRetentionMismatch);
 
         } catch (StoreException e) {
             problems.addRepositoryFailure(e);
         }
         CatalogState knownState = state.orElseGet(repository.getCatalog()::getCachedState);
         Optional<ClusterView> view = inspectCluster(knownState, problems);
-        if (state.filter(cluster::ownsRepository).isPresent()) {
+        boolean foreign = view.isPresent() && checkOwnership(knownState, view.get(), problems);
+        // Another cluster's backups, settings and managers say nothing about this one.
+        CatalogState ownState = foreign ? CatalogState.EMPTY : knownState;
+        if (foreign) {
+            managers = List.of(liveness.getOwnStatus());
+        }
+        if (state.filter(ownership::ownsRepository).isPresent()) {
             checkWritable(problems);
         }
         List<NodeStatus> nodes = view.map(ClusterView::nodes).orElse(List.of()).stream()
-                .map(node -> describeNode(node, knownState))
+                .map(node -> describeNode(node, ownState))
                 .toList();
         CmsStatus cms = describeCms(nodes);
         problems.checkNodes(nodes, cms);
@@ -105,9 +120,10 @@ public final class StatusService {
         problems.checkTasks(tasks);
         problems.checkCertificate(
                 "this manager", readCertificateExpiry(settings.agents().tls().certificate()));
-        state.ifPresent(current -> problems.checkBackups(
-                current, settings.schedules(), settings.backup().deadline()));
-        RepositoryStatus repositoryStatus = BackupAges.describeRepository(state.isPresent(), knownState, now);
+        state.filter(current -> !foreign)
+                .ifPresent(current -> problems.checkBackups(
+                        current, settings.schedules(), settings.backup().deadline()));
+        RepositoryStatus repositoryStatus = BackupAges.describeRepository(state.isPresent(), foreign, knownState, now);
         problems.checkTables(repositoryStatus.outdatedTables());
         List<Problem> found = problems.getProblems();
         return new SystemStatus(
@@ -118,8 +134,20 @@ public final class StatusService {
                 cms,
                 managers,
                 repositoryStatus,
-                describeSchedules(knownState, now),
+                describeSchedules(ownState, now),
                 tasks);
+    }
+
+    /** Returns whether another cluster is known to own the repository. */
+    private boolean checkOwnership(CatalogState state, ClusterView view, StatusProblems problems)
+            throws InterruptedException {
+        ClusterIdentity owner = state.owner();
+        if (owner == null) {
+            return false;
+        }
+        ClusterMatch match = ownership.matchView(owner, view);
+        WriterAuthorization.findDenial(owner, match).ifPresent(problems::addOwnershipDenial);
+        return match != ClusterMatch.SAME && match != ClusterMatch.UNCONFIRMED;
     }
 
     private void checkWritable(StatusProblems problems) {
@@ -139,8 +167,8 @@ public final class StatusService {
             problems.addClusterFailure(e);
             return Optional.empty();
         }
-        problems.checkOwnership(state, view.getIdentity());
         problems.checkReplicas(view.getStates());
+
         for (ClusterView.Node node : view.nodes()) {
             agents.findCertificateExpiry(node.endpoint())
                     .ifPresent(expiry -> problems.checkCertificate("agent " + node.endpoint(), expiry));

@@ -54,10 +54,12 @@ public record SystemStatus(
     /**
      * Ages are measured from a backup's start, which precedes all of its snapshots.
      *
+     * @param foreign whether another cluster owns the repository; its backups then count as neither newest nor last
      * @param newestRestorableId the newest backup of the cluster that is restorable except for {@code outdatedTables}
      */
     public record RepositoryStatus(
             boolean reachable,
+            boolean foreign,
             int backupCount,
             List<String> runningOperations,
             @Nullable String newestRestorableId,

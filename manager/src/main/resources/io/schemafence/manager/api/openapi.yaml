@@ -557,6 +557,7 @@ components:
       type: object
       properties:
         reachable: {type: boolean}
+        foreign: {type: boolean, description: Whether another cluster owns the repository}
         backup_count: {type: integer, format: int64}
         running_operations: {$ref: "#/components/schemas/Strings"}
         newest_restorable_id: {type: [string, "null"]}

@@ -43,7 +43,7 @@ class OperationRunnerTest {
                 new BackupEvents.BackupStarted(
                         ID,
                         parameters,
-                        new ClusterIdentity("test", List.of("node")),
+                        ClusterIdentity.ofFingerprints("test", List.of("node")),
                         holder.runner.getManagerId(),
                         Pins.NONE));
         holder.runner.startOperation(ID, state.findLease(ID).orElseThrow(), holder::blockUntilInterrupted);
@@ -116,6 +116,25 @@ class OperationRunnerTest {
         assertThat(holder.liveness.listManagers()).contains(new ManagerLiveness.ManagerStatus("idle", false));
     }
 
+    @Test
+    void nonOwnersManagerWithTheSameNameNeitherSucceedsNorHidesTheOwnersManager() {
+        TestManager standby = new TestManager("second");
+        ManagerLiveness clone = new ManagerLiveness(new Heartbeats(store), "first");
+
+        for (int index = 0; index < 30; index++) {
+            clone.sendNonOwnerHeartbeat();
+            standby.runner.pollLeases();
+        }
+
+        assertThat(clone.isPredecessor(holder.runner.getManagerId())).isFalse();
+        assertThat(standby.liveness.isOtherManagerActive(clone.getManagerId(), 1))
+                .isTrue();
+        assertThat(standby.liveness.listManagers())
+                .containsExactly(
+                        new ManagerLiveness.ManagerStatus("first", false),
+                        new ManagerLiveness.ManagerStatus("second", true));
+    }
+
     private final class TestManager {
         final Catalog catalog = new Catalog(store, Clock.systemUTC(), Runnable::run);
         final CountDownLatch stopped = new CountDownLatch(1);
@@ -137,7 +156,7 @@ class OperationRunnerTest {
         void blockUntilInterrupted(Lease lease) throws InterruptedException {
             assertThat(lease.managerId()).isEqualTo(runner.getManagerId());
             try {
-                stopped.await();
+                new CountDownLatch(1).await();
             } finally {
                 stopped.countDown();
             }

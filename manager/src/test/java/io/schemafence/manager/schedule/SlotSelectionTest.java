@@ -106,7 +106,7 @@ class SlotSelectionTest {
         catalog.append(
                 "test",
                 new BackupEvents.BackupStarted(
-                        id, parameters, new ClusterIdentity("test", List.of("node")), "manager", Pins.NONE));
+                        id, parameters, ClusterIdentity.ofFingerprints("test", List.of("node")), "manager", Pins.NONE));
         return id;
     }
 

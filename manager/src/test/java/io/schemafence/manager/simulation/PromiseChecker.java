@@ -11,6 +11,7 @@ import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.CatalogRecord;
+import io.schemafence.repository.catalog.OwnershipEvents;
 import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.catalog.RestoreEvents;
 import io.schemafence.repository.catalog.RetentionEvents;
@@ -131,6 +132,8 @@ public final class PromiseChecker extends ForwardingObjectStore {
             if (hold.held()) {
                 heldBackups.add(hold.id());
             }
+        } else if (event instanceof OwnershipEvents.RepositoryAdopted) {
+            runningBackups.clear();
         } else if (event instanceof RestoreEvents.RestoreStarted restore) {
             verify(
                     neededKeys.containsKey(restore.backupId()),

@@ -7,8 +7,9 @@ import io.schemafence.manager.backup.BackupLifecycle;
 import io.schemafence.manager.backup.BackupProgress;
 import io.schemafence.manager.backup.BackupRequest;
 import io.schemafence.manager.backup.BackupSettings;
-import io.schemafence.manager.cluster.AgentClient;
 import io.schemafence.manager.cluster.Cluster;
+import io.schemafence.manager.cluster.ClusterOwnership;
+import io.schemafence.manager.cluster.OwnerRecorder;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.plugin.ClusterMember;
@@ -19,6 +20,7 @@ import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.ControlEvents;
+import io.schemafence.repository.catalog.OwnershipEvents;
 import io.schemafence.repository.catalog.Refusal;
 import io.schemafence.repository.catalog.RestoreEvents;
 import io.schemafence.repository.catalog.RestoreProgress;
@@ -46,12 +48,15 @@ public final class SimulatedManager {
 
     public final SimulatedProcess process;
     final Catalog catalog;
+    final SimulatedNetwork network;
 
     private final Environment environment;
     private final String managerId;
     private final Clock clock;
     private final ObjectStore store;
     private final BackupLifecycle lifecycle;
+    private final Cluster cluster;
+    private final ClusterOwnership ownership;
 
     /** Starts a manager whose wall clock is wrong by {@code clockSkew}. */
     public SimulatedManager(Environment environment, BackupSettings settings, Duration clockSkew) {
@@ -63,24 +68,18 @@ public final class SimulatedManager {
         clock = time.withZone(ZoneOffset.UTC);
         store = new FaultyStore(environment, process);
         catalog = new Catalog(store, clock, environment.scheduler::startTask);
-        AgentClient agents = new SimulatedNetwork(environment, process);
-        Cluster cluster = new Cluster(
+        network = new SimulatedNetwork(environment, process);
+        cluster = new Cluster(
                 environment.cluster.getNodes().stream()
                         .map(SimulatedNode::getAddress)
                         .toList(),
-                agents,
+                network,
                 process::createTaskQueue);
-        lifecycle = new BackupLifecycle(
-                new BackupDependencies(
-                        settings,
-                        store,
-                        catalog,
-                        cluster,
-                        agents,
-                        environment.scheduler::startTask,
-                        process::createTaskQueue),
-                managerId,
-                clock);
+        BackupDependencies dependencies = new BackupDependencies(
+                settings, store, catalog, cluster, network, environment.scheduler::startTask, process::createTaskQueue);
+        ownership = dependencies.ownership();
+        catalog.restrictWriter(ownership);
+        lifecycle = new BackupLifecycle(dependencies, managerId, clock);
     }
 
     /** Starts a backup and runs it in the calling task. {@code slot} is null unless the backup is scheduled. */
@@ -127,6 +126,16 @@ public final class SimulatedManager {
         }
     }
 
+    void adoptRepository() throws InterruptedException {
+        catalog.append(
+                "operator",
+                new OwnershipEvents.RepositoryAdopted(cluster.discoverNodes().getIdentity()));
+    }
+
+    void recordOwnerChanges() throws InterruptedException {
+        new OwnerRecorder(cluster, ownership, catalog, managerId).recordChanges();
+    }
+
     void expireBackup() {
         selectBackup(catalog.read(), backup -> !backup.isRunning())
                 .ifPresent(id -> new Expiry(catalog).expireBackups("operator", List.of(id), false));
@@ -147,7 +156,8 @@ public final class SimulatedManager {
     }
 
     /** Pins a backup for a while, as a restore does. The choice comes from a state that may be stale. */
-    void pinBackup() {
+    void pinBackup() throws InterruptedException {
+        ClusterIdentity target = cluster.discoverNodes().getIdentity();
         selectBackup(catalog.getCachedState(), BackupEntry::isCommitted).ifPresent(backupId -> {
             RestoreId id = RestoreId.generate(clock.instant(), environment.random);
             catalog.append(
@@ -155,7 +165,7 @@ public final class SimulatedManager {
                     new RestoreEvents.RestoreStarted(
                             id,
                             backupId,
-                            new ClusterIdentity("target", List.of()),
+                            target,
                             managerId,
                             ByteString.copyFromUtf8("plan"),
                             new RestoreScope(1, 0, 0, List.of()),

@@ -27,6 +27,9 @@ import java.util.function.Function;
 final class SimulatedNetwork implements AgentClient {
     private static final long LOST_CALL_TIMEOUT_MILLIS = 3_000;
 
+    /** Replaces the machine ID in each node's state, so that the caller can see the nodes as a clone. */
+    String machineId = "";
+
     private final Environment environment;
     private final SimulatedProcess caller;
 
@@ -37,7 +40,11 @@ final class SimulatedNetwork implements AgentClient {
 
     @Override
     public CompletableFuture<NodeState> getNodeState(String endpoint, NodeStateRequest request, Duration timeout) {
-        return sendCall(endpoint, node -> CompletableFuture.completedFuture(node.getState(request)));
+        return sendCall(
+                endpoint,
+                node -> CompletableFuture.completedFuture(node.getState(request).toBuilder()
+                        .setMachineId(machineId)
+                        .build()));
     }
 
     @Override

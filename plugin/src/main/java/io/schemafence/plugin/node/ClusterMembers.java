@@ -5,6 +5,7 @@ import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.PluginException;
+import java.net.InetAddress;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.cassandra.dht.Token;
@@ -53,10 +54,13 @@ public final class ClusterMembers {
         if (endpoint == null) {
             throw new PluginException(CallStatus.Code.UNAVAILABLE, "The node has left the cluster");
         }
+        InetAddress listenAddress =
+                metadata.directory.getNodeAddresses(id).localAddress.getAddress();
         var location = metadata.directory.location(id);
         return ClusterMember.newBuilder()
                 .setHostId(getHostId(metadata, id))
                 .setAddress(endpoint.getAddress().getHostAddress())
+                .setListenAddress(listenAddress.equals(endpoint.getAddress()) ? "" : listenAddress.getHostAddress())
                 .setStoragePort(endpoint.getPort())
                 .setDatacenter(location.datacenter)
                 .setRack(location.rack)

@@ -8,6 +8,7 @@ import io.schemafence.plugin.transaction.TransactionFinisher;
 import io.schemafence.protocol.format.DataGapReport;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.CoordinatedTruncations;
+import io.schemafence.protocol.plugin.DiskMark;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.NodeStateRequest;
 import io.schemafence.protocol.plugin.TruncationRecord;
@@ -33,12 +34,20 @@ public final class NodeStateReader {
     private static final AtomicBoolean REBUILDING = findRebuildFlag();
 
     private final ByteString fingerprint;
+    private final String machineId;
+    private final Supplier<List<DiskMark>> diskMarks;
 
     private final Supplier<DataGapReport> dataGaps;
 
-    public NodeStateReader(ByteString fingerprint, Supplier<DataGapReport> dataGaps) {
+    public NodeStateReader(
+            ByteString fingerprint,
+            String machineId,
+            Supplier<List<DiskMark>> diskMarks,
+            Supplier<DataGapReport> dataGaps) {
         this.dataGaps = dataGaps;
         this.fingerprint = fingerprint;
+        this.machineId = machineId;
+        this.diskMarks = diskMarks;
     }
 
     /**
@@ -77,6 +86,8 @@ public final class NodeStateReader {
                 .setNodeFingerprint(fingerprint)
                 .setProcessStartMillis(TransactionFinisher.getProcessStartMillis())
                 .setCoordinatedTruncations(coordinated)
+                .setMachineId(machineId)
+                .addAllDiskMarks(diskMarks.get())
                 .setTruncationDigest(ByteString.copyFrom(digest.hash().asBytes()));
         PluginDirectory.getDataDirectories().forEach(directory -> state.addDataDirectories(directory.toString()));
         if (!state.getTruncationDigest().equals(request.getKnownTruncationDigest())) {

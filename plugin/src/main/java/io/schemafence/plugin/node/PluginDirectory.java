@@ -13,10 +13,12 @@ import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.cassandra.config.DatabaseDescriptor;
+import org.apache.cassandra.utils.FBUtilities;
 
 /** The plugin's files, in the node's first data directory under a name that no keyspace can have. */
 public final class PluginDirectory {
     private static final int FINGERPRINT_BYTES = 16;
+    private static final String FINGERPRINT_FILE = "node-fingerprint";
 
     private final Path path;
 
@@ -58,9 +60,14 @@ public final class PluginDirectory {
         }
     }
 
+    /** See {@link MachineId#computeId}. The fingerprint must have been loaded. */
+    public String computeMachineId() throws IOException {
+        return MachineId.computeId(path.resolve(FINGERPRINT_FILE), FBUtilities.getJustLocalAddress());
+    }
+
     /** Returns the random identity of the node's disk, which is created on first use. */
     public ByteString loadFingerprint() throws IOException {
-        Path file = path.resolve("node-fingerprint");
+        Path file = path.resolve(FINGERPRINT_FILE);
         if (!Files.exists(file) || Files.size(file) != FINGERPRINT_BYTES) {
             byte[] fingerprint = new byte[FINGERPRINT_BYTES];
             new SecureRandom().nextBytes(fingerprint);

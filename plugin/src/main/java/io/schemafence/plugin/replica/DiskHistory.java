@@ -50,6 +50,15 @@ public final class DiskHistory {
         return content.getMarksList();
     }
 
+    /** Like {@link #getMarks}, but always ends with this run, whose counter is 0 until it has a durable mark. */
+    synchronized List<DiskMark> getMarksWithCurrentRun() {
+        DiskMark current = getMarks().stream()
+                .filter(mark -> mark.getRunId() == runId)
+                .findFirst()
+                .orElseGet(() -> DiskMark.newBuilder().setRunId(runId).build());
+        return addMark(content, current).getMarksList();
+    }
+
     /** Adds a mark whose loss has been recorded, so that it is not detected again. */
     synchronized void adoptMark(DiskMark mark) {
         content = addMark(content, mark);

@@ -3,11 +3,13 @@ package io.schemafence.plugin.replica;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.schemafence.protocol.format.DataGap;
 import io.schemafence.protocol.format.DataGapReport;
+import io.schemafence.protocol.plugin.DiskMark;
 import io.schemafence.protocol.plugin.LogSummary;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
@@ -31,6 +33,7 @@ public final class ReplicaMonitor implements AutoCloseable {
     private final PollingThread gapThread = new PollingThread("gap-monitor", this::updateGaps);
     private final LongSupplier lastPlacementEpoch;
     private final Path inventoryFile;
+    private final DiskHistory history;
     private final GapLedger ledger;
     private final DiskWitness witness;
     private final SstableInventory inventory;
@@ -49,6 +52,7 @@ public final class ReplicaMonitor implements AutoCloseable {
 
     private ReplicaMonitor(Path directory, DiskHistory history, GapLedger ledger, LongSupplier lastPlacementEpoch) {
         this.lastPlacementEpoch = lastPlacementEpoch;
+        this.history = history;
         this.ledger = ledger;
         inventoryFile = directory.resolve("sstable-inventory");
         witness = new DiskWitness(history, ledger);
@@ -90,6 +94,11 @@ public final class ReplicaMonitor implements AutoCloseable {
             current.addGapsBuilder().setCause(DataGap.Cause.UNCHECKED);
         }
         return current.setChecking(current.getChecking() || !isCurrent).build();
+    }
+
+    /** Returns the last mark of each recent run on this disk. The last one is this run's, with counter 0 if none is durable. */
+    public List<DiskMark> getDiskMarks() {
+        return history.getMarksWithCurrentRun();
     }
 
     /** The losses are durable before the inventory that shows them is replaced. */

@@ -69,7 +69,7 @@ public final class BackupEvents {
     /**
      * Fails a running backup.
      *
-     * @param managerId must hold the lease; null for a cancellation, which anyone may record
+     * @param managerId must hold the lease; null for a cancellation
      * @param partialNodes the nodes whose uploads for this backup are retained for their next backup
      */
     public record BackupAborted(BackupId id, @Nullable String managerId, Reason reason, List<HostId> partialNodes)

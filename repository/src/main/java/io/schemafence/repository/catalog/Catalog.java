@@ -27,6 +27,7 @@ public final class Catalog {
     private final Executor checkpointExecutor;
     private final AtomicReference<CatalogState> cachedState = new AtomicReference<>(CatalogState.EMPTY);
     private volatile boolean loaded;
+    private volatile ClusterMatcher writer = recorded -> ClusterMatch.SAME;
 
     /** Creates a catalog that dates its records by {@code clock} and writes checkpoints on {@code checkpointExecutor}. */
     public Catalog(ObjectStore store, Clock clock, Executor checkpointExecutor) {
@@ -50,6 +51,24 @@ public final class Catalog {
         log.checkNoGapAfter(state.position());
         loaded = true;
         return state;
+    }
+
+    /**
+     * Makes every later append refuse the events that the cluster of {@code matcher} may not write. Without this call, the
+     * catalog writes as the owner, which suits only a store that no cluster shares.
+     */
+    public void restrictWriter(ClusterMatcher matcher) {
+        writer = matcher;
+    }
+
+    /** Returns whether this process writes for the cluster {@code recorded}. */
+    public boolean writesFor(ClusterIdentity recorded) {
+        return writer.matchCluster(recorded) == ClusterMatch.SAME;
+    }
+
+    /** Throws {@link CatalogRefusalException} unless this process may act for the owner of {@code state}. */
+    public void checkOwner(CatalogState state) {
+        WriterAuthorization.checkOwner(state, writer);
     }
 
     /** Returns the newest state that this instance has seen, without a request. It may be stale or empty. */
@@ -116,6 +135,7 @@ public final class Catalog {
         RecordHeader header =
                 new RecordHeader(state.position() + 1, clock.instant().truncatedTo(ChronoUnit.MILLIS), actor);
         return eventFactory.apply(state).map(event -> {
+            WriterAuthorization.checkWriter(state, event, writer);
             state.validateEvent(event);
             CatalogCodec.EncodedRecord encoded =
                     CatalogCodec.encodeRecord(header, event, state.log().sha256(), null, ObjectKeys.createToken());

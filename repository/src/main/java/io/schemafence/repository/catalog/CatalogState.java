@@ -157,7 +157,7 @@ public record CatalogState(
         }
     }
 
-    /** Returns whether {@code cluster} may back up to this repository. */
+    /** Returns whether the repository is new, or {@code cluster} has a node at the owner's location. Appends also compare disk histories. */
     public boolean acceptsCluster(ClusterIdentity cluster) {
         return owner == null || owner.isSameCluster(cluster);
     }

@@ -6,4 +6,10 @@ public final class OwnershipEvents {
 
     /** Gives the repository to {@code cluster}, fails the running backups and holds the newest restorable one. */
     public record RepositoryAdopted(ClusterIdentity cluster) implements CatalogEvent {}
+
+    /** Replaces the owner's nodes. Refused unless {@code cluster} keeps one of them at its location. */
+    public record OwnerNodesChanged(ClusterIdentity cluster) implements CatalogEvent {}
+
+    /** Has the effects of an adoption by a cluster without nodes, so every cluster is refused until one adopts. */
+    public record CloneDetected() implements CatalogEvent {}
 }

@@ -1,9 +1,15 @@
 package io.schemafence.repository.catalog;
 
+import java.util.List;
+
 /** Validates and applies what records say about the cluster that owns the repository. */
 final class OwnershipRules {
     private static final Reason ADOPTED =
             new Reason(ReasonCode.REPOSITORY_ADOPTED, "The repository was adopted while the backup ran");
+
+    private static final Reason CLONE_DETECTED = new Reason(
+            ReasonCode.REPOSITORY_ADOPTED,
+            "Two running clusters had the same disks and addresses while the backup ran");
 
     private OwnershipRules() {}
 
@@ -12,14 +18,26 @@ final class OwnershipRules {
     }
 
     static void applyAdoption(Transition next, OwnershipEvents.RepositoryAdopted event) {
-        BackupRules.endAllWriters(next, ADOPTED);
+        replaceOwner(next, event.cluster(), ADOPTED);
+    }
+
+    static void applyNodeChange(Transition next, OwnershipEvents.OwnerNodesChanged event) {
+        next.owner = event.cluster();
+    }
+
+    static void applyCloneDetection(Transition next, OwnershipEvents.CloneDetected event) {
+        replaceOwner(next, new ClusterIdentity("", List.of()), CLONE_DETECTED);
+    }
+
+    private static void replaceOwner(Transition next, ClusterIdentity owner, Reason reason) {
+        BackupRules.endAllWriters(next, reason);
         next.backups.values().stream()
                 .map(backup -> backup.parameters().selection())
                 .distinct()
                 .flatMap(selection -> next.before.findNewestRestorable(selection).stream())
                 .forEach(backup -> next.holds.add(backup.id()));
         new BackupHistory(next.before).listNewestOfEachTable().forEach(backup -> next.holds.add(backup.id()));
-        next.owner = event.cluster();
+        next.owner = owner;
         next.managerPolicies.clear();
         // Host IDs repeat across clusters, so nothing that the old cluster stored is offered for reuse.
         next.memberSince.clear();
@@ -40,11 +58,11 @@ final class OwnershipRules {
 
     static void applyClaim(Transition next, ClusterIdentity cluster) {
         ClusterIdentity owner = next.owner;
-        next.owner = owner == null ? cluster : cluster.addNodes(owner);
+        next.owner = owner == null ? cluster : owner.addNodes(cluster);
     }
 
     private static void checkIdentity(ClusterIdentity cluster) {
-        if (cluster.nodeFingerprints().isEmpty()) {
+        if (cluster.nodes().isEmpty()) {
             throw new CatalogRefusalException(
                     Refusal.INVALID_REFERENCE,
                     "Cluster '" + cluster.name() + "' cannot be identified, because none of its nodes is reachable");

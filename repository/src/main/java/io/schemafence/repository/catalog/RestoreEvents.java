@@ -43,7 +43,7 @@ public final class RestoreEvents {
     /**
      * Ends a running restore and releases its pin.
      *
-     * @param managerId must hold the lease; null for a cancellation, which anyone may record
+     * @param managerId must hold the lease; null for a cancellation
      * @param failure null if the restore succeeded
      * @param released if false, the lease stays until {@link RestoreReleased}
      */

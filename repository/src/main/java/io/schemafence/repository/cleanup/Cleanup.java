@@ -47,6 +47,7 @@ public final class Cleanup {
      */
     public CleanupReport run(String actor, CleanupOptions options) {
         CatalogState state = catalog.read();
+        catalog.checkOwner(state);
         try {
             CleanupReport report = executePlan(CleanupPlan.create(state, options));
             if (!options.dryRun()

@@ -22,7 +22,8 @@ import java.util.stream.IntStream;
 public final class CatalogFixture {
     public static final String MANAGER = "manager-1";
     public static final Reason REASON = new Reason(ReasonCode.INTERNAL_ERROR, "Requested by the test");
-    public static final ClusterIdentity CLUSTER = new ClusterIdentity("production", List.of("disk-1", "disk-2"));
+    public static final ClusterIdentity CLUSTER =
+            ClusterIdentity.ofFingerprints("production", List.of("disk-1", "disk-2"));
     public static final List<HostId> HOSTS = IntStream.rangeClosed(1, 3)
             .mapToObj(index -> new HostId(new UUID(0, index)))
             .toList();

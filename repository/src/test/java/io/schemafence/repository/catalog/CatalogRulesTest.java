@@ -73,7 +73,7 @@ class CatalogRulesTest {
     void secondClusterWithTheSameNameIsRefusedUntilItAdopts() {
         BackupId last = fixture.takeBackup(ALL);
         BackupId running = fixture.startBackup(ALL);
-        ClusterIdentity second = new ClusterIdentity(CLUSTER.name(), List.of("disk-9"));
+        ClusterIdentity second = ClusterIdentity.ofFingerprints(CLUSTER.name(), List.of("disk-9"));
         assertThatThrownBy(() -> fixture.append(fixture.createStart(ALL, second, null)))
                 .hasMessageContaining("repository adopt");
 
@@ -89,7 +89,7 @@ class CatalogRulesTest {
     void clusterKeepsItsIdentityWhileEveryNodeIsReplaced() {
         for (int index = 1; index < 5; index++) {
             ClusterIdentity cluster =
-                    new ClusterIdentity("production", List.of("disk-" + index, "disk-" + (index + 1)));
+                    ClusterIdentity.ofFingerprints("production", List.of("disk-" + index, "disk-" + (index + 1)));
             assertThat(fixture.append(fixture.createStart(ALL, cluster, null)).acceptsCluster(cluster))
                     .isTrue();
         }

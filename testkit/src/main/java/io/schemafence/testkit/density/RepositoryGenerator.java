@@ -55,7 +55,7 @@ final class RepositoryGenerator {
                     state -> new BackupEvents.BackupStarted(
                             id,
                             parameters,
-                            new ClusterIdentity("generated", List.of("disk")),
+                            ClusterIdentity.ofFingerprints("generated", List.of("disk")),
                             ACTOR,
                             state.selectPins(TableSelection.ALL)));
             RootManifest.Builder root = RootManifest.newBuilder().setBackupId(id.value());

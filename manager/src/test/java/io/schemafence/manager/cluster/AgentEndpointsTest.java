@@ -1,0 +1,24 @@
+package io.schemafence.manager.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class AgentEndpointsTest {
+    @Test
+    void findsAgentThatAnswersOnlyAtItsListenAddressAndFollowsAChange() throws InterruptedException {
+        FakeRing ring = new FakeRing("disk", "public");
+        Cluster cluster = ring.connect();
+        for (String listenAddress : List.of("private1", "private9")) {
+            ring.listenAddresses.put(1, listenAddress);
+
+            ClusterView view = cluster.discoverNodes();
+
+            assertThat(view.getStates()).hasSize(3);
+            assertThat(view.nodes())
+                    .map(ClusterView.Node::endpoint)
+                    .containsExactly("public0", listenAddress, "public2");
+        }
+    }
+}
