@@ -51,7 +51,7 @@ class ManagerFailoverIT {
         table = new SequenceTable(cluster, "failover", 2);
         cluster.runJson("backup");
         catalog = FIXTURE.registerResource(
-                        Repository.openForReading(RepositorySettings.forDirectory(cluster.getRepositoryDirectory())))
+                        Repository.openForWriting(RepositorySettings.forDirectory(cluster.getRepositoryDirectory())))
                 .getCatalog();
     }
 
