@@ -37,8 +37,8 @@ Backup durations in `AccordIT`, three nodes under conditional inserts, one run e
 
 | Who runs the sync points of a range | One node down | All up, four tables | Two replicas lag |
 | --- | --- | --- | --- |
-| Every replica, at once (HASH1) | 6.1 s | 15.4 s | 19.3 s |
-| The first replica. The others wait to hear of it, and run their own after 8 and 16 s (HASH2) | 13.7 s | 22.0 s | 24.7 s |
+| Every replica, at once (ce5fd0f) | 6.1 s | 15.4 s | 19.3 s |
+| The first replica. The others wait to hear of it, and run their own after 8 and 16 s (38f928d) | 13.7 s | 22.0 s | 24.7 s |
 | Every replica, in turn: the first at once, the others 1 s apart after it. Chosen | 6.6 s | 7.4 s | 11.3 s |
 
 In the first version, the three replicas' sync points rejected each other, and Accord retries after 10 s, then 20 s.
