@@ -79,6 +79,55 @@ class CorruptComponentIT {
     }
 
     @Test
+    void restoreOfTheOnlyReplicaDoesNotDependOnADerivedComponent() throws IOException {
+        createKeyspace("derived", 1);
+        List<List<String>> groups = List.of(
+                List.of("Index.db", "Partitions.db"),
+                List.of("Summary.db"),
+                List.of("Filter.db"),
+                List.of("CRC.db", "TOC.txt", "SAI+"));
+        // Above 1 MiB, a restore copies an SSTable or seeks in it.
+        String padding = "x".repeat(200 << 10);
+        for (int index = 0; index < groups.size(); index++) {
+            String table = "derived.t" + index;
+            createTable(table, UNCOMPRESSED);
+            cluster.executeDdl(
+                    "ALTER TABLE " + table + " ADD padding text", "CREATE INDEX ON " + table + " (value) USING 'sai'");
+            IntStream.range(0, 2 * ROW_COUNT)
+                    .forEach(
+                            id -> cluster.executeCql("UPDATE " + table + " SET padding = ? WHERE id = ?", padding, id));
+        }
+        flushKeyspace("derived");
+        cluster.getNodes().forEach(node -> node.compactTables("derived"));
+        Random random = new Random(1);
+        for (int node = 1; node <= 2; node++) {
+            for (int index = 0; index < groups.size(); index++) {
+                for (SourceFile file :
+                        describeOnlyEntry(node, "derived.t" + index).files()) {
+                    if (groups.get(index).stream()
+                            .anyMatch(component -> file.name().contains("-" + component))) {
+                        // The second half holds no header, so the file still opens.
+                        for (long offset = file.size() / 2; offset < file.size() * 3 / 4; offset++) {
+                            BitFlipSweep.flipBit(file.path(), Byte.SIZE * offset + random.nextInt(Byte.SIZE));
+                        }
+                    }
+                }
+            }
+        }
+
+        JsonNode backup = cluster.runJson("backup", "--include", "derived.*");
+        cluster.runJson("restore", backup.get("id").asText(), "--rename", "derived=copy_derived");
+
+        for (int index = 0; index < groups.size(); index++) {
+            assertRows("copy_derived.t" + index);
+            assertThat(cluster.executeCql("SELECT id FROM copy_derived.t" + index + " WHERE value = ?", createValue(5))
+                            .map(row -> row.getInt(0))
+                            .all())
+                    .containsExactly(5);
+        }
+    }
+
+    @Test
     void corruptMemtableImageIsLeftOutAndCapturedAgain() throws IOException {
         createKeyspace("spooled", 3);
         createTable("spooled.items", LZ4);
