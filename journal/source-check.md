@@ -63,7 +63,7 @@ Found by reading, and handled later:
    The table option `allow_auto_snapshot = false` has the same effect as `auto_snapshot: false`. `TruncationIT`
    reproduces it, and the backup now waits for the statement: see [truncation.md](truncation.md).
 5. A node counts as a replica before its `nodetool rebuild` starts, after it fails, and after a raised replication
-   factor before repair. Cassandra's own reads count it too.
+   factor before repair. Cassandra's own reads count it too. Coverage no longer does: see [coverage.md](coverage.md).
 6. A target with `storage_compatibility_mode: CASSANDRA_4` writes version `nb`, whose statistics cap deletion times at
    January 2038. An SSTable whose rows all expire, some of them later, can then count as fully expired too early. The
    merge now fails on such a value (`ExpirationCheck`, `CompatibilityModeIT`).

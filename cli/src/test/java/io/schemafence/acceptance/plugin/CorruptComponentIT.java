@@ -10,6 +10,7 @@ import io.schemafence.acceptance.TestCluster;
 import io.schemafence.agent.source.PluginSnapshot;
 import io.schemafence.agent.source.SourceEntry;
 import io.schemafence.agent.source.SourceFile;
+import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.testkit.cluster.CassandraNode;
@@ -263,6 +264,9 @@ class CorruptComponentIT {
             return new PluginSnapshot(snapshot.client(), new AttemptId(snapshot.attemptId()), snapshot.pinned())
                     .describeEntries(snapshot.pinned().getHandlesList()).stream()
                             .filter(entry -> entry.description().getTableId().equals(tableId.toBytes()))
+                            // A table with a dictionary also has an image without partitions.
+                            .filter(entry -> !table.endsWith(".dictionary")
+                                    || entry.description().getKind() == DataEntry.Kind.SSTABLE)
                             .collect(MoreCollectors.onlyElement());
         }
     }
