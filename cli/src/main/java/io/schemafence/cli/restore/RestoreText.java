@@ -54,9 +54,9 @@ public final class RestoreText {
                         Formats.formatBytes(node.path("download_bytes")),
                         Formats.formatBytes(node.path("restored_bytes")),
                         Formats.formatBytes(node.path("free_bytes"))));
-        TextTable grants = new TextTable().addRow("TABLE", "ROLE", "PERMISSIONS");
+        TextTable grants = new TextTable().addRow("RESOURCE", "ROLE", "PERMISSIONS");
         plan.path("grants")
-                .forEach(grant -> grants.addRow(grant.path("table"), grant.path("role"), grant.path("permissions")));
+                .forEach(grant -> grants.addRow(grant.path("resource"), grant.path("role"), grant.path("permissions")));
         TextTable tokens = new TextTable().addRow("SOURCE HOST ID", "initial_token");
         plan.path("source_tokens").forEachEntry(tokens::addRow);
         return "Backup " + plan.path("backup_id").asText() + "\n\n" + tables + "\n" + nodes + "\n"

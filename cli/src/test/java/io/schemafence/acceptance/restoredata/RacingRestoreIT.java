@@ -55,7 +55,7 @@ class RacingRestoreIT {
         try (Closeable outage = blockDownloads(FIXTURE, cluster)) {
             restoreId = startRestore(cluster, backupId, "--replace", "--yes");
             cluster.executeDdl(
-                    "ALTER KEYSPACE widened WITH replication = {'class': 'NetworkTopologyStrategy', 'datacenter1': 2}");
+                    "ALTER KEYSPACE widened WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 2}");
         }
 
         assertCompleted(awaitEnd(cluster, restoreId));

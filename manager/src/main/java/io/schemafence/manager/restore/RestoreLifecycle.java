@@ -208,12 +208,16 @@ public final class RestoreLifecycle implements PendingNodeFiller.Restores {
                                 restore, ReasonCode.RESTORE_FAILED, String.valueOf(failure.getMessage())));
     }
 
-    private void recordDamage(RestoreLog log, List<String> objectKeys) {
-        if (!objectKeys.isEmpty()) {
-            LOGGER.warn(
-                    "{} found missing or corrupt objects: {}", log.getEntry().id(), objectKeys);
-        }
-    }
+    /** A failure to record the damage must not hide the restore's own result. */
+private void recordDamage(RestoreLog log, List<String> objectKeys) {
+try {
+if (!log.isReadOnly()) {
+new DamageRecorder(dependencies.store(), catalog).recordDamage(log.getEntry().id().value(), objectKeys);
+}
+} catch (StoreException e) {
+LOGGER.warn("Cannot record that objects {} are damaged: {}", objectKeys, e.getMessage());
+}
+}
 
     private boolean isBackupExpired(BackupId id) {
         try {

@@ -38,8 +38,8 @@ public record RestorePreview(
     /** A target node, with the estimated bytes that it reads from the repository, and that it then holds. */
     public record Node(HostId hostId, String address, long downloadBytes, long restoredBytes, long freeBytes) {}
 
-    /** The permissions of a role on a table or view. */
-    public record Grant(String role, String table, List<String> permissions) {}
+    /** The permissions of a role on a resource, such as {@code data/keyspace/table}. */
+public record Grant(String role, String resource, List<String> permissions) {}
 
     static RestorePreview describePlan(
             RootManifest root, RestorePlan plan, List<Node> nodes, Grants keptGrants, Findings findings) {
@@ -69,7 +69,7 @@ public record RestorePreview(
                         .flatMap(grants -> grants.getGrantsList().stream())
                         .map(grant -> new Grant(
                                 grant.getRole(),
-                                GrantClient.parseResource(grant.getResource()).toString(),
+                                grant.getResource(),
                                 grant.getPermissionsList().stream().sorted().toList()))
                         .toList(),
                 findings.getProblems(),

@@ -62,7 +62,7 @@ public final class RestoreService {
     public synchronized RestoreView startRestore(RestoreId id, RestoreRequest request, String actor)
             throws InterruptedException {
         if (findRestore(id).isEmpty()) {
-            RestorePreparation.Result result = prepareRestore(id, request);
+            RestorePreparation.Result result = prepareAndRecordDamage(id, request, actor);
             if (!result.preview().problems().isEmpty()) {
                 throw new RestoreRefusedException(result.preview().problems());
             }
@@ -145,7 +145,18 @@ public final class RestoreService {
                 filler.describeErrors());
     }
 
-    private RestorePreparation.Result prepareRestore(RestoreId id, RestoreRequest request) throws InterruptedException {
+    private RestorePreparation.Result prepareAndRecordDamage(RestoreId id, RestoreRequest request, String actor) throws InterruptedException {
+try {
+return prepareRestore(id, request);
+} catch (RuntimeException e) {
+if (!request.hasOption(RestoreOption.READ_ONLY)) {
+new DamageRecorder(dependencies.store(), catalog).recordCause(actor, e);
+}
+throw e;
+}
+}
+
+private RestorePreparation.Result prepareRestore(RestoreId id, RestoreRequest request) throws InterruptedException {
         LOGGER.info("Planning {} of backup {}", id, request.backup());
         CatalogState state = catalog.read();
         try {

@@ -139,7 +139,7 @@ paths:
                   type: array
                   items:
                     type: string
-                    enum: [replace, skip_safety_backup, read_only, schema_only, dropped, roles, allow_incomplete, own_files]
+                    enum: [replace, skip_safety_backup, read_only, schema_only, dropped, roles, allow_incomplete, own_files, no_bulk_schema]
                 dry_run: {type: boolean}
       responses:
         "200":
@@ -457,16 +457,34 @@ components:
         total_bytes: {type: integer, format: int64}
         downloaded_bytes: {type: integer, format: int64}
         restored_bytes: {type: integer, format: int64}
+        nodes: {type: array, items: {$ref: "#/components/schemas/RestoreReplica"}}
+        pending_nodes: {type: array, items: {$ref: "#/components/schemas/RestoreReplica"}}
+        datacenters_without_local_quorum: {$ref: "#/components/schemas/Strings"}
+        undo_command: {type: [string, "null"]}
+        stall_reason: {type: [string, "null"]}
         safety_backup_id: {type: [string, "null"]}
         reason: {type: [string, "null"]}
         reason_code: {type: [string, "null"]}
         warnings: {$ref: "#/components/schemas/Strings"}
+    RestoreReplica:
+      type: object
+      properties:
+        host_id: {type: string}
+        address: {type: string}
+        state: {type: string, enum: [pending, loading, filled]}
+    RestoreGrant:
+      type: object
+      properties:
+        role: {type: string}
+        resource: {type: string}
+        permissions: {$ref: "#/components/schemas/Strings"}
     RestorePlan:
       type: object
       properties:
         backup_id: {type: string}
         tables: {type: array, items: {$ref: "#/components/schemas/RestoreTable"}}
         nodes: {type: array, items: {$ref: "#/components/schemas/RestoreNode"}}
+        grants: {type: array, items: {$ref: "#/components/schemas/RestoreGrant"}}
         problems: {$ref: "#/components/schemas/Strings"}
         warnings: {$ref: "#/components/schemas/Strings"}
         source_tokens: {type: object, additionalProperties: {$ref: "#/components/schemas/Strings"}}
@@ -482,6 +500,7 @@ components:
         host_id: {type: string}
         address: {type: string}
         download_bytes: {type: integer, format: int64}
+        restored_bytes: {type: integer, format: int64}
         free_bytes: {type: integer, format: int64}
     Cleanup:
       type: object

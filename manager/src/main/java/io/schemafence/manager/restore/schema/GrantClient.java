@@ -37,11 +37,7 @@ public final class GrantClient {
         return "data/" + table.keyspace() + "/" + table.table();
     }
 
-    /** The inverse of {@link #formatResource}. */
-    public static TableName parseResource(String resource) {
-        List<String> parts = Splitter.on('/').splitToList(resource);
-        return new TableName(parts.get(1), parts.get(2));
-    }
+    
 
     /** Returns the grants on the target names of {@code tables} and their views. */
     public Grants readGrants(List<TablePlan> tables) throws InterruptedException {
