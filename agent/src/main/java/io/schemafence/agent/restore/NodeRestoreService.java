@@ -1,5 +1,7 @@
 package io.schemafence.agent.restore;
 
+import io.schemafence.protocol.agent.ReadSavedGrantsRequest;
+import io.schemafence.protocol.schema.Grants;
 import com.google.protobuf.Empty;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
@@ -27,7 +29,12 @@ public final class NodeRestoreService extends NodeRestoreGrpc.NodeRestoreImplBas
     }
 
     @Override
-    public void stageTables(StagingPlan plan, StreamObserver<Empty> observer) {
+public void readSavedGrants(ReadSavedGrantsRequest request, StreamObserver<Grants> observer) {
+CallErrors.answerCall(observer, () -> staging.readSavedGrants(request));
+}
+
+@Override
+public void stageTables(StagingPlan plan, StreamObserver<Empty> observer) {
         CallErrors.answerCall(observer, () -> {
             staging.startJob(plan);
             return Empty.getDefaultInstance();

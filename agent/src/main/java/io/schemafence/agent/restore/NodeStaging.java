@@ -1,5 +1,7 @@
 package io.schemafence.agent.restore;
 
+import io.schemafence.protocol.agent.ReadSavedGrantsRequest;
+import io.schemafence.protocol.schema.Grants;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.schemafence.agent.rate.RateGovernor;
@@ -93,7 +95,13 @@ public final class NodeStaging implements Closeable {
         }
     }
 
-    /** Starts a job unless one with the plan's assignment is running. */
+    Grants readSavedGrants(ReadSavedGrantsRequest request) throws IOException, InterruptedException {
+try (NodePlan plan = resolvePlan(request.getPlan())) {
+return new SavedGrantReader(plan).readGrants(resources, request.getKeyspacesList());
+}
+}
+
+/** Starts a job unless one with the plan's assignment is running. */
     synchronized void startJob(StagingPlan request) throws IOException {
         RestoreId restoreId = new RestoreId(request.getRestoreId());
         governor.setCap(request.getMaxBytesPerSecond());

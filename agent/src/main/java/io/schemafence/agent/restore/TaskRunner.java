@@ -1,5 +1,6 @@
 package io.schemafence.agent.restore;
 
+import io.schemafence.agent.restore.plan.UnreadableReplicaException;
 import com.google.common.base.Throwables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;

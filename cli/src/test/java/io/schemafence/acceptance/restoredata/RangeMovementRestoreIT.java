@@ -1,5 +1,15 @@
 package io.schemafence.acceptance.restoredata;
 
+import io.schemafence.acceptance.AcceptanceFixture;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.schemafence.testkit.process.Polling;
+import io.schemafence.testkit.cluster.CassandraNode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import io.schemafence.acceptance.TestCluster;
+import java.io.IOException;
+import java.io.Closeable;
+import static org.assertj.core.api.Assertions.assertThat;
 import static io.schemafence.acceptance.restoredata.Restores.assertCompleted;
 import static io.schemafence.acceptance.restoredata.Restores.awaitEnd;
 import static io.schemafence.acceptance.restoredata.Restores.awaitRestore;

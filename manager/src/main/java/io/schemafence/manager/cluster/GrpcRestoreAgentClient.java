@@ -1,5 +1,6 @@
 package io.schemafence.manager.cluster;
 
+import io.schemafence.protocol.agent.ReadSavedGrantsRequest;
 import com.google.protobuf.Empty;
 import io.grpc.CallOptions;
 import io.schemafence.protocol.agent.AwaitRestoreRequest;
@@ -57,7 +58,12 @@ public final class GrpcRestoreAgentClient implements RestoreAgentClient {
     }
 
     @Override
-    public CompletableFuture<Empty> stageTables(String endpoint, StagingPlan request) {
+public CompletableFuture<Grants> readSavedGrants(String endpoint, ReadSavedGrantsRequest request) {
+return agents.callAgent(endpoint, NodeRestoreGrpc.getReadSavedGrantsMethod(), request, CALL_TIMEOUT);
+}
+
+@Override
+public CompletableFuture<Empty> stageTables(String endpoint, StagingPlan request) {
         return agents.callAgent(
                 endpoint,
                 NodeRestoreGrpc.getStageTablesMethod(),

@@ -1,5 +1,6 @@
 package io.schemafence.manager.cluster;
 
+import io.schemafence.protocol.agent.ReadSavedGrantsRequest;
 import com.google.protobuf.Empty;
 import io.schemafence.protocol.agent.AwaitRestoreRequest;
 import io.schemafence.protocol.agent.EndRestoreRequest;
@@ -34,7 +35,9 @@ import java.util.concurrent.CompletableFuture;
 public interface RestoreAgentClient {
     CompletableFuture<RestoreEstimate> estimateRestore(String endpoint, StagingPlan request);
 
-    CompletableFuture<Empty> stageTables(String endpoint, StagingPlan request);
+    CompletableFuture<Grants> readSavedGrants(String endpoint, ReadSavedGrantsRequest request);
+
+CompletableFuture<Empty> stageTables(String endpoint, StagingPlan request);
 
     CompletableFuture<Empty> importTables(String endpoint, ImportTablesRequest request);
 

@@ -1,5 +1,6 @@
 package io.schemafence.manager.restore;
 
+import io.schemafence.repository.verify.DamageRecorder;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;

@@ -1,5 +1,7 @@
 package io.schemafence.manager.restore;
 
+import java.util.concurrent.CompletableFuture;
+import io.schemafence.manager.restore.schema.GrantMapping;
 import static io.schemafence.manager.restore.plan.TablePlans.filterByAction;
 import static java.util.stream.Collectors.toSet;
 
@@ -100,6 +102,7 @@ final class RestorePreparation {
         RestorePlan plan = new RestorePlanner(id, request, target, findings).planRestore(source, selection);
         Epoch epoch = new Epoch(plan.getEpoch());
         checkAgentVersions();
+CompletableFuture<Grants> savedGrants = new SavedGrants(nodes, schema, findings).readGrants(id, source, new GrantMapping(plan, request.renames(), new SchemaIndex(target.schema())));
         if (findings.getProblems().isEmpty()) {
             StatementValidation.findRejections(
                             nodes.getLoop(), schema, plan, new SchemaSteps(id, epoch, new SchemaIndex(target.schema())))
@@ -116,7 +119,8 @@ final class RestorePreparation {
         Grants keptGrants = findings.getProblems().isEmpty()
                 ? new GrantClient(nodes, schema).readGrants(filterByAction(plan, Action.REPLACE))
                 : Grants.getDefaultInstance();
-        return new Result(
+        plan = plan.toBuilder().setSavedGrants(LoopFutures.awaitResult(nodes.getLoop(), savedGrants)).build();
+return new Result(
                 new PreparedRestore(
                         id,
                         backup.id(),

@@ -1,5 +1,7 @@
 package io.schemafence.manager.restore;
 
+import io.schemafence.repository.verify.DamageRecorder;
+import io.schemafence.manager.restore.plan.RestoreOption;
 import static java.util.Objects.requireNonNull;
 
 import io.schemafence.manager.cluster.ClusterView;

@@ -1,5 +1,6 @@
 package io.schemafence.protocol.plugin;
 
+import io.schemafence.protocol.schema.Grants;
 import com.google.protobuf.Empty;
 
 /** The calls of the SSTable worker, which speaks the plugin's protocol. */
@@ -16,5 +17,7 @@ public final class WorkerMethods {
     public static final PluginMethod<ExpiredCellsRequest, ExpiredCells> COUNT_EXPIRED_CELLS =
             new PluginMethod<>("CountExpiredCells", ExpiredCellsRequest.parser(), ExpiredCells.parser());
 
-    private WorkerMethods() {}
+    public static final PluginMethod<DecodeGrantsRequest, Grants> DECODE_GRANTS = new PluginMethod<>("DecodeGrants", DecodeGrantsRequest.parser(), Grants.parser());
+
+private WorkerMethods() {}
 }

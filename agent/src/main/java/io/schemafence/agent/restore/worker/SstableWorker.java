@@ -1,5 +1,7 @@
 package io.schemafence.agent.restore.worker;
 
+import io.schemafence.protocol.plugin.DecodeGrantsRequest;
+import io.schemafence.protocol.schema.Grants;
 import com.google.common.base.Stopwatch;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -92,7 +94,11 @@ public final class SstableWorker implements Closeable {
         }
     }
 
-    public ExpiredCells countExpiredCells(ExpiredCellsRequest request) throws IOException {
+    public Grants decodeGrants(DecodeGrantsRequest request) throws IOException {
+return callMethod(WorkerMethods.DECODE_GRANTS, request, CALL_TIMEOUT);
+}
+
+public ExpiredCells countExpiredCells(ExpiredCellsRequest request) throws IOException {
         return callMethod(WorkerMethods.COUNT_EXPIRED_CELLS, request, CALL_TIMEOUT);
     }
 

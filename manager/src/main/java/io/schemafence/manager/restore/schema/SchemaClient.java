@@ -140,7 +140,7 @@ public final class SchemaClient {
     }
 
     /** Calls the coordinator, which is an available CMS member. After a failure, the next call uses another. */
-    <T> CompletableFuture<T> callCoordinator(Function<String, CompletableFuture<T>> call) {
+    public <T> CompletableFuture<T> callCoordinator(Function<String, CompletableFuture<T>> call) {
         List<HostId> candidates = List.copyOf(nodes.getAvailableCmsMembers());
         if (candidates.isEmpty()) {
             return CompletableFuture.failedFuture(new AgentException(

@@ -1,0 +1,70 @@
+package io.schemafence.manager.restore;
+
+import io.schemafence.protocol.agent.AssignedRanges;
+import io.schemafence.protocol.format.CoverageLevel;
+import io.schemafence.protocol.agent.StagingPlan;
+import io.schemafence.manager.restore.plan.TableName;
+import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.manager.restore.schema.GrantMapping;
+import io.schemafence.protocol.agent.KeyspaceStagingPlan;
+import io.schemafence.protocol.agent.ReadSavedGrantsRequest;
+import io.schemafence.protocol.schema.Grants;
+import java.util.concurrent.CompletableFuture;
+import io.schemafence.repository.cql.SystemKeyspaces;
+import io.schemafence.protocol.error.AgentException;
+import io.schemafence.protocol.format.TokenRanges;
+import java.util.Optional;
+import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.manager.restore.plan.RestoreSource;
+import io.schemafence.manager.restore.plan.SchemaIndex;
+import io.schemafence.manager.restore.node.TargetNodes;
+import io.schemafence.manager.restore.schema.SchemaClient;
+import io.schemafence.manager.restore.plan.Findings;
+import io.schemafence.protocol.format.RootManifest;
+/** Has one agent read, from the backup, the grants that a restore writes. */
+final class SavedGrants {
+    private static final TableName PERMISSIONS_TABLE = new TableName(SystemKeyspaces.AUTH, "role_permissions");
+
+    private final TargetNodes nodes;
+    private final SchemaClient schema;
+    private final Findings findings;
+
+    SavedGrants(TargetNodes nodes, SchemaClient schema, Findings findings) {
+        this.nodes = nodes;
+        this.schema = schema;
+        this.findings = findings;
+    }
+
+    /** Returns the grants under the target's names. Damage to them gives a warning, because it must not keep the rows from a restore. */
+    CompletableFuture<Grants> readGrants(RestoreId id, RestoreSource source, GrantMapping mapping) {
+        Optional<TableDefinition> table = new SchemaIndex(source.schema()).findTable(PERMISSIONS_TABLE);
+        if (table.isEmpty() || mapping.getSourceKeyspaces().isEmpty()) {
+            return CompletableFuture.completedFuture(Grants.getDefaultInstance());
+        }
+        ReadSavedGrantsRequest request = ReadSavedGrantsRequest.newBuilder()
+                .addAllKeyspaces(mapping.getSourceKeyspaces())
+                .setPlan(StagingPlan.newBuilder().setRestoreId(id.value()).setRootManifest(source.rootReference())
+                        .addAssignedRanges(AssignedRanges.newBuilder().addAllRanges(TokenRanges.toRanges(TokenRanges.WHOLE_RING)))
+                        .addKeyspaces(KeyspaceStagingPlan.newBuilder().setSourceKeyspace(SystemKeyspaces.AUTH).addTableDefinitions(table.get().toByteString())))
+                .build();
+        return nodes.retryCall(() -> schema.callCoordinator(endpoint -> nodes.getAgents().readSavedGrants(endpoint, request)))
+                .thenApply(saved -> {
+                    if (lacksQuorum(source.root())) {
+                        findings.addWarning("The backup lacks a quorum of replicas of system_auth, so some grants on the restored tables may be missing");
+                    }
+                    return mapping.mapGrants(saved);
+                })
+                .exceptionallyCompose(failure -> {
+                    if (!(failure.getCause() instanceof AgentException e) || !e.getKind().isPermanent()) {
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    findings.addWarning("The tables are restored without their grants, which cannot be read: " + e.getMessage());
+                    return CompletableFuture.completedFuture(Grants.getDefaultInstance());
+                });
+    }
+
+    private static boolean lacksQuorum(RootManifest root) {
+        return root.getKeyspaceCoverageList().stream().anyMatch(coverage -> coverage.getKeyspacesList().contains(SystemKeyspaces.AUTH)
+                && coverage.getLevel() == CoverageLevel.COVERAGE_LEVEL_INSUFFICIENT);
+    }
+}
