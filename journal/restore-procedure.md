@@ -5,7 +5,7 @@
 A restore issues thousands of statements, and its manager can stop after any of them without knowing whether the last
 was committed. A recorded position in a statement list would cost a catalog record per statement and still leave that
 doubt. Instead each step is a pure function from the target's current schema to the statements that are still missing
-(`SchemaSteps`), applied until it returns none. The catalog holds only the plan and the phase.
+(`SchemaSteps`), applied until it returns none. The catalog holds only the plan, the phase and a state per node.
 
 The whole plan is stored, compressed, and not derived again from the request: after `--replace` has dropped a table, the
 target no longer shows what was decided.
@@ -60,5 +60,5 @@ uses the same wait. A node now confirms an epoch only after its log follower has
 ## Departures from the design
 
 - An empty target table with the same columns is filled, not dropped: a write could arrive between the check and a drop.
-- `--replace` takes its backup after the download and not before it, so that the backup misses as few writes as possible.
+- `--replace` takes its backup after the download and not before it, so that [writes are blocked](restore-races.md) as briefly as possible.
 - `--roles` merges by write time. A role that was dropped on the target after the backup stays dropped.

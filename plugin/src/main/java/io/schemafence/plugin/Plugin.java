@@ -112,9 +112,10 @@ public final class Plugin implements AutoCloseable {
         fills.register(methods);
         SchemaHandlers.register(methods, converter);
         snapshots.register(methods);
+        NodeStateReader states =
+                new NodeStateReader(fingerprint, machineId, replica::getDiskMarks, replica::readReport);
         methods.register(
-                PluginMethods.GET_NODE_STATE,
-                new NodeStateReader(fingerprint, machineId, replica::getDiskMarks, replica::readReport)::readState);
+                PluginMethods.GET_NODE_STATE, request -> fillRecords.addUnfinishedFills(states.readState(request)));
         methods.register(PluginMethods.READ_ROLES, PeerRoleReader::readRoles);
         methods.register(PluginMethods.READ_BARRIER, request -> SchemaBarrier.readBarrier());
         methods.register(PluginMethods.CAPTURE_SCHEMA, new SchemaCapture(converter, placements)::captureSchema);

@@ -1,7 +1,5 @@
 package io.schemafence.agent.restore;
 
-import io.schemafence.protocol.agent.ReadSavedGrantsRequest;
-import io.schemafence.protocol.schema.Grants;
 import com.google.protobuf.Empty;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
@@ -11,9 +9,11 @@ import io.schemafence.protocol.agent.EndRestoreRequest;
 import io.schemafence.protocol.agent.ImportTablesRequest;
 import io.schemafence.protocol.agent.NodeRestoreGrpc;
 import io.schemafence.protocol.agent.NodeRestoreProgress;
+import io.schemafence.protocol.agent.ReadSavedGrantsRequest;
 import io.schemafence.protocol.agent.RestoreEstimate;
 import io.schemafence.protocol.agent.StagingPlan;
 import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.protocol.schema.Grants;
 
 /** Serves the data path of restores on this node. restore.proto states the contract of each call. */
 public final class NodeRestoreService extends NodeRestoreGrpc.NodeRestoreImplBase {
@@ -29,12 +29,12 @@ public final class NodeRestoreService extends NodeRestoreGrpc.NodeRestoreImplBas
     }
 
     @Override
-public void readSavedGrants(ReadSavedGrantsRequest request, StreamObserver<Grants> observer) {
-CallErrors.answerCall(observer, () -> staging.readSavedGrants(request));
-}
+    public void readSavedGrants(ReadSavedGrantsRequest request, StreamObserver<Grants> observer) {
+        CallErrors.answerCall(observer, () -> staging.readSavedGrants(request));
+    }
 
-@Override
-public void stageTables(StagingPlan plan, StreamObserver<Empty> observer) {
+    @Override
+    public void stageTables(StagingPlan plan, StreamObserver<Empty> observer) {
         CallErrors.answerCall(observer, () -> {
             staging.startJob(plan);
             return Empty.getDefaultInstance();

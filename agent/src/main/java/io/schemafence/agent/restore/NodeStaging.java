@@ -1,18 +1,18 @@
 package io.schemafence.agent.restore;
 
-import io.schemafence.protocol.agent.ReadSavedGrantsRequest;
-import io.schemafence.protocol.schema.Grants;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.schemafence.agent.rate.RateGovernor;
 import io.schemafence.agent.restore.estimate.RestoreEstimator;
 import io.schemafence.agent.restore.worker.SstableWorker;
 import io.schemafence.agent.restore.worker.WorkerCommand;
+import io.schemafence.protocol.agent.ReadSavedGrantsRequest;
 import io.schemafence.protocol.agent.RestoreEstimate;
 import io.schemafence.protocol.agent.StagingPlan;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.plugin.PluginClient;
 import io.schemafence.protocol.plugin.PluginException;
+import io.schemafence.protocol.schema.Grants;
 import io.schemafence.repository.store.ObjectStore;
 import java.io.Closeable;
 import java.io.IOException;
@@ -96,12 +96,12 @@ public final class NodeStaging implements Closeable {
     }
 
     Grants readSavedGrants(ReadSavedGrantsRequest request) throws IOException, InterruptedException {
-try (NodePlan plan = resolvePlan(request.getPlan())) {
-return new SavedGrantReader(plan).readGrants(resources, request.getKeyspacesList());
-}
-}
+        try (NodePlan plan = resolvePlan(request.getPlan())) {
+            return new SavedGrantReader(plan).readGrants(resources, request.getKeyspacesList());
+        }
+    }
 
-/** Starts a job unless one with the plan's assignment is running. */
+    /** Starts a job unless one with the plan's assignment is running. */
     synchronized void startJob(StagingPlan request) throws IOException {
         RestoreId restoreId = new RestoreId(request.getRestoreId());
         governor.setCap(request.getMaxBytesPerSecond());

@@ -1,25 +1,26 @@
 package io.schemafence.agent.restore;
 
-import io.schemafence.agent.restore.plan.BuildTask;
-import io.schemafence.protocol.plugin.StagedSstable;
-import io.schemafence.protocol.plugin.SstableComponents;
-import java.nio.file.Files;
 import com.google.common.collect.Iterables;
-import io.schemafence.protocol.plugin.BuildResult;
+import io.schemafence.agent.restore.plan.BuildTask;
+import io.schemafence.agent.restore.plan.PlannedTable;
 import io.schemafence.agent.restore.plan.SkippedReplicas;
-import io.schemafence.protocol.schema.Grants;
+import io.schemafence.agent.restore.plan.UnreadableReplicaException;
+import io.schemafence.protocol.format.TokenRanges;
+import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.protocol.plugin.BuildResult;
 import io.schemafence.protocol.plugin.BuildSstableRequest;
 import io.schemafence.protocol.plugin.DecodeGrantsRequest;
-import io.schemafence.protocol.format.TokenRanges;
-import java.util.List;
-import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.plugin.InputFile;
 import io.schemafence.protocol.plugin.MergeInput;
-import io.schemafence.agent.restore.plan.PlannedTable;
-import io.schemafence.agent.restore.plan.UnreadableReplicaException;
-import java.util.concurrent.CopyOnWriteArrayList;
+import io.schemafence.protocol.plugin.SstableComponents;
+import io.schemafence.protocol.plugin.StagedSstable;
+import io.schemafence.protocol.schema.Grants;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
 /** Stages a backup's {@code system_auth.role_permissions} in a temporary directory, and has the worker decode it. */
 final class SavedGrantReader implements SstableDestination {
     private final List<StagedSstable> sstables = new CopyOnWriteArrayList<>();
@@ -37,21 +38,30 @@ final class SavedGrantReader implements SstableDestination {
     /** Returns the grants on {@code keyspaces} and on what they contain. */
     Grants readGrants(StagingResources resources, List<String> keyspaces) throws IOException, InterruptedException {
         try {
-            try (StagingPipeline pipeline = new StagingPipeline(resources, BuildSstableRequest.getDefaultInstance(), Files.createDirectories(directory), this)) {
+            try (StagingPipeline pipeline = new StagingPipeline(
+                    resources, BuildSstableRequest.getDefaultInstance(), Files.createDirectories(directory), this)) {
                 pipeline.stageTables(plan.sources(), plan.tables());
             }
-            return sstables.isEmpty() ? Grants.getDefaultInstance() : resources.getWorker().decodeGrants(DecodeGrantsRequest.newBuilder()
-                    .setTable(Iterables.getOnlyElement(plan.tables()).parseDefinition())
-                    .addAllInputs(sstables.stream().map(SavedGrantReader::describeInput).toList())
-                    .addAllKeyspaces(keyspaces)
-                    .build());
+            return sstables.isEmpty()
+                    ? Grants.getDefaultInstance()
+                    : resources
+                            .getWorker()
+                            .decodeGrants(DecodeGrantsRequest.newBuilder()
+                                    .setTable(Iterables.getOnlyElement(plan.tables())
+                                            .parseDefinition())
+                                    .addAllInputs(sstables.stream()
+                                            .map(SavedGrantReader::describeInput)
+                                            .toList())
+                                    .addAllKeyspaces(keyspaces)
+                                    .build());
         } finally {
             StagingDirectories.deleteFiles(directory, path -> false);
         }
     }
 
     @Override
-    public BuildResult obtainSstables(PlannedTable table, BuildTask task, SstableFactory factory) throws IOException, InterruptedException {
+    public BuildResult obtainSstables(PlannedTable table, BuildTask task, SstableFactory factory)
+            throws IOException, InterruptedException {
         return factory.buildSstables(Files.createTempDirectory(directory, "task-"));
     }
 
@@ -66,9 +76,18 @@ final class SavedGrantReader implements SstableDestination {
     }
 
     private static MergeInput describeInput(StagedSstable sstable) {
-        MergeInput.Builder input = MergeInput.newBuilder().setName(sstable.getName()).addAllRanges(TokenRanges.toRanges(TokenRanges.WHOLE_RING)).setSelectedFraction(1);
-        sstable.getComponentSizesMap().forEach((component, size) -> input.putFiles(component,
-                InputFile.newBuilder().setSize(size).setPath(SstableComponents.getStagedPath(sstable, component).toString()).build()));
+        MergeInput.Builder input = MergeInput.newBuilder()
+                .setName(sstable.getName())
+                .addAllRanges(TokenRanges.toRanges(TokenRanges.WHOLE_RING))
+                .setSelectedFraction(1);
+        sstable.getComponentSizesMap()
+                .forEach((component, size) -> input.putFiles(
+                        component,
+                        InputFile.newBuilder()
+                                .setSize(size)
+                                .setPath(SstableComponents.getStagedPath(sstable, component)
+                                        .toString())
+                                .build()));
         return input.build();
     }
 }

@@ -1,12 +1,12 @@
 package io.schemafence.agent.restore;
 
-import io.schemafence.agent.restore.plan.UnreadableReplicaException;
 import com.google.common.base.Throwables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.schemafence.agent.restore.plan.BuildTask;
 import io.schemafence.agent.restore.plan.TableWork;
 import io.schemafence.agent.restore.plan.TaskInput;
+import io.schemafence.agent.restore.plan.UnreadableReplicaException;
 import io.schemafence.agent.restore.stream.DamagedObjects;
 import io.schemafence.agent.restore.stream.FileDownload;
 import io.schemafence.agent.restore.stream.FileStreamServer;

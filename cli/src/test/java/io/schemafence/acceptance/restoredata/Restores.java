@@ -36,7 +36,8 @@ final class Restores {
     /** Creates {@code keyspace.items} with the keys 0 to 99, and returns the ID of a backup of the keyspace. */
     static String createAndBackUpItems(TestCluster cluster, String keyspace, int replicationFactor) {
         cluster.executeDdl(
-                "CREATE KEYSPACE " + keyspace + " WITH replication = {'class': 'SimpleStrategy', 'replication_factor': " + replicationFactor + "}",
+                "CREATE KEYSPACE " + keyspace + " WITH replication = {'class': 'SimpleStrategy', 'replication_factor': "
+                        + replicationFactor + "}",
                 "CREATE TABLE " + keyspace
                         + ".items (k int PRIMARY KEY, v blob) WITH compression = {'enabled': false} AND gc_grace_seconds = 0 AND read_repair = 'NONE'");
         TableRows.insertBlobs(cluster, keyspace + ".items", 0, 100, 2000);

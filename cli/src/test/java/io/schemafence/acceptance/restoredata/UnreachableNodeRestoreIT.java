@@ -38,7 +38,9 @@ class UnreachableNodeRestoreIT {
 
     @BeforeAll
     static void startCluster() {
-        cluster = FIXTURE.startCluster(settings -> settings.cmsCount(1).configureNodes(Restores::isolateReplicas).configureEachNode((number, node) -> node.datacenter(number == 3 ? "remote" : "datacenter1")));
+        cluster = FIXTURE.startCluster(settings -> settings.cmsCount(1)
+                .configureNodes(Restores::isolateReplicas)
+                .configureEachNode((number, node) -> node.datacenter(number == 3 ? "remote" : "datacenter1")));
     }
 
     @AfterEach
@@ -72,8 +74,20 @@ class UnreachableNodeRestoreIT {
 
         assertThat(cluster.runJson("audit")).isEqualTo(audit);
         assertThat(restore.get("pending_nodes").findValuesAsText("address")).containsExactly(address);
-        assertThat(restore.get("datacenters_without_local_quorum")).map(JsonNode::asText).containsExactly("remote");
-assertThat(cluster.runJson("restore", backupId, "--include", "saved.items", "--rename", "saved=nearby", "--replication", "datacenter1=2").get("pending_nodes")).isEmpty();
+        assertThat(restore.get("datacenters_without_local_quorum"))
+                .map(JsonNode::asText)
+                .containsExactly("remote");
+        assertThat(cluster.runJson(
+                                "restore",
+                                backupId,
+                                "--include",
+                                "saved.items",
+                                "--rename",
+                                "saved=nearby",
+                                "--replication",
+                                "datacenter1=2")
+                        .get("pending_nodes"))
+                .isEmpty();
         assertThat(readOnly.get("pending_nodes").findValuesAsText("address")).containsExactly(address);
         assertThat(cluster.runCli("restore", backupId, "--rename", "saved=single", "--replication", "remote=1")
                         .stderr())
@@ -132,27 +146,34 @@ assertThat(cluster.runJson("restore", backupId, "--include", "saved.items", "--r
     }
 
     @Test
-void backupDoesNotCountAPendingNodeUntilItIsFilled() {
-String backupId = createAndBackUpItems(cluster, "counted", 3);
-cluster.executeCql("TRUNCATE counted.items");
-// A node accepts no stream while its last TRUNCATE may still be running on other nodes.
-cluster.getNode(3).runNodetool("settimeout", "truncate", "3600000").requireSuccess();
-cluster.getAgent(3).kill();
-cluster.runJson("restore", backupId);
-cluster.getAgent(3).start();
-cluster.getAgent(2).kill();
+    void backupDoesNotCountAPendingNodeUntilItIsFilled() {
+        String backupId = createAndBackUpItems(cluster, "counted", 3);
+        cluster.executeCql("TRUNCATE counted.items");
+        // A node accepts no stream while its last TRUNCATE may still be running on other nodes.
+        cluster.getNode(3).runNodetool("settimeout", "truncate", "3600000").requireSuccess();
+        cluster.getAgent(3).kill();
+        cluster.runJson("restore", backupId);
+        cluster.getAgent(3).start();
+        cluster.getAgent(2).kill();
 
-JsonNode withPendingNode = cluster.runCli("backup", "--include", "counted.*", "--json").parseJson();
-cluster.getNode(3).runNodetool("settimeout", "truncate", "1").requireSuccess();
-awaitNoPendingNodes();
+        JsonNode withPendingNode =
+                cluster.runCli("backup", "--include", "counted.*", "--json").parseJson();
+        cluster.getNode(3).runNodetool("settimeout", "truncate", "1").requireSuccess();
+        awaitNoPendingNodes();
 
-assertThat(withPendingNode.get("status").asText()).as(withPendingNode.toString()).isEqualTo("incomplete");
-assertThat(withPendingNode.get("uncounted_replicas").findValuesAsText("cause")).containsExactly("restore_pending");
-assertThat(readLocalKeys(cluster, 3, "SELECT k FROM counted.items")).hasSize(100);
-assertThat(cluster.runJson("backup", "--include", "counted.*").get("coverage").asText()).isEqualTo("quorum");
-}
+        assertThat(withPendingNode.get("status").asText())
+                .as(withPendingNode.toString())
+                .isEqualTo("incomplete");
+        assertThat(withPendingNode.get("uncounted_replicas").findValuesAsText("cause"))
+                .containsExactly("restore_pending");
+        assertThat(readLocalKeys(cluster, 3, "SELECT k FROM counted.items")).hasSize(100);
+        assertThat(cluster.runJson("backup", "--include", "counted.*")
+                        .get("coverage")
+                        .asText())
+                .isEqualTo("quorum");
+    }
 
-private static void awaitNoPendingNodes() {
+    private static void awaitNoPendingNodes() {
         Polling.waitUntil(
                 "no node is pending",
                 () -> readProblems(cluster, "restore_pending_nodes").isEmpty());

@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import io.schemafence.manager.coverage.CoverageCheck;
+import io.schemafence.manager.coverage.PendingFills;
 import io.schemafence.manager.coverage.SavedReplica;
 import io.schemafence.protocol.format.CoverageLevel;
 import io.schemafence.protocol.format.KeyspaceCoverage;
@@ -99,6 +100,9 @@ final class RootManifestAssembler {
     private void addNodes(RootManifest.Builder root, List<StoredNode> nodes, Map<HostId, String> missingReasons) {
         Map<String, NodeState> statesByAttemptId = fenced.snapshots().stream()
                 .collect(Collectors.toMap(snapshot -> snapshot.attemptId().value(), NodeSnapshot::stateBefore));
+        PendingFills pendingFills = new PendingFills(Stream.concat(
+                fenced.snapshots().stream().map(NodeSnapshot::stateBefore),
+                fenced.truncations().lastStates().stream()));
         SortedMap<HostId, ClusterMember> missingMembers = new TreeMap<>(members);
         for (StoredNode node : nodes) {
             NodeManifest manifest = node.manifest();
@@ -116,6 +120,7 @@ final class RootManifestAssembler {
                     .setRunId(state.getDataGaps().getRunId())
                     .addAllDataGaps(SavedReplica.findGaps(
                             state, fenced.metadata().response().getPlacementHistory()))
+                    .addAllDataGaps(pendingFills.findGaps(node.getHostId()))
                     .setCassandraVersion(manifest.getCassandraVersion())
                     .setAttemptId(manifest.getAttemptId())
                     .setStartEpoch(manifest.getStartEpoch())

@@ -3,6 +3,7 @@ package io.schemafence.manager.backup;
 import com.google.common.collect.Sets;
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.plugin.NodeState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -21,8 +22,9 @@ final class TruncationWatch {
      * @param emptiedTables those that every node has truncated since the request, so that the backup needs none of
      *     their rows
      * @param mixedTables the others
+     * @param lastStates the states from which this was decided, all read after the last snapshot
      */
-    record Result(Set<TableId> emptiedTables, Set<TableId> mixedTables) {}
+    record Result(Set<TableId> emptiedTables, Set<TableId> mixedTables, List<NodeState> lastStates) {}
 
     private final BackupContext context;
     private final NodeGroup nodes;
@@ -53,7 +55,10 @@ final class TruncationWatch {
             Set<TableId> emptiedTables = Sets.intersection(affectedTables, TruncationCheck.findEmptiedTables(states));
             if ((emptiedTables.containsAll(pendingTables) && statements.areAllRecorded(states))
                     || loop.hasElapsed(MAX_WAIT, startTime)) {
-                return new Result(emptiedTables, Sets.difference(affectedTables, emptiedTables));
+                return new Result(
+                        emptiedTables,
+                        Sets.difference(affectedTables, emptiedTables),
+                        states.stream().map(TruncationCheck.NodeStates::after).toList());
             }
             Duration pollTime = loop.getTime().plus(delay);
             loop.runUntil(() -> loop.hasElapsed(Duration.ZERO, pollTime));

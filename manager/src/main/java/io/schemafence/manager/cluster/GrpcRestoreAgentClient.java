@@ -1,6 +1,5 @@
 package io.schemafence.manager.cluster;
 
-import io.schemafence.protocol.agent.ReadSavedGrantsRequest;
 import com.google.protobuf.Empty;
 import io.grpc.CallOptions;
 import io.schemafence.protocol.agent.AwaitRestoreRequest;
@@ -8,6 +7,7 @@ import io.schemafence.protocol.agent.EndRestoreRequest;
 import io.schemafence.protocol.agent.ImportTablesRequest;
 import io.schemafence.protocol.agent.NodeRestoreGrpc;
 import io.schemafence.protocol.agent.NodeRestoreProgress;
+import io.schemafence.protocol.agent.ReadSavedGrantsRequest;
 import io.schemafence.protocol.agent.RestoreEstimate;
 import io.schemafence.protocol.agent.StagingPlan;
 import io.schemafence.protocol.fill.DescribeRingRequest;
@@ -58,12 +58,12 @@ public final class GrpcRestoreAgentClient implements RestoreAgentClient {
     }
 
     @Override
-public CompletableFuture<Grants> readSavedGrants(String endpoint, ReadSavedGrantsRequest request) {
-return agents.callAgent(endpoint, NodeRestoreGrpc.getReadSavedGrantsMethod(), request, CALL_TIMEOUT);
-}
+    public CompletableFuture<Grants> readSavedGrants(String endpoint, ReadSavedGrantsRequest request) {
+        return agents.callAgent(endpoint, NodeRestoreGrpc.getReadSavedGrantsMethod(), request, CALL_TIMEOUT);
+    }
 
-@Override
-public CompletableFuture<Empty> stageTables(String endpoint, StagingPlan request) {
+    @Override
+    public CompletableFuture<Empty> stageTables(String endpoint, StagingPlan request) {
         return agents.callAgent(
                 endpoint,
                 NodeRestoreGrpc.getStageTablesMethod(),

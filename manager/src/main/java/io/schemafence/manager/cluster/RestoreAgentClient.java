@@ -1,11 +1,11 @@
 package io.schemafence.manager.cluster;
 
-import io.schemafence.protocol.agent.ReadSavedGrantsRequest;
 import com.google.protobuf.Empty;
 import io.schemafence.protocol.agent.AwaitRestoreRequest;
 import io.schemafence.protocol.agent.EndRestoreRequest;
 import io.schemafence.protocol.agent.ImportTablesRequest;
 import io.schemafence.protocol.agent.NodeRestoreProgress;
+import io.schemafence.protocol.agent.ReadSavedGrantsRequest;
 import io.schemafence.protocol.agent.RestoreEstimate;
 import io.schemafence.protocol.agent.StagingPlan;
 import io.schemafence.protocol.fill.DescribeRingRequest;
@@ -37,7 +37,7 @@ public interface RestoreAgentClient {
 
     CompletableFuture<Grants> readSavedGrants(String endpoint, ReadSavedGrantsRequest request);
 
-CompletableFuture<Empty> stageTables(String endpoint, StagingPlan request);
+    CompletableFuture<Empty> stageTables(String endpoint, StagingPlan request);
 
     CompletableFuture<Empty> importTables(String endpoint, ImportTablesRequest request);
 

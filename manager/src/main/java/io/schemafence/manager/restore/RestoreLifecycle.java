@@ -1,6 +1,5 @@
 package io.schemafence.manager.restore;
 
-import io.schemafence.repository.verify.DamageRecorder;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
@@ -23,6 +22,7 @@ import io.schemafence.repository.catalog.RestoreEvents;
 import io.schemafence.repository.catalog.RestoreNode;
 import io.schemafence.repository.catalog.RestoreProgress;
 import io.schemafence.repository.store.StoreException;
+import io.schemafence.repository.verify.DamageRecorder;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.Comparator;
@@ -210,15 +210,16 @@ public final class RestoreLifecycle implements PendingNodeFiller.Restores {
     }
 
     /** A failure to record the damage must not hide the restore's own result. */
-private void recordDamage(RestoreLog log, List<String> objectKeys) {
-try {
-if (!log.isReadOnly()) {
-new DamageRecorder(dependencies.store(), catalog).recordDamage(log.getEntry().id().value(), objectKeys);
-}
-} catch (StoreException e) {
-LOGGER.warn("Cannot record that objects {} are damaged: {}", objectKeys, e.getMessage());
-}
-}
+    private void recordDamage(RestoreLog log, List<String> objectKeys) {
+        try {
+            if (!log.isReadOnly()) {
+                new DamageRecorder(dependencies.store(), catalog)
+                        .recordDamage(log.getEntry().id().value(), objectKeys);
+            }
+        } catch (StoreException e) {
+            LOGGER.warn("Cannot record that objects {} are damaged: {}", objectKeys, e.getMessage());
+        }
+    }
 
     private boolean isBackupExpired(BackupId id) {
         try {

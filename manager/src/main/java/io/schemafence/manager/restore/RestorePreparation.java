@@ -1,7 +1,5 @@
 package io.schemafence.manager.restore;
 
-import java.util.concurrent.CompletableFuture;
-import io.schemafence.manager.restore.schema.GrantMapping;
 import static io.schemafence.manager.restore.plan.TablePlans.filterByAction;
 import static java.util.stream.Collectors.toSet;
 
@@ -21,6 +19,7 @@ import io.schemafence.manager.restore.plan.SourceSelection;
 import io.schemafence.manager.restore.plan.TableName;
 import io.schemafence.manager.restore.plan.TablePlans;
 import io.schemafence.manager.restore.schema.GrantClient;
+import io.schemafence.manager.restore.schema.GrantMapping;
 import io.schemafence.manager.restore.schema.SchemaClient;
 import io.schemafence.manager.restore.schema.StatementValidation;
 import io.schemafence.protocol.error.AgentException;
@@ -41,6 +40,7 @@ import io.schemafence.repository.backup.BackupResolver;
 import io.schemafence.repository.backup.ResolvedBackup;
 import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.catalog.BackupEntry;
+import io.schemafence.repository.catalog.BackupHistory;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ClusterIdentity;
@@ -50,6 +50,7 @@ import io.schemafence.repository.verify.BackupDamage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /** Plans one restore and runs every check. It reads the repository and the target, and changes neither. */
@@ -101,8 +102,10 @@ final class RestorePreparation {
                 selectIds(otherRestores, restore -> !restore.isRunning()));
         RestorePlan plan = new RestorePlanner(id, request, target, findings).planRestore(source, selection);
         Epoch epoch = new Epoch(plan.getEpoch());
+        offerCompleteRoles();
         checkAgentVersions();
-CompletableFuture<Grants> savedGrants = new SavedGrants(nodes, schema, findings).readGrants(id, source, new GrantMapping(plan, request.renames(), new SchemaIndex(target.schema())));
+        CompletableFuture<Grants> savedGrants = new SavedGrants(nodes, schema, findings)
+                .readGrants(id, source, new GrantMapping(plan, request.renames(), new SchemaIndex(target.schema())));
         if (findings.getProblems().isEmpty()) {
             StatementValidation.findRejections(
                             nodes.getLoop(), schema, plan, new SchemaSteps(id, epoch, new SchemaIndex(target.schema())))
@@ -119,8 +122,10 @@ CompletableFuture<Grants> savedGrants = new SavedGrants(nodes, schema, findings)
         Grants keptGrants = findings.getProblems().isEmpty()
                 ? new GrantClient(nodes, schema).readGrants(filterByAction(plan, Action.REPLACE))
                 : Grants.getDefaultInstance();
-        plan = plan.toBuilder().setSavedGrants(LoopFutures.awaitResult(nodes.getLoop(), savedGrants)).build();
-return new Result(
+        plan = plan.toBuilder()
+                .setSavedGrants(LoopFutures.awaitResult(nodes.getLoop(), savedGrants))
+                .build();
+        return new Result(
                 new PreparedRestore(
                         id,
                         backup.id(),
@@ -140,6 +145,18 @@ return new Result(
                 .filter(filter)
                 .map(restore -> restore.id().value())
                 .collect(toSet());
+    }
+
+    private void offerCompleteRoles() {
+        if (request.hasOption(RestoreOption.ROLES)
+                && backup.requireResult().rolesIncomplete()
+                && !request.hasOption(RestoreOption.ALLOW_INCOMPLETE)) {
+            new BackupHistory(catalog)
+                    .findNewestWithCompleteRoles()
+                    .ifPresent(complete -> findings.addProblem("The roles of backup " + backup.id()
+                            + " are incomplete; the newest backup with complete roles is " + complete.id()
+                            + ": run `schemafence restore " + complete.id() + " --include 'system_auth.*' --roles`"));
+        }
     }
 
     /** An agent or plugin of version 0.1.0 would ignore the assigned ranges and the guards of an import. */

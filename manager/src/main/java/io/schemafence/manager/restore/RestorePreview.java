@@ -2,7 +2,6 @@ package io.schemafence.manager.restore;
 
 import io.schemafence.manager.restore.plan.Findings;
 import io.schemafence.manager.restore.plan.TableName;
-import io.schemafence.manager.restore.schema.GrantClient;
 import io.schemafence.protocol.format.RestorePlan;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.TablePlan;
@@ -39,7 +38,7 @@ public record RestorePreview(
     public record Node(HostId hostId, String address, long downloadBytes, long restoredBytes, long freeBytes) {}
 
     /** The permissions of a role on a resource, such as {@code data/keyspace/table}. */
-public record Grant(String role, String resource, List<String> permissions) {}
+    public record Grant(String role, String resource, List<String> permissions) {}
 
     static RestorePreview describePlan(
             RootManifest root, RestorePlan plan, List<Node> nodes, Grants keptGrants, Findings findings) {

@@ -178,8 +178,10 @@ final class RestoreProcedure {
         Set<HostId> caughtUp = allGrants.getGrantsCount() == 0
                 ? Set.of()
                 : LoopFutures.awaitResult(loop, schemaClient.awaitEpoch(epoch));
-        boolean isWritten = grants.tryWriteRevokedGrants(replacedGrants) && grants.tryWriteGrants(plan.getSavedGrants());
-return FillRecordFormat.createRecord(id, epoch, allGrants, isWritten, Sets.difference(nodes.getMembers(), caughtUp));
+        boolean isWritten =
+                grants.tryWriteRevokedGrants(replacedGrants) && grants.tryWriteGrants(plan.getSavedGrants());
+        return FillRecordFormat.createRecord(
+                id, epoch, allGrants, isWritten, Sets.difference(nodes.getMembers(), caughtUp));
     }
 
     /**

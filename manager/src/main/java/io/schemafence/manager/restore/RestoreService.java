@@ -1,7 +1,5 @@
 package io.schemafence.manager.restore;
 
-import io.schemafence.repository.verify.DamageRecorder;
-import io.schemafence.manager.restore.plan.RestoreOption;
 import static java.util.Objects.requireNonNull;
 
 import io.schemafence.manager.cluster.ClusterView;
@@ -12,6 +10,7 @@ import io.schemafence.manager.operation.Operation;
 import io.schemafence.manager.operation.OperationRunner;
 import io.schemafence.manager.restore.fill.FillRecordFormat;
 import io.schemafence.manager.restore.fill.PendingNodeFiller;
+import io.schemafence.manager.restore.plan.RestoreOption;
 import io.schemafence.manager.restore.plan.RestoreRequest;
 import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.id.OperationId;
@@ -21,6 +20,7 @@ import io.schemafence.protocol.schema.SchemaDescription;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.RestoreEntry;
+import io.schemafence.repository.verify.DamageRecorder;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.Comparator;
@@ -147,18 +147,19 @@ public final class RestoreService {
                 filler.describeErrors());
     }
 
-    private RestorePreparation.Result prepareAndRecordDamage(RestoreId id, RestoreRequest request, String actor) throws InterruptedException {
-try {
-return prepareRestore(id, request);
-} catch (RuntimeException e) {
-if (!request.hasOption(RestoreOption.READ_ONLY)) {
-new DamageRecorder(dependencies.store(), catalog).recordCause(actor, e);
-}
-throw e;
-}
-}
+    private RestorePreparation.Result prepareAndRecordDamage(RestoreId id, RestoreRequest request, String actor)
+            throws InterruptedException {
+        try {
+            return prepareRestore(id, request);
+        } catch (RuntimeException e) {
+            if (!request.hasOption(RestoreOption.READ_ONLY)) {
+                new DamageRecorder(dependencies.store(), catalog).recordCause(actor, e);
+            }
+            throw e;
+        }
+    }
 
-private RestorePreparation.Result prepareRestore(RestoreId id, RestoreRequest request) throws InterruptedException {
+    private RestorePreparation.Result prepareRestore(RestoreId id, RestoreRequest request) throws InterruptedException {
         LOGGER.info("Planning {} of backup {}", id, request.backup());
         CatalogState state = catalog.read();
         try {

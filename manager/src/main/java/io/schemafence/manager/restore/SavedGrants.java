@@ -1,26 +1,27 @@
 package io.schemafence.manager.restore;
 
-import io.schemafence.protocol.agent.AssignedRanges;
-import io.schemafence.protocol.format.CoverageLevel;
-import io.schemafence.protocol.agent.StagingPlan;
-import io.schemafence.manager.restore.plan.TableName;
-import io.schemafence.protocol.format.TableDefinition;
-import io.schemafence.manager.restore.schema.GrantMapping;
-import io.schemafence.protocol.agent.KeyspaceStagingPlan;
-import io.schemafence.protocol.agent.ReadSavedGrantsRequest;
-import io.schemafence.protocol.schema.Grants;
-import java.util.concurrent.CompletableFuture;
-import io.schemafence.repository.cql.SystemKeyspaces;
-import io.schemafence.protocol.error.AgentException;
-import io.schemafence.protocol.format.TokenRanges;
-import java.util.Optional;
-import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.manager.restore.node.TargetNodes;
+import io.schemafence.manager.restore.plan.Findings;
 import io.schemafence.manager.restore.plan.RestoreSource;
 import io.schemafence.manager.restore.plan.SchemaIndex;
-import io.schemafence.manager.restore.node.TargetNodes;
+import io.schemafence.manager.restore.plan.TableName;
+import io.schemafence.manager.restore.schema.GrantMapping;
 import io.schemafence.manager.restore.schema.SchemaClient;
-import io.schemafence.manager.restore.plan.Findings;
+import io.schemafence.protocol.agent.AssignedRanges;
+import io.schemafence.protocol.agent.KeyspaceStagingPlan;
+import io.schemafence.protocol.agent.ReadSavedGrantsRequest;
+import io.schemafence.protocol.agent.StagingPlan;
+import io.schemafence.protocol.error.AgentException;
+import io.schemafence.protocol.format.CoverageLevel;
 import io.schemafence.protocol.format.RootManifest;
+import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.format.TokenRanges;
+import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.protocol.schema.Grants;
+import io.schemafence.repository.cql.SystemKeyspaces;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
 /** Has one agent read, from the backup, the grants that a restore writes. */
 final class SavedGrants {
     private static final TableName PERMISSIONS_TABLE = new TableName(SystemKeyspaces.AUTH, "role_permissions");
@@ -43,28 +44,38 @@ final class SavedGrants {
         }
         ReadSavedGrantsRequest request = ReadSavedGrantsRequest.newBuilder()
                 .addAllKeyspaces(mapping.getSourceKeyspaces())
-                .setPlan(StagingPlan.newBuilder().setRestoreId(id.value()).setRootManifest(source.rootReference())
-                        .addAssignedRanges(AssignedRanges.newBuilder().addAllRanges(TokenRanges.toRanges(TokenRanges.WHOLE_RING)))
-                        .addKeyspaces(KeyspaceStagingPlan.newBuilder().setSourceKeyspace(SystemKeyspaces.AUTH).addTableDefinitions(table.get().toByteString())))
+                .setPlan(StagingPlan.newBuilder()
+                        .setRestoreId(id.value())
+                        .setRootManifest(source.rootReference())
+                        .addAssignedRanges(
+                                AssignedRanges.newBuilder().addAllRanges(TokenRanges.toRanges(TokenRanges.WHOLE_RING)))
+                        .addKeyspaces(KeyspaceStagingPlan.newBuilder()
+                                .setSourceKeyspace(SystemKeyspaces.AUTH)
+                                .addTableDefinitions(table.get().toByteString())))
                 .build();
-        return nodes.retryCall(() -> schema.callCoordinator(endpoint -> nodes.getAgents().readSavedGrants(endpoint, request)))
+        return nodes.retryCall(() ->
+                        schema.callCoordinator(endpoint -> nodes.getAgents().readSavedGrants(endpoint, request)))
                 .thenApply(saved -> {
                     if (lacksQuorum(source.root())) {
-                        findings.addWarning("The backup lacks a quorum of replicas of system_auth, so some grants on the restored tables may be missing");
+                        findings.addWarning(
+                                "The backup lacks a quorum of replicas of system_auth, so some grants on the restored tables may be missing");
                     }
                     return mapping.mapGrants(saved);
                 })
                 .exceptionallyCompose(failure -> {
-                    if (!(failure.getCause() instanceof AgentException e) || !e.getKind().isPermanent()) {
+                    if (!(failure.getCause() instanceof AgentException e)
+                            || !e.getKind().isPermanent()) {
                         return CompletableFuture.failedFuture(failure);
                     }
-                    findings.addWarning("The tables are restored without their grants, which cannot be read: " + e.getMessage());
+                    findings.addWarning(
+                            "The tables are restored without their grants, which cannot be read: " + e.getMessage());
                     return CompletableFuture.completedFuture(Grants.getDefaultInstance());
                 });
     }
 
     private static boolean lacksQuorum(RootManifest root) {
-        return root.getKeyspaceCoverageList().stream().anyMatch(coverage -> coverage.getKeyspacesList().contains(SystemKeyspaces.AUTH)
-                && coverage.getLevel() == CoverageLevel.COVERAGE_LEVEL_INSUFFICIENT);
+        return root.getKeyspaceCoverageList().stream()
+                .anyMatch(coverage -> coverage.getKeyspacesList().contains(SystemKeyspaces.AUTH)
+                        && coverage.getLevel() == CoverageLevel.COVERAGE_LEVEL_INSUFFICIENT);
     }
 }

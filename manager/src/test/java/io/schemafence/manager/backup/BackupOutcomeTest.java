@@ -160,7 +160,7 @@ class BackupOutcomeTest {
                 Optional.of(new FencedSnapshots.Proof(
                         BarrierProof.newBuilder().setEpoch(10).build(), SCHEMA)),
                 "",
-                new TruncationWatch.Result(Set.of(), Set.of()),
+                new TruncationWatch.Result(Set.of(), Set.of(), List.of()),
                 transactionAnswers);
         List<StoredNode> nodes = manifests.stream()
                 .map(manifest -> new StoredNode(BlobReference.getDefaultInstance(), manifest.build()))

@@ -2,8 +2,10 @@ package io.schemafence.plugin.fill;
 
 import io.schemafence.plugin.node.PluginThreads;
 import io.schemafence.protocol.fill.FillRecord;
+import io.schemafence.protocol.fill.KeyspaceTables;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.plugin.CallStatus;
+import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.PluginException;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -18,7 +20,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
@@ -26,7 +28,7 @@ import java.util.zip.GZIPOutputStream;
 public final class FillRecords {
     private static final String SUFFIX = ".fill";
 
-    private final Map<String, FillRecord> records = new TreeMap<>();
+    private final Map<String, FillRecord> records = new ConcurrentSkipListMap<>();
     private final Path directory;
 
     private FillRecords(Path directory) {
@@ -51,7 +53,21 @@ public final class FillRecords {
         return store;
     }
 
-    public synchronized List<FillRecord> listRecords() {
+    /** Returns {@code state} with what backups need to know of each record. */
+    public NodeState addUnfinishedFills(NodeState state) {
+        NodeState.Builder result = state.toBuilder();
+        for (FillRecord record : listRecords()) {
+            result.addUnfinishedFillsBuilder()
+                    .addAllFilledHostIds(record.getFilledHostIdsList())
+                    .addAllKeyspaces(record.getGroupsList().stream()
+                            .flatMap(group -> group.getKeyspacesList().stream())
+                            .map(KeyspaceTables::getKeyspace)
+                            .toList());
+        }
+        return result.build();
+    }
+
+    List<FillRecord> listRecords() {
         return List.copyOf(records.values());
     }
 

@@ -2,16 +2,16 @@ package io.schemafence.plugin.worker;
 
 import com.google.common.base.Splitter;
 import io.schemafence.protocol.plugin.DecodeGrantsRequest;
-import org.apache.cassandra.utils.FBUtilities;
-import org.apache.cassandra.db.marshal.UTF8Type;
-import java.util.Set;
-import java.util.List;
-import org.apache.cassandra.db.rows.UnfilteredRowIterators;
-import java.io.IOException;
 import io.schemafence.protocol.schema.Grants;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import org.apache.cassandra.db.marshal.UTF8Type;
 import org.apache.cassandra.db.rows.Cell;
 import org.apache.cassandra.db.rows.Row;
 import org.apache.cassandra.db.rows.RowIterator;
+import org.apache.cassandra.db.rows.UnfilteredRowIterators;
+import org.apache.cassandra.utils.FBUtilities;
 
 /** Reads the grants in saved files of {@code system_auth.role_permissions}. */
 final class GrantDecoder {
@@ -22,23 +22,28 @@ final class GrantDecoder {
         Set<String> keyspaces = Set.copyOf(request.getKeyspacesList());
         Grants.Builder grants = Grants.newBuilder();
         try (InputFiles files = new InputFiles("")) {
-            new PartitionMerge(MergeSource.openInputs(files, request.getInputsList(), new TableLayout(request.getTable()))).mergePartitions(partition -> {
-                String role = UTF8Type.instance.compose(partition.partitionKey().getKey());
-                RowIterator rows = UnfilteredRowIterators.filter(partition, FBUtilities.nowInSeconds());
-                while (rows.hasNext()) {
-                    Grants.Grant grant = decodeRow(role, rows.next());
-                    if (grant.getPermissionsCount() > 0 && isInKeyspaces(grant.getResource(), keyspaces)) {
-                        grants.addGrants(grant);
-                    }
-                }
-            });
+            new PartitionMerge(
+                            MergeSource.openInputs(files, request.getInputsList(), new TableLayout(request.getTable())))
+                    .mergePartitions(partition -> {
+                        String role = UTF8Type.instance.compose(
+                                partition.partitionKey().getKey());
+                        RowIterator rows = UnfilteredRowIterators.filter(partition, FBUtilities.nowInSeconds());
+                        while (rows.hasNext()) {
+                            Grants.Grant grant = decodeRow(role, rows.next());
+                            if (grant.getPermissionsCount() > 0 && isInKeyspaces(grant.getResource(), keyspaces)) {
+                                grants.addGrants(grant);
+                            }
+                        }
+                    });
         }
         return grants.build();
     }
 
     /** The only other column is the set of permissions, whose elements are the paths of its cells. */
     private static Grants.Grant decodeRow(String role, Row row) {
-        Grants.Grant.Builder grant = Grants.Grant.newBuilder().setRole(role).setResource(UTF8Type.instance.compose(row.clustering().bufferAt(0)));
+        Grants.Grant.Builder grant = Grants.Grant.newBuilder()
+                .setRole(role)
+                .setResource(UTF8Type.instance.compose(row.clustering().bufferAt(0)));
         for (Cell<?> cell : row.cells()) {
             grant.addPermissions(UTF8Type.instance.compose(cell.path().get(0)));
         }
@@ -47,6 +52,8 @@ final class GrantDecoder {
 
     private static boolean isInKeyspaces(String resource, Set<String> keyspaces) {
         List<String> parts = Splitter.on('/').splitToList(resource);
-        return parts.size() > 1 && Set.of("data", "functions").contains(parts.get(0)) && keyspaces.contains(parts.get(1));
+        return parts.size() > 1
+                && Set.of("data", "functions").contains(parts.get(0))
+                && keyspaces.contains(parts.get(1));
     }
 }

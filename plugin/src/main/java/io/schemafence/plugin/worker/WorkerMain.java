@@ -35,7 +35,7 @@ public final class WorkerMain {
             methods.register(WorkerMethods.PING, request -> request);
             methods.register(WorkerMethods.BUILD_SSTABLES, SstableBuilder::buildSstables);
             methods.register(WorkerMethods.DECODE_GRANTS, GrantDecoder::decodeGrants);
-methods.register(WorkerMethods.COUNT_EXPIRED_CELLS, ExpiredCellCounter::countCells);
+            methods.register(WorkerMethods.COUNT_EXPIRED_CELLS, ExpiredCellCounter::countCells);
             try (PluginServer server =
                     PluginServer.start(Path.of(arguments[0]), methods, Executors.defaultThreadFactory(), LOG::error)) {
                 parent.println(WorkerMethods.READY_LINE);

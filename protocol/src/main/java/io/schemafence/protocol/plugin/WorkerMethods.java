@@ -1,7 +1,7 @@
 package io.schemafence.protocol.plugin;
 
-import io.schemafence.protocol.schema.Grants;
 import com.google.protobuf.Empty;
+import io.schemafence.protocol.schema.Grants;
 
 /** The calls of the SSTable worker, which speaks the plugin's protocol. */
 public final class WorkerMethods {
@@ -17,7 +17,8 @@ public final class WorkerMethods {
     public static final PluginMethod<ExpiredCellsRequest, ExpiredCells> COUNT_EXPIRED_CELLS =
             new PluginMethod<>("CountExpiredCells", ExpiredCellsRequest.parser(), ExpiredCells.parser());
 
-    public static final PluginMethod<DecodeGrantsRequest, Grants> DECODE_GRANTS = new PluginMethod<>("DecodeGrants", DecodeGrantsRequest.parser(), Grants.parser());
+    public static final PluginMethod<DecodeGrantsRequest, Grants> DECODE_GRANTS =
+            new PluginMethod<>("DecodeGrants", DecodeGrantsRequest.parser(), Grants.parser());
 
-private WorkerMethods() {}
+    private WorkerMethods() {}
 }

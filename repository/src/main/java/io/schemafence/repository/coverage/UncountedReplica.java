@@ -65,6 +65,7 @@ public record UncountedReplica(
             case FILES_LOST -> "SSTables or unflushed writes were lost while it was down";
             case DISK_ROLLED_BACK -> "it restarted with an older or empty disk";
             case REPAIRED_DATA_MISSING -> "an incremental repair does not send the data that was repaired before";
+            case RESTORE_PENDING -> "a restore has completed without it";
             case UNRECOGNIZED -> "a newer version of schemafence has recorded the cause";
         };
     }
@@ -73,6 +74,9 @@ public record UncountedReplica(
         if (gap.getCause() == DataGap.Cause.UNCHECKED) {
             return "Wait a moment; if it lasts, upgrade the agent of " + address
                     + ", or look for schemafence in that node's Cassandra log";
+        }
+        if (gap.getCause() == DataGap.Cause.RESTORE_PENDING) {
+            return "Wait until managers have filled it; `schemafence status` names what delays them";
         }
         String argument = gap.getKeyspacesCount() == 1 ? " " + gap.getKeyspaces(0) : "";
         return "Run `nodetool repair --full" + argument + "`"

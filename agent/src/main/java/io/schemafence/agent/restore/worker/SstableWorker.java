@@ -1,7 +1,5 @@
 package io.schemafence.agent.restore.worker;
 
-import io.schemafence.protocol.plugin.DecodeGrantsRequest;
-import io.schemafence.protocol.schema.Grants;
 import com.google.common.base.Stopwatch;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -10,11 +8,13 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import io.schemafence.protocol.plugin.BuildResult;
 import io.schemafence.protocol.plugin.BuildSstableRequest;
+import io.schemafence.protocol.plugin.DecodeGrantsRequest;
 import io.schemafence.protocol.plugin.ExpiredCells;
 import io.schemafence.protocol.plugin.ExpiredCellsRequest;
 import io.schemafence.protocol.plugin.PluginException;
 import io.schemafence.protocol.plugin.PluginMethod;
 import io.schemafence.protocol.plugin.WorkerMethods;
+import io.schemafence.protocol.schema.Grants;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -95,10 +95,10 @@ public final class SstableWorker implements Closeable {
     }
 
     public Grants decodeGrants(DecodeGrantsRequest request) throws IOException {
-return callMethod(WorkerMethods.DECODE_GRANTS, request, CALL_TIMEOUT);
-}
+        return callMethod(WorkerMethods.DECODE_GRANTS, request, CALL_TIMEOUT);
+    }
 
-public ExpiredCells countExpiredCells(ExpiredCellsRequest request) throws IOException {
+    public ExpiredCells countExpiredCells(ExpiredCellsRequest request) throws IOException {
         return callMethod(WorkerMethods.COUNT_EXPIRED_CELLS, request, CALL_TIMEOUT);
     }
 

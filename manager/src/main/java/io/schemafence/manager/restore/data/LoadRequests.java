@@ -3,6 +3,7 @@ package io.schemafence.manager.restore.data;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import io.schemafence.manager.restore.plan.TablePlans;
 import io.schemafence.manager.restore.ring.RangeAssignment;
 import io.schemafence.protocol.agent.AssignedRanges;
 import io.schemafence.protocol.agent.ImportTablesRequest;
@@ -21,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Builds the requests with which agents load a restore's tables. All nodes' plans share the table definitions. */
 public final class LoadRequests {
@@ -40,9 +42,7 @@ public final class LoadRequests {
             builders.computeIfAbsent(
                             new KeyspacePair(
                                     table.getSourceKeyspace(), table.getTarget().getKeyspace()),
-                            pair -> KeyspaceStagingPlan.newBuilder()
-                                    .setSourceKeyspace(pair.source())
-                                    .putAllTargetReplication(getReplication(pair.target())))
+                            pair -> KeyspaceStagingPlan.newBuilder().setSourceKeyspace(pair.source()))
                     .addTableDefinitions(table.getTarget().toBuilder()
                             .setId(table.getSourceId())
                             .build()
@@ -53,11 +53,13 @@ public final class LoadRequests {
 
     /** Returns the target keyspaces that get rows. */
     public List<DescribeRingRequest.Keyspace> listKeyspaces() {
+        Set<String> transactional = Set.copyOf(TablePlans.getKeyspaceNames(TablePlans.filterTransactional(plan)));
         return keyspacePlans.keySet().stream()
                 .map(KeyspacePair::target)
                 .distinct()
                 .map(name -> DescribeRingRequest.Keyspace.newBuilder()
                         .setName(name)
+                        .setNeedsAllReplicas(transactional.contains(name))
                         .putAllPlannedReplication(getReplication(name))
                         .build())
                 .toList();

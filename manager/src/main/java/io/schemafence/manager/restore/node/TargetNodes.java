@@ -2,6 +2,7 @@ package io.schemafence.manager.restore.node;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
@@ -179,8 +180,9 @@ public final class TargetNodes {
         Set<String> keyspaces = ring.findKeyspacesWithoutQuorum(getAwaitedNodes());
         return keyspaces.isEmpty()
                 ? Optional.empty()
-                : Optional.of("Fewer than a quorum of replicas are reachable for some rows of the keyspaces "
-                        + Iterables.limit(keyspaces, MAX_DESCRIBED_NODE_COUNT) + describeErrors());
+                : Optional.of(
+                        "Fewer than a quorum of replicas (with Accord, all) are reachable for some rows of the keyspaces "
+                                + Iterables.limit(keyspaces, MAX_DESCRIBED_NODE_COUNT) + describeErrors());
     }
 
     /** Makes one call, with the endpoint of the node's agent. It fails as soon as the node is no longer awaited. */
@@ -292,7 +294,12 @@ public final class TargetNodes {
                     ringEpoch = description.getEpoch();
                     updateMembers(description.getMembersList());
                     if (!description.getPlacementVersion().equals(ring.getVersion())) {
-                        ring = new Ring(description);
+                        ring = new Ring(
+                                description,
+                                request.getKeyspacesList().stream()
+                                        .filter(DescribeRingRequest.Keyspace::getNeedsAllReplicas)
+                                        .map(DescribeRingRequest.Keyspace::getName)
+                                        .collect(toSet()));
                     }
                     return description;
                 });

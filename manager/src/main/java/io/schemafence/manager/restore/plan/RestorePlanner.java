@@ -58,6 +58,9 @@ public final class RestorePlanner {
             plan.putAllOnlySources(
                     OwnFilesMatching.matchNodes(source.root(), target.nodes(), request.datacenters(), findings));
             checkReplicationIsUnchanged(new SchemaIndex(source.schema()), plan.build());
+            TablePlans.filterTransactional(plan.build())
+                    .forEach(table -> findings.addProblem("Table " + TableName.of(table.getTarget())
+                            + " uses Accord, which needs equal replicas; restore it without --own-files"));
         }
         return plan.build();
     }

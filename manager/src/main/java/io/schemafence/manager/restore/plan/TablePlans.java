@@ -75,6 +75,14 @@ public final class TablePlans {
         return batches;
     }
 
+    /** Returns the tables on which an Accord transaction may read a single replica, so that all replicas must be equal. */
+    public static List<TablePlan> filterTransactional(RestorePlan plan) {
+        return plan.getTablesList().stream()
+                .filter(table -> !Set.of("", "off")
+                        .contains(table.getTarget().getOptions().getTransactionalMode()))
+                .toList();
+    }
+
     public static List<TableId> getTargetIds(List<TablePlan> tables) {
         return tables.stream()
                 .map(table -> TableId.fromBytes(table.getTarget().getId()))

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.schemafence.protocol.fill.KeyspacePlacement;
 import io.schemafence.protocol.fill.RingDescription;
 import io.schemafence.protocol.format.TokenRange;
@@ -25,7 +26,7 @@ import java.util.stream.Collectors;
 
 /** The replicas of the restored keyspaces. While ranges move, both a range's present and its future replicas count. */
 public final class Ring {
-    public static final Ring EMPTY = new Ring(RingDescription.getDefaultInstance());
+    public static final Ring EMPTY = new Ring(RingDescription.getDefaultInstance(), Set.of());
 
     /** Keyspaces that share their replicas, with each distinct set of replicas. */
     record Placement(
@@ -38,9 +39,15 @@ public final class Ring {
     private final Map<HostId, ClusterMember> members = new LinkedHashMap<>();
     private final List<Placement> placements;
     private final String version;
+    private final Set<String> keyspacesNeedingAllReplicas;
 
-    /** Converts a description that includes its placements. */
-    public Ring(RingDescription description) {
+    /**
+     * Converts a description that includes its placements.
+     *
+     * @param keyspacesNeedingAllReplicas those for which only all replicas of a range are a quorum
+     */
+    public Ring(RingDescription description, Set<String> keyspacesNeedingAllReplicas) {
+        this.keyspacesNeedingAllReplicas = keyspacesNeedingAllReplicas;
         description.getMembersList().forEach(member -> members.put(HostId.fromBytes(member.getHostId()), member));
         List<HostId> hostIds = List.copyOf(members.keySet());
         placements = description.getPlacementsList().stream()
@@ -64,13 +71,18 @@ public final class Ring {
         return requireNonNull(members.get(hostId), hostId::toString);
     }
 
-    /** Returns the keyspaces that have a range of whose replicas {@code hostIds} are not a majority. */
+    /** Returns the keyspaces that have a range of whose replicas {@code hostIds} are not a quorum. */
     public Set<String> findKeyspacesWithoutQuorum(Set<HostId> hostIds) {
         Set<String> keyspaces = new TreeSet<>();
         placements.stream()
                 .filter(placement ->
                         !placement.replicaSets().stream().allMatch(replicas -> isQuorum(hostIds, replicas)))
                 .forEach(placement -> keyspaces.addAll(placement.keyspaces()));
+        placements.stream()
+                .filter(placement ->
+                        !hostIds.containsAll(placement.rangesByNode().keySet()))
+                .forEach(placement ->
+                        keyspaces.addAll(Sets.intersection(keyspacesNeedingAllReplicas, placement.keyspaces())));
         return keyspaces;
     }
 

@@ -1,6 +1,5 @@
 package io.schemafence.manager.restore.schema;
 
-import com.google.common.base.Splitter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Empty;
 import io.schemafence.manager.eventloop.LoopFutures;
@@ -36,8 +35,6 @@ public final class GrantClient {
     public static String formatResource(TableName table) {
         return "data/" + table.keyspace() + "/" + table.table();
     }
-
-    
 
     /** Returns the grants on the target names of {@code tables} and their views. */
     public Grants readGrants(List<TablePlan> tables) throws InterruptedException {

@@ -1,21 +1,23 @@
 package io.schemafence.manager.restore.schema;
 
-import com.google.common.base.Splitter;
-import io.schemafence.protocol.format.TablePlan;
-import io.schemafence.manager.restore.plan.SchemaIndex;
-import java.util.stream.Stream;
-import java.util.TreeSet;
-import io.schemafence.manager.restore.plan.TableName;
-import java.util.HashMap;
-import io.schemafence.protocol.format.RestorePlan;
-import io.schemafence.protocol.format.KeyspaceDefinition;
-import java.util.Set;
-import com.google.common.collect.Maps;
-import java.util.Map;
-import java.util.List;
-import java.util.Optional;
-import io.schemafence.protocol.schema.Grants;
 import static java.util.stream.Collectors.toSet;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
+import io.schemafence.manager.restore.plan.SchemaIndex;
+import io.schemafence.manager.restore.plan.TableName;
+import io.schemafence.protocol.format.KeyspaceDefinition;
+import io.schemafence.protocol.format.RestorePlan;
+import io.schemafence.protocol.format.TablePlan;
+import io.schemafence.protocol.schema.Grants;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
 /**
  * Decides which saved grants a restore writes, and under which names: those on the keyspaces, tables and views that it
  * creates. What exists on the target keeps the grants that it has.
@@ -29,22 +31,39 @@ public final class GrantMapping {
     public GrantMapping(RestorePlan plan, Map<String, String> renames, SchemaIndex current) {
         for (TablePlan table : plan.getTablesList()) {
             // A table that an unfinished restore has created never got its grants.
-            if (table.getAction() == TablePlan.Action.CREATE || !table.getPreviousRestoreId().isEmpty()) {
-                addTable(new TableName(table.getSourceKeyspace(), table.getSourceName()), TableName.of(table.getTarget()));
-                table.getViewsList().stream().map(TableName::of).forEach(view -> addTable(new TableName(table.getSourceKeyspace(),
-                        findSources(renames, view.toString()).map(name -> name.substring(name.indexOf('.') + 1)).findFirst().orElse(view.table())), view));
+            if (table.getAction() == TablePlan.Action.CREATE
+                    || !table.getPreviousRestoreId().isEmpty()) {
+                addTable(
+                        new TableName(table.getSourceKeyspace(), table.getSourceName()),
+                        TableName.of(table.getTarget()));
+                table.getViewsList().stream()
+                        .map(TableName::of)
+                        .forEach(view -> addTable(
+                                new TableName(
+                                        table.getSourceKeyspace(),
+                                        findSources(renames, view.toString())
+                                                .map(name -> name.substring(name.indexOf('.') + 1))
+                                                .findFirst()
+                                                .orElse(view.table())),
+                                view));
             }
         }
-        plan.getKeyspacesList().stream().map(KeyspaceDefinition::getName).filter(name -> current.findKeyspace(name).isEmpty()).forEach(name -> {
-            List<String> sources = findSources(renames, name).toList();
-            // A grant on one of several merged keyspaces would also cover the tables of the others.
-            Set<String> tableSources = plan.getTablesList().stream().filter(table -> table.getTarget().getKeyspace().equals(name)).map(TablePlan::getSourceKeyspace).collect(toSet());
-            String source = sources.isEmpty() ? name : sources.get(0);
-            if (sources.size() <= 1 && Set.of(source).containsAll(tableSources)) {
-                createdKeyspaces.put(source, name);
-                sourceKeyspaces.add(source);
-            }
-        });
+        plan.getKeyspacesList().stream()
+                .map(KeyspaceDefinition::getName)
+                .filter(name -> current.findKeyspace(name).isEmpty())
+                .forEach(name -> {
+                    List<String> sources = findSources(renames, name).toList();
+                    // A grant on one of several merged keyspaces would also cover the tables of the others.
+                    Set<String> tableSources = plan.getTablesList().stream()
+                            .filter(table -> table.getTarget().getKeyspace().equals(name))
+                            .map(TablePlan::getSourceKeyspace)
+                            .collect(toSet());
+                    String source = sources.isEmpty() ? name : sources.get(0);
+                    if (sources.size() <= 1 && Set.of(source).containsAll(tableSources)) {
+                        createdKeyspaces.put(source, name);
+                        sourceKeyspaces.add(source);
+                    }
+                });
     }
 
     /** Returns the backup's keyspaces whose grants may be needed. */
@@ -54,7 +73,10 @@ public final class GrantMapping {
 
     public Grants mapGrants(Grants saved) {
         Grants.Builder mapped = Grants.newBuilder();
-        saved.getGrantsList().forEach(grant -> mapResource(grant.getResource()).ifPresent(resource -> mapped.addGrants(grant.toBuilder().setResource(resource))));
+        saved.getGrantsList()
+                .forEach(grant -> mapResource(grant.getResource())
+                        .ifPresent(
+                                resource -> mapped.addGrants(grant.toBuilder().setResource(resource))));
         return mapped.build();
     }
 
@@ -64,8 +86,15 @@ public final class GrantMapping {
         if (parts.get(0).equals("data") && parts.size() == 3 && !parts.get(2).equals("*")) {
             return Optional.ofNullable(tableResources.get(resource));
         }
-        return Optional.ofNullable(createdKeyspaces.get(parts.get(1))).map(keyspace -> parts.get(0) + "/" + keyspace
-                + (parts.size() == 2 ? "" : "/" + parts.get(2).replace("UserType(" + parts.get(1) + ",", "UserType(" + keyspace + ",")));
+        return Optional.ofNullable(createdKeyspaces.get(parts.get(1)))
+                .map(keyspace -> parts.get(0) + "/" + keyspace
+                        + (parts.size() == 2
+                                ? ""
+                                : "/"
+                                        + parts.get(2)
+                                                .replace(
+                                                        "UserType(" + parts.get(1) + ",",
+                                                        "UserType(" + keyspace + ",")));
     }
 
     private void addTable(TableName source, TableName target) {

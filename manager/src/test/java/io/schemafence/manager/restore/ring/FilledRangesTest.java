@@ -28,6 +28,14 @@ class FilledRangesTest {
     }
 
     @Test
+    void keyspaceWithAnAccordTableNeedsEveryReplica() {
+        Ring ring = new Ring(describeRing(0, 1, 2), Set.of("shop"));
+
+        assertThat(ring.findKeyspacesWithoutQuorum(getHostIds(0, 1, 3))).containsExactly("shop");
+        assertThat(ring.findKeyspacesWithoutQuorum(getHostIds(0, 1, 2))).isEmpty();
+    }
+
+    @Test
     void copiesFromOneFilledReplicaAndPrefersTheLocalDatacenter() {
         FilledRanges filled = createState(createRing(0, 1, 2, 3, 4), 0, 1, 3);
 
@@ -70,8 +78,12 @@ class FilledRangesTest {
         return filled;
     }
 
-    /** Returns one range with {@code replicas} among six members, of which the last three are in the west. */
     private static Ring createRing(Integer... replicas) {
+        return new Ring(describeRing(replicas), Set.of());
+    }
+
+    /** Returns one range with {@code replicas} among six members, of which the last three are in the west. */
+    private static RingDescription describeRing(Integer... replicas) {
         RingDescription.Builder description =
                 RingDescription.newBuilder().setPlacementVersion(Arrays.toString(replicas));
         IntStream.range(0, 6)
@@ -85,7 +97,7 @@ class FilledRangesTest {
                 .addRangesBuilder()
                 .setRange(TokenRange.newBuilder().setEnd(100))
                 .addAllNodeIndexes(List.of(replicas));
-        return new Ring(description.build());
+        return description.build();
     }
 
     private static Set<HostId> getHostIds(int... indexes) {

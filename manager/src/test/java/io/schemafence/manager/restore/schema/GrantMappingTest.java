@@ -1,47 +1,62 @@
 package io.schemafence.manager.restore.schema;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import io.schemafence.manager.restore.plan.SchemaIndex;
-import io.schemafence.protocol.format.TablePlan;
-import java.util.stream.Stream;
-import io.schemafence.protocol.format.RestorePlan;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.schemafence.protocol.format.KeyspaceDefinition;
-import io.schemafence.protocol.format.TableDefinition;
-import java.util.Map;
-import io.schemafence.protocol.format.ClusterSchema;
-import io.schemafence.protocol.schema.Grants;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemafence.manager.restore.plan.SchemaIndex;
+import io.schemafence.protocol.format.ClusterSchema;
+import io.schemafence.protocol.format.KeyspaceDefinition;
+import io.schemafence.protocol.format.RestorePlan;
+import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.format.TablePlan;
+import io.schemafence.protocol.schema.Grants;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 class GrantMappingTest {
     @ParameterizedTest
-    @CsvSource(delimiter = '|', value = {
-        "data/shop/orders | data/copy/orders",
-        "data/shop/by_day | data/copy/by_date",
-        "data/shop/unselected |",
-        "data/shop | data/copy",
-        "data/shop/* | data/copy/*",
-        "functions/shop/total[a.UserType(shop,6974656d)] | functions/copy/total[a.UserType(copy,6974656d)]",
-        "data/live |",
-        "data/live/replaced |",
-        "data/live/dropped | data/live/dropped"
-    })
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "data/shop/orders | data/copy/orders",
+                "data/shop/by_day | data/copy/by_date",
+                "data/shop/unselected |",
+                "data/shop | data/copy",
+                "data/shop/* | data/copy/*",
+                "functions/shop/total[a.UserType(shop,6974656d)] | functions/copy/total[a.UserType(copy,6974656d)]",
+                "data/live |",
+                "data/live/replaced |",
+                "data/live/dropped | data/live/dropped"
+            })
     void mapsOnlyTheGrantsOnWhatTheRestoreCreates(String savedResource, String expectedResource) {
         RestorePlan plan = RestorePlan.newBuilder()
                 .addKeyspaces(KeyspaceDefinition.newBuilder().setName("copy"))
                 .addKeyspaces(KeyspaceDefinition.newBuilder().setName("live"))
-                .addTables(planTable("shop", "copy", "orders").addViews(TableDefinition.newBuilder().setKeyspace("copy").setName("by_date")))
+                .addTables(planTable("shop", "copy", "orders")
+                        .addViews(
+                                TableDefinition.newBuilder().setKeyspace("copy").setName("by_date")))
                 .addTables(planTable("live", "live", "replaced").setAction(TablePlan.Action.REPLACE))
                 .addTables(planTable("live", "live", "dropped"))
                 .build();
-        SchemaIndex current = new SchemaIndex(ClusterSchema.newBuilder().addKeyspaces(plan.getKeyspaces(1)).build());
+        SchemaIndex current = new SchemaIndex(
+                ClusterSchema.newBuilder().addKeyspaces(plan.getKeyspaces(1)).build());
 
         Grants mapped = new GrantMapping(plan, Map.of("shop", "copy", "shop.by_day", "copy.by_date"), current)
-                .mapGrants(Grants.newBuilder().addGrants(Grants.Grant.newBuilder().setResource(savedResource)).build());
+                .mapGrants(Grants.newBuilder()
+                        .addGrants(Grants.Grant.newBuilder().setResource(savedResource))
+                        .build());
 
-        assertThat(mapped.getGrantsList()).map(Grants.Grant::getResource).isEqualTo(Stream.ofNullable(expectedResource).toList());
+        assertThat(mapped.getGrantsList())
+                .map(Grants.Grant::getResource)
+                .isEqualTo(Stream.ofNullable(expectedResource).toList());
     }
 
     private static TablePlan.Builder planTable(String sourceKeyspace, String targetKeyspace, String name) {
-        return TablePlan.newBuilder().setSourceKeyspace(sourceKeyspace).setSourceName(name).setTarget(TableDefinition.newBuilder().setKeyspace(targetKeyspace).setName(name));
+        return TablePlan.newBuilder()
+                .setSourceKeyspace(sourceKeyspace)
+                .setSourceName(name)
+                .setTarget(
+                        TableDefinition.newBuilder().setKeyspace(targetKeyspace).setName(name));
     }
 }
