@@ -32,13 +32,14 @@ final class ReplicaChecks {
         this.findings = findings;
     }
 
-    /** Returns what each reachable node would load. */
-    List<RestorePreview.Node> checkReplicas(RestoreId id, RestorePlan plan) throws InterruptedException {
+    /** Returns what each reachable node would load. A dry run takes longer for a closer estimate. */
+    List<RestorePreview.Node> checkReplicas(RestoreId id, RestorePlan plan, boolean dryRun)
+            throws InterruptedException {
         LoadRequests requests = new LoadRequests(id, plan);
         nodes.watchKeyspaces(requests.listKeyspaces(), new Epoch(plan.getEpoch()));
         Ring ring = nodes.getRing();
-        Map<HostId, RestoreEstimate> estimates =
-                LoopFutures.awaitResult(nodes.getLoop(), new DataLoader(nodes, requests, () -> 0).estimateSizes());
+        Map<HostId, RestoreEstimate> estimates = LoopFutures.awaitResult(
+                nodes.getLoop(), new DataLoader(nodes, requests, () -> 0).estimateSizes(dryRun));
         nodes.describeMissingQuorum().ifPresent(findings::addProblem);
         for (HostId hostId : Sets.difference(ring.getReplicas(), estimates.keySet())) {
             findings.addWarning("Node " + ring.getMember(hostId).getAddress()

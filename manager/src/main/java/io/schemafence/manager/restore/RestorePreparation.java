@@ -89,7 +89,7 @@ final class RestorePreparation {
     }
 
     /** Plans the restore. Tables that a running one of {@code otherRestores} owns are refused. */
-    Result prepareRestore(List<RestoreEntry> otherRestores) throws InterruptedException {
+    Result prepareRestore(List<RestoreEntry> otherRestores, boolean dryRun) throws InterruptedException {
         ClusterView view = nodes.getView();
         RestoreSource source = readSource();
         SourceSelection selection = new SourceSelection(source, request, findings);
@@ -115,7 +115,7 @@ final class RestorePreparation {
             reader.checkHeaders(root, selection.getSourceTables(), findings);
         }
         List<RestorePreview.Node> replicas = findings.getProblems().isEmpty()
-                ? new ReplicaChecks(nodes, findings).checkReplicas(id, plan)
+                ? new ReplicaChecks(nodes, findings).checkReplicas(id, plan, dryRun)
                 : List.of();
         checkTablesAreEmpty(filterByAction(plan, Action.FILL), epoch);
         checkSafetyBackupIsPossible(plan, view.getIdentity());

@@ -53,7 +53,7 @@ public final class RestoreService {
 
     /** Runs every check of {@link #startRestore}, and changes nothing. */
     public RestorePreview planRestore(RestoreRequest request) throws InterruptedException {
-        return prepareRestore(RestoreId.generate(), request).preview();
+        return prepareRestore(RestoreId.generate(), request, true).preview();
     }
 
     /**
@@ -150,7 +150,7 @@ public final class RestoreService {
     private RestorePreparation.Result prepareAndRecordDamage(RestoreId id, RestoreRequest request, String actor)
             throws InterruptedException {
         try {
-            return prepareRestore(id, request);
+            return prepareRestore(id, request, false);
         } catch (RuntimeException e) {
             if (!request.hasOption(RestoreOption.READ_ONLY)) {
                 new DamageRecorder(dependencies.store(), catalog).recordCause(actor, e);
@@ -159,12 +159,13 @@ public final class RestoreService {
         }
     }
 
-    private RestorePreparation.Result prepareRestore(RestoreId id, RestoreRequest request) throws InterruptedException {
+    private RestorePreparation.Result prepareRestore(RestoreId id, RestoreRequest request, boolean dryRun)
+            throws InterruptedException {
         LOGGER.info("Planning {} of backup {}", id, request.backup());
         CatalogState state = catalog.read();
         try {
             return new RestorePreparation(id, request, dependencies, state, reader)
-                    .prepareRestore(lifecycle.listRestores(state));
+                    .prepareRestore(lifecycle.listRestores(state), dryRun);
         } catch (AgentException e) {
             LOGGER.warn("The checks of {} failed", id, e);
             throw new RestoreRefusedException("The checks could not be completed: " + e.getMessage());

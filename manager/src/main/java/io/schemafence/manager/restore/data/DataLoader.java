@@ -52,12 +52,20 @@ public final class DataLoader {
                 rateLimit);
     }
 
-    /** Returns the expected bytes and the free space of each reachable replica, and changes nothing. */
-    public CompletableFuture<Map<HostId, RestoreEstimate>> estimateSizes() {
-        return nodes.callEachAwaitedNode(hostId -> filled.getMissingRanges(hostId)
-                        .isEmpty()
-                ? CompletableFuture.completedFuture(RestoreEstimate.getDefaultInstance())
-                : context.sendPlan(hostId, filled.getMissingRanges(hostId), nodes.getAgents()::estimateRestore));
+    /** Returns the expected bytes and the free space of each reachable replica, and changes nothing. restore.proto explains {@code trialMerge}. */
+    public CompletableFuture<Map<HostId, RestoreEstimate>> estimateSizes(boolean trialMerge) {
+        return nodes.callEachAwaitedNode(hostId ->
+                filled.getMissingRanges(hostId).isEmpty()
+                        ? CompletableFuture.completedFuture(RestoreEstimate.getDefaultInstance())
+                        : context.sendPlan(
+                                hostId,
+                                filled.getMissingRanges(hostId),
+                                (endpoint, plan) -> nodes.getAgents()
+                                        .estimateRestore(
+                                                endpoint,
+                                                plan.toBuilder()
+                                                        .setTrialMerge(trialMerge)
+                                                        .build())));
     }
 
     /** Starts the download. The target keyspaces and tables need not exist. */
