@@ -1,6 +1,5 @@
 package io.schemafence.agent.restore;
 
-import com.google.common.collect.Iterables;
 import io.schemafence.agent.restore.plan.BuildTask;
 import io.schemafence.agent.restore.plan.PlannedTable;
 import io.schemafence.agent.restore.plan.SkippedReplicas;
@@ -47,8 +46,7 @@ final class SavedGrantReader implements SstableDestination {
                     : resources
                             .getWorker()
                             .decodeGrants(DecodeGrantsRequest.newBuilder()
-                                    .setTable(Iterables.getOnlyElement(plan.tables())
-                                            .parseDefinition())
+                                    .setTable(plan.tables().get(0).parseDefinition())
                                     .addAllInputs(sstables.stream()
                                             .map(SavedGrantReader::describeInput)
                                             .toList())
