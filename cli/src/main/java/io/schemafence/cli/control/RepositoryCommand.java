@@ -28,7 +28,7 @@ final class RepositoryCommand {
 
                 confirmation.askUser(
                         getOutput(),
-                        "The cluster that owns the repository now can no longer back up to it afterwards.\n"
+                        "This stops the backups of the repository's current owner.\n"
                                 + "Give the repository to the cluster of "
                                 + getConfiguration().getManagerUrls() + "?");
             }
