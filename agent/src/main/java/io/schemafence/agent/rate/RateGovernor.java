@@ -44,6 +44,7 @@ public final class RateGovernor {
     private Observation latencyWindowStart;
     private Observation trafficWindowStart;
     private double quietSeconds = MAX_STALL_SECONDS;
+    private double uncoordinatedSeconds = MAX_STALL_SECONDS;
     private boolean nodeIdle = true;
     private boolean replicaIdle = true;
 
@@ -71,13 +72,16 @@ public final class RateGovernor {
         requiredRates.add(requiredRate);
     }
 
-    /** Registers a restore until the result is closed. It has no deadline that would take precedence over client latency. */
+    /**
+     * Registers a restore until the result is closed. It has no deadline that would take precedence over client latency. A
+     * node that coordinates no requests has no latency by which the rate could rise, so it gets the most that a deadline can demand.
+     */
     public Closeable addDownload() {
         // Not a lambda, because each registration needs its own identity.
         DoubleSupplier requiredRate = new DoubleSupplier() {
             @Override
             public double getAsDouble() {
-                return 0;
+                return uncoordinatedSeconds >= MAX_STALL_SECONDS ? RequiredRate.MAX_BYTES_PER_SECOND : 0;
             }
         };
         sampleLatency();
@@ -117,11 +121,13 @@ public final class RateGovernor {
             long requestCount = Math.max(
                     trafficWindowStart.getReadsUntil(now).getRequestCount(),
                     trafficWindowStart.getWritesUntil(now).getRequestCount());
-            boolean quiet =
-                    requestCount < Math.max(MIN_TRAFFIC_REQUEST_COUNT, IDLE_REQUESTS_PER_SECOND * trafficSeconds)
-                            && (replicaIdle
-                                    || trafficWindowStart.countReplicaRequestsUntil(now)
-                                            < IDLE_REPLICA_REQUESTS_PER_SECOND * trafficSeconds);
+            boolean uncoordinated =
+                    requestCount < Math.max(MIN_TRAFFIC_REQUEST_COUNT, IDLE_REQUESTS_PER_SECOND * trafficSeconds);
+            uncoordinatedSeconds = uncoordinated ? uncoordinatedSeconds + trafficSeconds : 0;
+            boolean quiet = uncoordinated
+                    && (replicaIdle
+                            || trafficWindowStart.countReplicaRequestsUntil(now)
+                                    < IDLE_REPLICA_REQUESTS_PER_SECOND * trafficSeconds);
             quietSeconds = quiet ? quietSeconds + trafficSeconds : 0;
             if (requiredRates.isEmpty()) {
                 quietSeconds = MAX_STALL_SECONDS;

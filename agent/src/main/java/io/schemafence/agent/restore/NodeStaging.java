@@ -23,10 +23,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +41,7 @@ public final class NodeStaging implements Closeable {
     /** A manager polls a running restore every few seconds. */
     private static final Duration ABANDONMENT_TIMEOUT = Duration.ofHours(1);
 
+    private static final Duration TRIAL_TIMEOUT = Duration.ofSeconds(20);
     private static final Duration CLEANING_INTERVAL = Duration.ofMinutes(1);
 
     private final StagingClient plugin;
@@ -86,12 +89,30 @@ public final class NodeStaging implements Closeable {
                 TimeUnit.SECONDS);
     }
 
-    RestoreEstimate estimateRestore(StagingPlan request) throws IOException {
+    RestoreEstimate estimateRestore(StagingPlan request) throws IOException, InterruptedException {
         try (NodePlan plan = resolvePlan(request)) {
-            return new RestoreEstimator(plan.sources(), resources.getStore(), manifestReaders, resources.getWorker())
+            RestoreEstimate.Builder estimate = new RestoreEstimator(
+                            plan.sources(), resources.getStore(), manifestReaders, resources.getWorker())
                     .estimateRestore(plan.tables(), Instant.now())
-                    .setFreeBytes(plan.computeFreeBytes())
-                    .build();
+                    .setFreeBytes(plan.computeFreeBytes());
+            if (request.getTrialMerge() || estimate.getRestoredBytes() > estimate.getFreeBytes() / 2) {
+                estimate.setRestoredBytes(Math.round((double) estimate.getRestoredBytes() * measureSizeRatio(plan)));
+            }
+            return estimate.build();
+        }
+    }
+
+    /** Returns 1, which assumes that no row is overwritten, if the trial fails or takes too long. */
+    private double measureSizeRatio(NodePlan plan) throws InterruptedException {
+        TrialMerge trial = new TrialMerge(resources, plan, plan.getDirectories().createTemporaryPath());
+        ExecutorService executor = StagingPipeline.createThreadPool("restore-trial", 1);
+        try {
+            return executor.submit(trial::measureSizeRatio).get(TRIAL_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+        } catch (ExecutionException | TimeoutException e) {
+            LOG.warn("Estimating the restored size without a trial merge: {}", e.toString());
+            return 1;
+        } finally {
+            executor.shutdownNow();
         }
     }
 

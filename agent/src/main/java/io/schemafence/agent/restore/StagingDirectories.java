@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Predicate;
 
 /** Where a node stages its restores. There is one directory in each data directory, so an import only renames files. */
@@ -34,6 +35,11 @@ record StagingDirectories(List<Path> dataDirectories) {
         return getParents().stream()
                 .map(parent -> parent.resolve(restoreId.value()))
                 .toList();
+    }
+
+    /** Returns a new path for files that no restore needs after a restart. */
+    Path createTemporaryPath() {
+        return getParents().get(0).resolve("trial-" + UUID.randomUUID());
     }
 
     Path getJournal(RestoreId restoreId) {

@@ -3,6 +3,8 @@ package io.schemafence.agent.rate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemafence.protocol.plugin.ClientLatencySample;
+import java.io.Closeable;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -48,6 +50,32 @@ class RateGovernorTest {
         assertThat(sampleRateAfterWrites(0)).isFinite();
         nanos.addAndGet(Duration.ofSeconds(5).toNanos());
         assertThat(sampleRateAfterWrites(0)).isInfinite();
+    }
+
+    @Test
+    void pacesEachRestoreUntilItEnds() throws IOException {
+        assertThat(sampleRateAfterWrites(0)).isInfinite();
+        Closeable first = governor.addDownload();
+        Closeable second = governor.addDownload();
+        assertThat(sampleRateAfterWrites(100)).isEqualTo(RateController.INITIAL_RATE);
+
+        first.close();
+        assertThat(sampleRateAfterWrites(0))
+                .as("a stall during the second restore")
+                .isFinite();
+        second.close();
+        assertThat(sampleRateAfterWrites(0)).isInfinite();
+    }
+
+    @Test
+    void doesNotHoldARestoreAtTheInitialRateOnANodeThatCoordinatesNothing() throws IOException {
+        try (Closeable restore = governor.addDownload()) {
+            for (int i = 0; i < 30; i++) {
+                replicaRequestCount.addAndGet(10);
+                sampleRateAfterWrites(0);
+            }
+            assertThat(governor.getThrottle().getRate()).isEqualTo(RequiredRate.MAX_BYTES_PER_SECOND);
+        }
     }
 
     @Test

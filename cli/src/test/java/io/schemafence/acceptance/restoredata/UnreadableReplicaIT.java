@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Stopwatch;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.cluster.NodeSettings;
@@ -14,9 +15,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -55,9 +58,18 @@ class UnreadableReplicaIT {
             cluster.getNodes().forEach(node -> node.flushTables("shop", "wide"));
         }
 
-        restoreCopy(backUpTable("wide"), "wide", "wide_copy").requireSuccess();
+        CompletableFuture<CommandResult> restore =
+                CompletableFuture.supplyAsync(() -> restoreCopy(backUpTable("wide"), "wide", "wide_copy"));
+        AtomicLong peakKibibytes = new AtomicLong();
+        Polling.waitUntil("the restore has ended", () -> {
+            findWorker().ifPresent(worker -> peakKibibytes.accumulateAndGet(readPeakKibibytes(worker), Math::max));
+            return restore.isDone();
+        });
+        restore.join().requireSuccess();
 
         assertThat(cluster.getAgent(1).readLog()).contains("The SSTable worker ran out of memory");
+        System.out.printf("Peak resident memory of a worker: %d KiB%n", peakKibibytes.get());
+        assertThat(peakKibibytes.get()).isBetween(1L << 19, 2L << 20);
         for (int row = 0; row < 40; row++) {
             ByteBuffer restored = cluster.executeOnNode(
                             row % 3 + 1,
@@ -123,6 +135,33 @@ class UnreadableReplicaIT {
     }
 
     @Test
+    void aRestoreObeysTheRateLimitAndSurvivesAKilledWorker() {
+        List<String> expected = createTable("killed");
+        String backupId = backUpTable("killed");
+        cluster.runJson("rate-limit", "500KiB/s");
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        try {
+            CompletableFuture<CommandResult> restore =
+                    CompletableFuture.supplyAsync(() -> restoreCopy(backupId, "killed", "killed_copy"));
+            Polling.waitUntil(
+                    "the worker writes an SSTable",
+                    () -> restore.isDone()
+                            || TableFiles.listStagedFiles(cluster.getNode(1)).stream()
+                                    .anyMatch(file -> file.toString().endsWith("Data.db")));
+            findWorker().orElseThrow().destroyForcibly();
+            restore.join().requireSuccess();
+        } finally {
+            cluster.runJson("rate-limit", "unlimited");
+        }
+
+        // Each node downloads 4.5 MB, of which the limit lets the last 256 KiB pass at once.
+        assertThat(stopwatch.elapsed()).isGreaterThan(Duration.ofSeconds(8));
+        assertThat(cluster.getAgent(1).readLog())
+                .contains("shop.killed_copy alone. The SSTable worker exited with code 137");
+        assertEveryReplicaHolds("killed_copy", expected);
+    }
+
+    @Test
     void aWorkerEndsWithItsAgent() {
         createTable("orphan");
         restoreCopy(backUpTable("orphan"), "orphan", "orphan_copy").requireSuccess();
@@ -142,6 +181,18 @@ class UnreadableReplicaIT {
                 .descendants()
                 .filter(process -> process.info().commandLine().orElse("").contains("/worker/jvm"))
                 .findFirst();
+    }
+
+    /** Returns 0 if the process has just ended. */
+    private static long readPeakKibibytes(ProcessHandle process) {
+        try {
+            return Files.readAllLines(Path.of("/proc/" + process.pid() + "/status")).stream()
+                    .filter(line -> line.startsWith("VmHWM:"))
+                    .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+                    .sum();
+        } catch (IOException e) {
+            return 0;
+        }
     }
 
     private static List<String> createTable(String table) {

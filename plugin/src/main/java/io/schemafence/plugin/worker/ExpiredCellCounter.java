@@ -5,6 +5,7 @@ import io.schemafence.protocol.plugin.ExpiredCellsRequest;
 import io.schemafence.protocol.plugin.MergeInput;
 import java.io.IOError;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 import org.apache.cassandra.db.DecoratedKey;
 import org.apache.cassandra.db.LivenessInfo;
 import org.apache.cassandra.db.rows.Row;
@@ -45,15 +46,22 @@ final class ExpiredCellCounter {
                 .build();
     }
 
-    /** The histogram holds expiration and deletion times, each rounded up. Deletions precede the interval. */
+    /**
+     * The histogram holds expiration and deletion times, each rounded up to a minute. Deletions precede the interval, but can
+     * share its first minute, which therefore counts only if a TTL that the file is known to have can end in it.
+     */
     private void countSstable(StatsMetadata stats) {
         cellCount += (double) (stats.totalColumnsSet + stats.totalRows);
         if (stats.maxTTL > 0
                 && stats.minLocalDeletionTime <= request.getEndSeconds()
                 && stats.maxLocalDeletionTime > request.getStartSeconds()) {
-            stats.estimatedTombstoneDropTime.forEach((seconds, count) -> {
-                if (seconds > request.getStartSeconds()
-                        && seconds - SSTable.TOMBSTONE_HISTOGRAM_TTL_ROUND_SECONDS < request.getEndSeconds()) {
+            long firstExpiration = TimeUnit.MICROSECONDS.toSeconds(stats.minTimestamp)
+                    + (stats.minTTL > 0 ? stats.minTTL : stats.maxTTL);
+            stats.estimatedTombstoneDropTime.forEach((minuteEnd, count) -> {
+                long minuteStart = minuteEnd - SSTable.TOMBSTONE_HISTOGRAM_TTL_ROUND_SECONDS;
+                boolean expirations = minuteStart >= request.getStartSeconds()
+                        || firstExpiration <= Math.min(minuteEnd, request.getEndSeconds());
+                if (expirations && minuteEnd > request.getStartSeconds() && minuteStart < request.getEndSeconds()) {
                     expiredCount += count;
                 }
             });

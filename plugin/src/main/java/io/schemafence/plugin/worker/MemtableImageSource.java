@@ -23,6 +23,9 @@ final class MemtableImageSource implements PartitionSource {
     private final Optional<CompressionDictionary> dictionary;
     private boolean markerRead = true;
     private boolean hasPartition;
+    private long partitionOffset;
+    private boolean partitionRead;
+    private double readFraction;
 
     MemtableImageSource(InputFiles files, MergeInput input, TableLayout layout) throws IOException {
         this.files = files;
@@ -56,6 +59,11 @@ final class MemtableImageSource implements PartitionSource {
     }
 
     @Override
+    public double getReadFraction() {
+        return readFraction;
+    }
+
+    @Override
     public long getMaxRowBytes() {
         return file.getSize();
     }
@@ -70,6 +78,9 @@ final class MemtableImageSource implements PartitionSource {
 
     @Override
     public @Nullable DecoratedKey readKey() throws IOException {
+        readFraction += partitionRead ? data.getFractionSince(partitionOffset) : 0;
+        partitionRead = false;
+        partitionOffset = data.getOffset();
         hasPartition = markerRead ? hasPartition : data.readBoolean();
         markerRead = false;
         return hasPartition ? PartitionDecoder.readKey(data) : null;
@@ -82,6 +93,7 @@ final class MemtableImageSource implements PartitionSource {
 
     @Override
     public UnfilteredRowIterator readPartition(DecoratedKey key) throws IOException {
+        partitionRead = true;
         return decoder.readPartition(key, data);
     }
 }

@@ -1,6 +1,7 @@
 package io.schemafence.plugin.worker;
 
 import io.schemafence.protocol.format.TokenRange;
+import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.plugin.MergeInput;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,10 +15,7 @@ import java.util.List;
 record MergeSource(int inputIndex, PartitionSource source, List<TokenRange> ranges, double selectedFraction) {
     static final int INTERMEDIATE = -1;
 
-    private static final List<TokenRange> WHOLE_RING = List.of(TokenRange.newBuilder()
-            .setStart(Long.MIN_VALUE)
-            .setEnd(Long.MAX_VALUE)
-            .build());
+    private static final List<TokenRange> WHOLE_RING = TokenRanges.toRanges(TokenRanges.WHOLE_RING);
 
     /** Opens every input of a request. */
     static List<MergeSource> openInputs(InputFiles files, List<MergeInput> inputs, TableLayout layout) {

@@ -27,6 +27,11 @@ interface PartitionSource {
     /** Returns an upper bound on the encoded size of one row. */
     long getMaxRowBytes();
 
+    /** Returns the fraction of the file that {@link #readPartition} has returned. */
+    default double getReadFraction() {
+        return 1;
+    }
+
     /** Returns an upper bound on the write timestamps. */
     default long getMaxTimestamp() {
         return Long.MAX_VALUE;

@@ -19,6 +19,11 @@ abstract class PositionedInput extends RebufferingInputStream {
         return bufferOffset + buffer.position();
     }
 
+    /** Returns the fraction of the input that lies between {@code offset} and the current offset. */
+    final double getFractionSince(long offset) {
+        return (double) (getOffset() - offset) / (double) length;
+    }
+
     final boolean isAtEnd() {
         return getOffset() >= length;
     }

@@ -37,6 +37,7 @@ final class SstableBuilder {
                 try (SstableMerge merge = new SstableMerge(request, layout, inputs, dictionary)) {
                     result.addAllSstables(merge.writeSstables());
                 }
+                inputs.forEach(input -> result.addReadFractions(input.source().getReadFraction()));
             }
             if (dictionary.isPresent()) {
                 Path file = Path.of(request.getOutputDirectory(), "dictionary");

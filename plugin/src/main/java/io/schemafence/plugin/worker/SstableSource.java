@@ -39,6 +39,8 @@ final class SstableSource implements PartitionSource {
     private @Nullable PartitionLocator locator;
     private @Nullable PositionedInput data;
     private long partitionOffset;
+    private boolean partitionRead;
+    private double readFraction;
 
     SstableSource(InputFiles files, MergeInput input, TableLayout layout) throws IOException {
         this.files = files;
@@ -65,6 +67,11 @@ final class SstableSource implements PartitionSource {
 
     PartitionDecoder getDecoder() {
         return decoder;
+    }
+
+    @Override
+    public double getReadFraction() {
+        return readFraction;
     }
 
     @Override
@@ -163,12 +170,15 @@ final class SstableSource implements PartitionSource {
     @Override
     public @Nullable DecoratedKey readKey() throws IOException {
         PositionedInput input = requireNonNull(data);
+        readFraction += partitionRead ? input.getFractionSince(partitionOffset) : 0;
+        partitionRead = false;
         partitionOffset = input.getOffset();
         return input.isAtEnd() ? null : PartitionDecoder.readKey(input);
     }
 
     @Override
     public UnfilteredRowIterator readPartition(DecoratedKey key) throws IOException {
+        partitionRead = true;
         return decoder.readPartition(key, requireNonNull(data));
     }
 

@@ -4,6 +4,7 @@ import io.schemafence.testkit.process.ManagedProcess;
 import io.schemafence.testkit.process.Unchecked;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 
 /** Reads the resource usage of processes from Linux's /proc. */
 public final class ProcessUsage {
@@ -13,8 +14,18 @@ public final class ProcessUsage {
 
     private ProcessUsage() {}
 
+    /** Returns the CPU time of the process and of its children, such as an agent's SSTable worker. */
     public static double getCpuSeconds(ManagedProcess process) {
-        return readCpuSeconds(process.findPid().orElseThrow(), USER_TIME_FIELD);
+        long pid = process.findPid().orElseThrow();
+        long runningChildrenMillis = ProcessHandle.of(pid)
+                .orElseThrow()
+                .children()
+                .flatMap(child -> child.info().totalCpuDuration().stream())
+                .mapToLong(Duration::toMillis)
+                .sum();
+        return readCpuSeconds(pid, USER_TIME_FIELD)
+                + readCpuSeconds(pid, CHILD_USER_TIME_FIELD)
+                + (double) runningChildrenMillis / 1000;
     }
 
     /** Returns the CPU time of this JVM's child processes that have ended. */

@@ -130,7 +130,9 @@ final class ExpiryEstimate {
                 Optional.ofNullable(contents.get(probe.extent()))
                         .ifPresent(content -> request.addInputs(describeInput(probe.entry(), content)));
             }
-            double fraction = request.getInputsCount() == 0 ? 0 : computeFraction(request.build());
+            double fraction = request.getInputsList().stream().anyMatch(ExpiryEstimate::mayHaveTtl)
+                    ? computeFraction(request.build())
+                    : 0;
             if (fraction > 0) {
                 expired.add(ExpiredRows.newBuilder()
                         .setSourceTableId(table.table().id().toBytes())
@@ -138,6 +140,12 @@ final class ExpiryEstimate {
                         .build());
             }
         }
+    }
+
+    private static boolean mayHaveTtl(MergeInput input) {
+        return input.getMemtableImage()
+                || SavedStatistics.mayHaveTtl(
+                        input.getFilesOrThrow(SstableComponents.STATISTICS).getContent());
     }
 
     /** Repeats the call once, because a merge of another restore can end the worker. */

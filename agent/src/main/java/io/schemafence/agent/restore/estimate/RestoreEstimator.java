@@ -24,6 +24,9 @@ import org.slf4j.LoggerFactory;
 
 /** Estimates a restore by planning it, as staging does. Of many tables it plans a sample, drawn in proportion to their size. */
 public final class RestoreEstimator {
+    /** Any salt makes the planner rewrite counters, as a restore does. */
+    public static final String COUNTER_SALT = "estimate";
+
     private static final Logger LOG = LoggerFactory.getLogger(RestoreEstimator.class);
     private static final int SAMPLE_SIZE = 64;
 
@@ -37,14 +40,14 @@ public final class RestoreEstimator {
 
     /** Returns the estimate without the node's free space. */
     public RestoreEstimate.Builder estimateRestore(List<PlannedTable> tables, Instant now) throws IOException {
-        Map<TableId, Double> weights = drawSample(sources.sumSavedBytes(tables));
+        Map<TableId, Double> weights = drawSample(sources.sumSavedBytes(tables), SAMPLE_SIZE);
         double restoredBytes = 0;
         double downloadBytes = 0;
         for (List<PlannedTable> group : sources.groupTables(
                 tables.stream().filter(table -> weights.containsKey(table.id())).toList())) {
             for (SourceNodes.TableEntries table : sources.readEntries(group)) {
                 double weight = requireNonNull(weights.get(table.table().id()));
-                Iterable<BuildTask> tasks = TableWork.planTable(table.table(), table.entries(), "estimate")
+                Iterable<BuildTask> tasks = TableWork.planTable(table.table(), table.entries(), COUNTER_SALT)
                         .tasks();
                 restoredBytes += weight
                         * (double) Streams.stream(tasks)
@@ -73,10 +76,10 @@ public final class RestoreEstimator {
      * Returns the sampled tables, each with the factor by which its figures count. A table with at least one sample's
      * share of the bytes stands for itself. Each run of smaller tables with that share is represented by one of them.
      */
-    static Map<TableId, Double> drawSample(Map<TableId, Long> sizes) {
-        double share = sizes.size() <= SAMPLE_SIZE
+    public static Map<TableId, Double> drawSample(Map<TableId, Long> sizes, int sampleSize) {
+        double share = sizes.size() <= sampleSize
                 ? 0
-                : (double) sizes.values().stream().mapToLong(Long::longValue).sum() / SAMPLE_SIZE;
+                : (double) sizes.values().stream().mapToLong(Long::longValue).sum() / sampleSize;
         List<Map.Entry<TableId, Long>> tables = sizes.entrySet().stream()
                 .filter(table -> table.getValue() > 0)
                 .sorted(Map.Entry.<TableId, Long>comparingByValue()

@@ -18,6 +18,19 @@ public final class TokenSets {
                 .sum();
     }
 
+    /** Returns about the first {@code fraction} of the tokens. */
+    public static ImmutableRangeSet<Long> selectFirst(ImmutableRangeSet<Long> tokens, double fraction) {
+        double remaining = fraction * countTokens(tokens);
+        for (Range<Long> range : tokens.asRanges()) {
+            if (remaining < countTokens(range).doubleValue()) {
+                return tokens.subRangeSet(
+                        Range.atMost((long) (range.lowerEndpoint().doubleValue() + remaining)));
+            }
+            remaining -= countTokens(range).doubleValue();
+        }
+        return tokens;
+    }
+
     /** Partitions the tokens into at most {@code sliceCount} consecutive sets of nearly equal size. */
     static List<ImmutableRangeSet<Long>> splitEvenly(ImmutableRangeSet<Long> tokens, int sliceCount) {
         BigInteger total =

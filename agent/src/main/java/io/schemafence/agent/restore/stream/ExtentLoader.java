@@ -102,8 +102,11 @@ public final class ExtentLoader {
                 : Optional.empty();
     }
 
-    /** Waits in small steps, so that the measured rate is smooth and a new limit applies at once. */
-    private void awaitPermit(Extent extent) {
+    /**
+     * Waits in small steps, so that the measured rate is smooth and a new limit applies at once. Only one thread waits at a
+     * time, so that a restore's many threads do not take the shared rate from a backup.
+     */
+    private synchronized void awaitPermit(Extent extent) {
         try {
             for (int remaining = Extents.getContentLength(extent); remaining > 0; remaining -= PERMIT_BYTES) {
                 throttle.acquireRead(Math.min(remaining, PERMIT_BYTES));
