@@ -27,6 +27,7 @@ import io.schemafence.repository.catalog.Heartbeats;
 import io.schemafence.repository.catalog.ManagerPolicy;
 import io.schemafence.repository.catalog.OwnershipEvents;
 import io.schemafence.repository.cleanup.Cleanup;
+import io.schemafence.repository.repair.RepositoryMonitor;
 import io.schemafence.repository.verify.DamageRecorder;
 import java.time.Clock;
 import java.time.Duration;
@@ -61,6 +62,7 @@ public final class Manager implements AutoCloseable {
     private final BackupService backupService;
     private final RestoreService restoreService;
     private final RetentionService retentionService;
+    private final RepositoryMonitor repositoryMonitor;
     private final StatusService statusService;
 
     private Manager(ManagerSettings settings) {
@@ -81,6 +83,7 @@ public final class Manager implements AutoCloseable {
                 SystemTaskQueue::new);
         repository.getCatalog().restrictWriter(backupDependencies.ownership());
         backupService = new BackupService(backupDependencies, runner, clock);
+
         restoreService = new RestoreService(
                 new RestoreDependencies(
                         repository.getStore(),
@@ -100,9 +103,11 @@ public final class Manager implements AutoCloseable {
                         true,
                         settings.retention(),
                         settings.schedules().stream().map(BackupSchedule::name).toList()));
+        repositoryMonitor = new RepositoryMonitor(repository, runner.getManagerId(), backupDependencies.ownership()::ownsRepository);
         statusService = new StatusService(
                 settings,
                 repository,
+                repositoryMonitor,
                 cluster,
                 backupDependencies.ownership(),
                 agents,
@@ -130,6 +135,11 @@ public final class Manager implements AutoCloseable {
 
     public Repository getRepository() {
         return repository;
+    }
+
+    /** Returns a cleanup that runs on this manager's cleanup threads. */
+    public Cleanup createCleanup() {
+        return new Cleanup(repository.getStore(), repository.getCatalog(), cleanupExecutor);
     }
 
     public BackupService getBackupService() {
@@ -183,6 +193,7 @@ public final class Manager implements AutoCloseable {
         OwnerRecorder recorder = new OwnerRecorder(
                 cluster, backupDependencies.ownership(), repository.getCatalog(), runner.getManagerId());
         backgroundTasks.startTask("ownership", MAX_POLL_RETRY_DELAY, recorder::recordChanges);
+        backgroundTasks.startTask("repository_check", MAX_MAINTENANCE_RETRY_DELAY, repositoryMonitor::runDueCheck);
         AtomicBoolean warmedUp = new AtomicBoolean();
         // Keeps TLS handshakes and dead connections out of a backup's time.
         backgroundTasks.startTask("connections", MAX_POLL_RETRY_DELAY, () -> {
@@ -198,7 +209,7 @@ public final class Manager implements AutoCloseable {
             BackupScheduler scheduler = new BackupScheduler(settings.schedules(), catalog, backupService, clock);
             RepositoryMaintenance maintenance = new RepositoryMaintenance(
                     catalog,
-                    new Cleanup(repository.getStore(), catalog, cleanupExecutor),
+                    createCleanup(),
                     backupDependencies.ownership(),
                     retentionService,
                     runner.getManagerId());
@@ -208,6 +219,7 @@ public final class Manager implements AutoCloseable {
                     () -> backupDependencies.ownership().ownsRepository(catalog.getCachedState())
                             ? scheduler.startDueBackups()
                             : OperationRunner.POLL_INTERVAL);
+                    
             backgroundTasks.startTask("maintenance", MAX_MAINTENANCE_RETRY_DELAY, maintenance::runDueMaintenance);
         }
     }

@@ -11,6 +11,7 @@ import io.schemafence.repository.store.ObjectStore;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.slf4j.Logger;
@@ -29,7 +30,7 @@ public final class Repository implements AutoCloseable {
 
     Repository(ObjectStore rawStore, RepositorySettings settings) {
         store = new ValidatingObjectStore(rawStore, settings, true);
-        catalog = new Catalog(store, Clock.systemUTC(), checkpointExecutor);
+        catalog = new Catalog(store, Clock.systemUTC(), checkpointExecutor, settings.formatLocation());
     }
 
     /**
@@ -67,6 +68,20 @@ public final class Repository implements AutoCloseable {
      */
     public void checkWritable() {
         store.checkWritable();
+    }
+
+    /** Returns the key of {@code repository.properties} or of its copy, if one of them is lost or corrupt. */
+    public Set<String> findDamagedDescriptors() {
+        return store.findDamagedDescriptors();
+    }
+
+    /**
+     * Writes {@code repository.properties} and its copy again where they are damaged, and returns their keys.
+     *
+     * @throws StoreException if there is no repository, or the format or the key is wrong
+     */
+    public Set<String> repairDescriptor(boolean dryRun) {
+        return store.repairDescriptor(dryRun);
     }
 
     public ObjectStore getStore() {

@@ -26,6 +26,19 @@ public record RepositorySettings(
         }
     }
 
+    /** Returns the repository's address. It includes the endpoint, since a replica on another server may have the same URI. */
+    String formatLocation() {
+        String path = uri.normalize().getPath().replaceFirst("/+$", "");
+        URI endpoint = s3.endpoint();
+        return uri.getScheme().equals("file")
+                ? "file://" + path
+                : "s3://" + uri.getAuthority() + path
+                        + (endpoint == null
+                                ? ""
+                                : " at " + endpoint.getHost()
+                                        + (endpoint.getPort() < 0 ? "" : ":" + endpoint.getPort()));
+    }
+
     /** Returns the settings of an unencrypted repository in a directory. */
     public static RepositorySettings forDirectory(Path directory) {
         return new RepositorySettings(directory.toAbsolutePath().toUri(), S3Settings.DEFAULT, null);

@@ -1,5 +1,6 @@
 package io.schemafence.repository;
 
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.schemafence.repository.encryption.EncryptingObjectStore;
 import io.schemafence.repository.store.ForwardingObjectStore;
 import io.schemafence.repository.store.ObjectContent;
@@ -8,7 +9,12 @@ import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoreException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /**
  * Checks the repository's descriptor before the first read, and that the repository exists before the first write.
@@ -17,6 +23,11 @@ import java.util.Optional;
 final class ValidatingObjectStore extends ForwardingObjectStore {
     private static final String PROBE_KEY = ObjectKeys.CATALOG_PREFIX + "probe";
 
+    private final ExecutorService requestExecutor = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
+            .setDaemon(true)
+            .setNameFormat("store-copy-%d")
+            .build());
+    private final RepositoryDescriptor descriptor;
     private final ObjectStore rawStore;
     private final RepositorySettings settings;
     private final boolean mayInitialize;
@@ -31,17 +42,27 @@ final class ValidatingObjectStore extends ForwardingObjectStore {
         this.rawStore = rawStore;
         this.settings = settings;
         this.mayInitialize = mayInitialize;
+        descriptor = new RepositoryDescriptor(rawStore, settings);
     }
 
     /** Returns false if the repository has not been created. */
     boolean checkDescriptor() {
-        if (!descriptorChecked) {
-            rawStore.find(RepositoryDescriptor.KEY).ifPresent(content -> {
-                RepositoryDescriptor.checkContent(content, settings);
-                descriptorChecked = true;
-            });
+        if (!descriptorChecked && descriptor.readContent().isPresent()) {
+            descriptorChecked = true;
         }
         return descriptorChecked;
+    }
+
+    Set<String> findDamagedDescriptors() {
+        return descriptor.findRepairs().keySet();
+    }
+
+    Set<String> repairDescriptor(boolean dryRun) {
+        Map<String, byte[]> repairs = descriptor.findRepairsOrRecreate(getDelegate());
+        if (!dryRun) {
+            repairs.forEach(rawStore::put);
+        }
+        return repairs.keySet();
     }
 
     void checkWritable() {
@@ -49,11 +70,9 @@ final class ValidatingObjectStore extends ForwardingObjectStore {
             return;
         }
         if (mayInitialize) {
-            boolean exists = checkDescriptor();
+            checkDescriptor();
             checkConditionalWrites();
-            if (!exists) {
-                rawStore.createIfAbsent(RepositoryDescriptor.KEY, RepositoryDescriptor.createContent(settings));
-            }
+            descriptor.createMissingObjects(getDelegate());
         }
         if (!checkDescriptor()) {
             throw new StoreException("There is no repository at " + settings.uri()
@@ -94,6 +113,17 @@ final class ValidatingObjectStore extends ForwardingObjectStore {
     public byte[] readAtMost(String key, long offset, int length) {
         checkDescriptor();
         return getDelegate().readAtMost(key, offset, length);
+    }
+
+    @Override
+    public Executor getRequestExecutor() {
+        return requestExecutor;
+    }
+
+    @Override
+    public void close() {
+        requestExecutor.shutdownNow();
+        super.close();
     }
 
     private void checkConditionalWrites() {

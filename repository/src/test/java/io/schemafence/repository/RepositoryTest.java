@@ -62,7 +62,7 @@ class RepositoryTest {
         }
         ObjectStore rawStore = new FileObjectStore(Path.of(settings.uri()));
         assertThat(rawStore.list("").map(object -> new String(rawStore.get(object.key()), StandardCharsets.ISO_8859_1)))
-                .hasSize(3)
+                .hasSize(5)
                 .noneMatch(text -> text.contains("operator"));
         assertThatThrownBy(() -> Repository.openForReading(createSettings("wrong.json")))
                 .hasMessageContaining("Wrong encryption key");
@@ -80,9 +80,53 @@ class RepositoryTest {
         }
         assertThatThrownBy(() -> Repository.openForReading(createSettings("key.json")))
                 .hasMessageContaining("created without encryption");
-        Files.writeString(directory.resolve("repository").resolve(RepositoryDescriptor.KEY), "format_version=2\n");
+        Files.writeString(directory.resolve("repository").resolve(RepositoryDescriptor.KEY), "format_version=3\n");
+        Files.delete(directory.resolve("repository").resolve(RepositoryDescriptor.COPY_KEY));
         assertThatThrownBy(() -> Repository.openForReading(createSettings(null)))
-                .hasMessageContaining("format_version 2");
+                .hasMessageContaining("format_version 3");
+    }
+
+    @Test
+    void everyFlippedByteOfTheDescriptorIsSurvivedAndRepaired() throws IOException {
+        RepositorySettings settings = createSettings("key.json");
+        try (Repository repository = Repository.openForWriting(settings)) {
+            appendRecord(repository);
+        }
+        Path file = Path.of(settings.uri()).resolve(RepositoryDescriptor.KEY);
+        byte[] intact = Files.readAllBytes(file);
+        for (int index = 0; index < intact.length; index++) {
+            byte[] corrupt = intact.clone();
+            corrupt[index] ^= 1;
+            Files.write(file, corrupt);
+            try (Repository repository = Repository.openForReading(settings)) {
+                assertThat(repository.getCatalog().read().schedulePaused()).isTrue();
+                assertThat(repository.repairDescriptor(false)).containsExactly(RepositoryDescriptor.KEY);
+            }
+            assertThat(file).hasBinaryContent(intact);
+        }
+    }
+
+    @Test
+    void lostDescriptorIsRecreatedOnlyWithTheKeyOfTheCatalog() {
+        RepositorySettings settings = createSettings("right.json");
+        try (Repository repository = Repository.openForWriting(settings)) {
+            assertThatThrownBy(() -> repository.repairDescriptor(false)).hasMessageContaining("There is no repository");
+            appendRecord(repository);
+        }
+        new FileObjectStore(Path.of(settings.uri()))
+                .delete(List.of(RepositoryDescriptor.KEY, RepositoryDescriptor.COPY_KEY));
+
+        for (RepositorySettings wrong : List.of(createSettings(null), createSettings("wrong.json"))) {
+            try (Repository repository = Repository.openForWriting(wrong)) {
+                assertThatThrownBy(repository::checkWritable).hasMessageContaining("encryption key file");
+                assertThatThrownBy(() -> repository.repairDescriptor(false))
+                        .hasMessageContaining("encryption key file");
+            }
+        }
+        try (Repository repository = Repository.openForWriting(settings)) {
+            assertThat(repository.repairDescriptor(false)).hasSize(2);
+            assertThat(repository.getCatalog().read().schedulePaused()).isTrue();
+        }
     }
 
     @Test

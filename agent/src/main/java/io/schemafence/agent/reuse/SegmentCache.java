@@ -5,6 +5,7 @@ import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.repository.manifest.SegmentReader;
 import io.schemafence.repository.manifest.SegmentWriter;
 import io.schemafence.repository.store.ForwardingObjectStore;
+import io.schemafence.repository.store.MetadataCopies;
 import io.schemafence.repository.store.ObjectStore;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
@@ -32,7 +33,7 @@ public final class SegmentCache {
     public Segment writeSegment(SegmentWriter writer, List<EntrySummary> entries) {
         SegmentWriter.EncodedSegment encoded = writer.encode();
         byte[] bytes = encoded.bytes().toByteArray();
-        store.put(encoded.index().getKey(), bytes);
+        MetadataCopies.putWithCopy(store, encoded.index().getKey(), bytes);
         localCache.putValue(encoded.index().getKey(), bytes);
         Segment segment = new Segment(encoded.index(), entries);
         segments.put(encoded.index(), segment);
@@ -66,12 +67,14 @@ public final class SegmentCache {
     }
 
     private SegmentReader openReader(BlobReference index) {
-        byte[] bytes = localCache.getValue(index.getKey(), () -> {
-            byte[] loaded = store.get(index.getKey());
-            // A corrupt answer must not enter the cache.
-            openReader(index, loaded).verifyBlocks();
-            return loaded;
-        });
+        byte[] bytes = localCache.getValue(
+                index.getKey(),
+                () -> MetadataCopies.readWithFallback(index.getKey(), key -> {
+                    byte[] loaded = store.get(key);
+                    // A corrupt answer must not enter the cache.
+                    openReader(index, loaded).verifyBlocks();
+                    return loaded;
+                }));
         return openReader(index, bytes);
     }
 

@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Rewrites the unchanged entries of segments that are sparse, too many, or no longer in the repository, and the entries whose packs were copied. */
+/** Rewrites the unchanged entries of segments that are sparse, too many, or not in the repository twice, and the entries whose packs were copied. */
 final class SegmentMerger {
     static final int BATCH_SIZE = 1024;
 
@@ -50,7 +50,8 @@ final class SegmentMerger {
         Set<Segment> selected = new HashSet<>();
         List<RepackPolicy.Occupancy<Segment>> present = new ArrayList<>();
         StoredEntry.groupBySegment(entries).forEach((segment, liveEntries) -> {
-            if (listing.containsBlob(segment.getIndex())) {
+            if (listing.containsBlob(segment.getIndex())
+                    && listing.hasCopy(segment.getIndex().getKey())) {
                 long liveBytes = segment.getSize()
                         * liveEntries.cardinality()
                         / segment.getEntries().size();

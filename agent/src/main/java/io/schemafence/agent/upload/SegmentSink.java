@@ -43,7 +43,8 @@ final class SegmentSink {
     synchronized void flush() {
         if (writer != null) {
             Segment segment = segmentCache.writeSegment(writer, summaries);
-            writtenBytes.addAndGet(segment.getSize());
+            // The segment and its copy.
+            writtenBytes.addAndGet(2 * segment.getSize());
             IntStream.range(0, summaries.size()).forEach(index -> storedEntries.add(new StoredEntry(segment, index)));
             summaries.clear();
             writer = null;

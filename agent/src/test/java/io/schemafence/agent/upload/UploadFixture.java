@@ -26,6 +26,7 @@ import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.pack.PackReader;
 import io.schemafence.repository.store.ForwardingObjectStore;
 import io.schemafence.repository.store.MemoryObjectStore;
+import io.schemafence.repository.store.MetadataCopies;
 import io.schemafence.repository.store.MeteredObjectStore;
 import io.schemafence.repository.store.ObjectContent;
 import io.schemafence.repository.store.ObjectKeys;
@@ -131,7 +132,7 @@ final class UploadFixture implements AutoCloseable {
             Backup backup = new Backup(
                     manifest,
                     throttle.getReadBytes(),
-                    manifest.getUploadedBytes() + baseManifests.get(0).getLength(),
+                    manifest.getUploadedBytes() + 2 * baseManifests.get(0).getLength(),
                     store.getRequestCount() - firstRequest);
             if (repacksAfterBackup) {
                 uploader.startRepacking(result, throttle).get();
@@ -156,7 +157,7 @@ final class UploadFixture implements AutoCloseable {
         baseManifests.forEach(manifest -> referenced.add(manifest.getKey()));
         rawStore.delete(rawStore.list("")
                 .map(StoredObject::key)
-                .filter(key -> !referenced.contains(key))
+                .filter(key -> !referenced.contains(MetadataCopies.getOriginalKey(key)))
                 .toList());
     }
 

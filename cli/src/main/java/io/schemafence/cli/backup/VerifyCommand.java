@@ -11,7 +11,9 @@ import io.schemafence.manager.api.ApiJson;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.repository.Repository;
 import io.schemafence.repository.backup.BackupResolver;
+import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupStatus;
+import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.verify.BackupVerifier;
 import io.schemafence.repository.verify.VerifyOptions;
 import io.schemafence.repository.verify.VerifyReport;
@@ -23,7 +25,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "verify",
-        description = "Check a backup's manifests and that its objects exist. Marks a damaged backup in the catalog.")
+        description =
+                "Check a backup's manifests and that its objects exist. Marks a damaged backup, except in a copy of the repository.")
 final class VerifyCommand extends Subcommand {
     @Parameters(paramLabel = "ID", description = "A backup ID or 'latest'.")
     String backup = "";
@@ -41,6 +44,13 @@ final class VerifyCommand extends Subcommand {
     @Option(names = "--node", paramLabel = "HOST_ID", description = "Only this node's files.")
     Optional<HostId> node = Optional.empty();
 
+    /**
+     * Marks damage when the repository is opened under another address than the managers use. It is off by default because a
+     * record would fork a replica. Turn it on for another path to the original. See journal/catalog-integrity.md.
+     */
+    @Option(names = "--record", description = "Mark damage even if the repository's address is that of a copy.")
+    boolean record;
+
     @Override
     public Integer call() {
         if (sample != null && !sample.matches("[0-9]*\\.?[0-9]+%?")) {
@@ -53,11 +63,12 @@ final class VerifyCommand extends Subcommand {
             DigestWarmUp.startInBackground();
         }
         try (Repository repository = openRepository()) {
-            VerifyReport report = new BackupVerifier(repository.getStore(), repository.getCatalog())
-                    .verifyBackup(
-                            "user:" + System.getProperty("user.name"),
-                            BackupResolver.resolveNewest(repository.getCatalog().read(), backup),
-                            options);
+            CatalogState state = repository.getCatalog().read();
+            BackupEntry entry = BackupResolver.resolveNewest(state, backup);
+            BackupVerifier verifier = new BackupVerifier(repository.getStore(), repository.getCatalog());
+            VerifyReport report = record || repository.getCatalog().isOriginal(state)
+                    ? verifier.verifyBackup("user:" + System.getProperty("user.name"), entry, options)
+                    : checkCopy(verifier, entry, options);
             // A check that does not read everything can miss damage that an earlier one has recorded.
             BackupStatus status = repository
                     .getCatalog()
@@ -78,6 +89,15 @@ final class VerifyCommand extends Subcommand {
             }
             return intact ? ExitCode.SUCCESS : ExitCode.FAILURE;
         }
+    }
+
+    private static VerifyReport checkCopy(BackupVerifier verifier, BackupEntry entry, VerifyOptions options) {
+        VerifyReport report = verifier.checkBackup(entry, options);
+        boolean changesStatus = !report.intact() || (entry.damage() != null && options.readsEverything());
+        return changesStatus
+                ? report.withCatalogError(
+                        "This is a copy of the repository, or its format is 1; --record writes to it anyway")
+                : report;
     }
 
     private static String renderReport(JsonNode report, VerifyOptions options) {

@@ -11,8 +11,8 @@ import picocli.CommandLine.Mixin;
 
 @Command(
         name = "repository",
-        description = "Change the owner of the repository.",
-        subcommands = RepositoryCommand.AdoptRepository.class)
+        description = "Repair the repository, or change its owner.",
+        subcommands = {RepositoryCommand.AdoptRepository.class, RepairCommand.class})
 final class RepositoryCommand {
     @Command(
             name = "adopt",

@@ -76,7 +76,9 @@ class DamageIT {
 
     @Test
     void cleanupMarksTheBackupWhoseManifestIsMissing() throws IOException {
-        Files.delete(operator.listObjects(writerId, "manifest").get(0));
+        for (Path copy : operator.listObjects(writerId, "manifest")) {
+            Files.delete(copy);
+        }
         assertThat(cluster.runCli("cleanup", "--full").exitCode()).isEqualTo(1);
         assertThat(operator.readStatuses())
                 .isEqualTo(Map.of(intactId, "restorable", writerId, "damaged", reuserId, "restorable"));

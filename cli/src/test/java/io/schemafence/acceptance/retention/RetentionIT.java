@@ -9,6 +9,7 @@ import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.cluster.ServiceProcess;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
@@ -82,7 +83,9 @@ class RetentionIT {
     void failingCleanupIsAProblemAndAMetricUntilItSucceeds() throws IOException {
         String brokenId = operator.takeBackup();
         cluster.runJson("hold", brokenId);
-        Files.delete(operator.listObjects(brokenId, "root").get(0));
+        for (Path copy : operator.listObjects(brokenId, "root")) {
+            Files.delete(copy);
+        }
         operator.restartManager(1, Map.of("schedules", List.of(Map.of("name", "yearly", "cron", "0 0 1 1 *"))));
         String series = "task_consecutive_failures\\{.*task=\"maintenance\"}";
         try {

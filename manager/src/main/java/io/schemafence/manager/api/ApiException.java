@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.schemafence.manager.cluster.ClusterUnavailableException;
 import io.schemafence.manager.restore.RestoreRefusedException;
+import io.schemafence.repository.catalog.CatalogFaultException;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.Refusal;
 import io.schemafence.repository.encryption.EncryptionKeyException;
@@ -53,6 +54,8 @@ public final class ApiException extends RuntimeException {
             return new ApiException(503, "cluster_unavailable", failure.getMessage());
         } else if (failure instanceof RestoreRefusedException) {
             return new ApiException(409, "restore_refused", failure.getMessage());
+        } else if (failure instanceof CatalogFaultException) {
+            return new ApiException(409, CatalogFaultException.CODE, failure.getMessage());
         } else if (failure instanceof EncryptionKeyException) {
             return new ApiException(500, "encryption_key_error", failure.getMessage());
         } else if (failure instanceof StoreException) {

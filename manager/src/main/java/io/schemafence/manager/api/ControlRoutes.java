@@ -10,7 +10,10 @@ import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ControlEvents;
 import io.schemafence.repository.catalog.Refusal;
+import io.schemafence.repository.cleanup.CleanupReport;
 import io.schemafence.repository.retention.Expiry;
+import io.schemafence.repository.store.StoreErrorKind;
+import io.schemafence.repository.store.StoreException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -62,12 +65,13 @@ final class ControlRoutes {
 
     private ExpiryResult expireBackups(ApiRequest request) throws IOException {
         ExpiryBody body = request.parseBody(ExpiryBody.class);
-        Expiry expiry = new Expiry(catalog);
+
         if (body.ids() != null) {
             List<BackupId> ids = body.ids().stream().map(BackupId::parse).toList();
             try {
                 return new ExpiryResult(
-                        expiry.expireBackups(request.actor(), ids, body.dryRun()), body.dryRun(), List.of());
+                        expireNamedBackups(request.actor(), ids, body.dryRun()), body.dryRun(), List.of());
+
             } catch (CatalogRefusalException e) {
                 // A client repeats a request whose response it has lost.
                 if (body.dryRun() || e.getRefusal() == Refusal.FOREIGN_CLUSTER || !haveExpired(ids, catalog.read())) {
@@ -87,6 +91,29 @@ final class ControlRoutes {
     private Map<String, String> forgetManager(ApiRequest request) {
         manager.getRetentionService().forgetManager(request.actor(), request.getId());
         return Map.of("forgotten", request.getId());
+    }
+
+    /** If the store is too full for the record, deletes the backups' objects first. */
+    private List<BackupId> expireNamedBackups(String actor, List<BackupId> ids, boolean dryRun) {
+        Expiry expiry = new Expiry(catalog);
+        try {
+            return expiry.expireBackups(actor, ids, dryRun);
+        } catch (StoreException e) {
+            if (dryRun || e.getKind() != StoreErrorKind.FULL) {
+                throw e;
+            }
+        }
+        CleanupReport deleted = manager.createCleanup().deleteBeforeExpiry(ids);
+        try {
+            return expiry.expireBackups(actor, ids, false);
+        } catch (StoreException e) {
+            throw new StoreException(
+                    "Deleted " + deleted.deletedBytes()
+                            + " bytes from the full repository, but cannot record the expiry yet."
+                            + " A quota can take minutes to notice a deletion: repeat the command then, or name more backups."
+                            + " The newest backup and failed uploads are not deleted without a record",
+                    e);
+        }
     }
 
     private static boolean haveExpired(List<BackupId> ids, CatalogState state) {

@@ -8,6 +8,7 @@ import io.schemafence.repository.catalog.CatalogRecord;
 import io.schemafence.repository.catalog.RecordHeader;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 
 /** Reads who did what from the catalog. */
@@ -29,7 +30,9 @@ public final class AuditLog {
         long lastPosition = Math.min(catalog.read().position(), Math.max(1, beforePosition) - 1);
         return LongStream.rangeClosed(Math.max(1, lastPosition - limit + 1), lastPosition)
                 .parallel()
-                .mapToObj(position -> toEntry(catalog.readRecord(position)))
+                .mapToObj(catalog::findRecord)
+                .flatMap(Optional::stream)
+                .map(AuditLog::toEntry)
                 .toList();
     }
 

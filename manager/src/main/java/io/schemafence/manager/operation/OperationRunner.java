@@ -116,11 +116,12 @@ public final class OperationRunner implements AutoCloseable {
 
     /** Interrupts the local operations that have lost their lease, and takes over those that no manager runs. */
     public synchronized void pollLeases() {
+        // A run that starts after this copy may have a lease that the state does not show yet.
+        Map<OperationId, LocalRun> earlierRuns = Map.copyOf(localRuns);
         CatalogState state = catalog.read();
-        localRuns.forEach((id, run) -> {
-            if (run.lease() != null
-                    && state.position() >= run.lease().generation()
-                    && !run.lease().equals(state.leases().get(id))) {
+        earlierRuns.forEach((id, run) -> {
+            if (run.lease() != null && !run.lease().equals(state.leases().get(id))) {
+
                 interruptOperation(id);
             }
         });

@@ -66,6 +66,7 @@ final class RestorePreparation {
     private final RestoreRequest request;
     private final BackupReader reader;
     private final CatalogState catalog;
+    private final boolean isOriginalRepository;
     private final BackupEntry backup;
     private final RootManifest root;
     private final TargetNodes nodes;
@@ -82,6 +83,7 @@ final class RestorePreparation {
         this.request = request;
         this.reader = reader;
         this.catalog = catalog;
+        isOriginalRepository = dependencies.catalog().isOriginal(catalog);
         backup = findBackup(catalog, request);
         root = RootManifests.read(dependencies.store(), backup.requireResult().rootManifest());
         nodes = dependencies.discoverNodes(RETRY_TIMEOUT);
@@ -119,6 +121,7 @@ final class RestorePreparation {
                 : List.of();
         checkTablesAreEmpty(filterByAction(plan, Action.FILL), epoch);
         checkSafetyBackupIsPossible(plan, view.getIdentity());
+        boolean readOnly = request.hasOption(RestoreOption.READ_ONLY) || !checkMayRecord(view.getIdentity());
         Grants keptGrants = findings.getProblems().isEmpty()
                 ? new GrantClient(nodes, schema).readGrants(filterByAction(plan, Action.REPLACE))
                 : Grants.getDefaultInstance();
@@ -131,7 +134,7 @@ final class RestorePreparation {
                         backup.id(),
                         plan,
                         view.getIdentity(),
-                        request.hasOption(RestoreOption.READ_ONLY),
+                        readOnly,
                         replicas.stream()
                                 .mapToLong(RestorePreview.Node::restoredBytes)
                                 .sum(),
@@ -222,6 +225,16 @@ final class RestorePreparation {
                 .filter(table -> nonEmptyIds.contains(TableId.fromBytes(table.getId())))
                 .forEach(table ->
                         findings.addProblem("Table " + TableName.of(table) + " holds data; use --replace or --rename"));
+    }
+
+    /** Returns false, with a warning, if a record could fork a bucket replica or stop the owner's older managers. */
+    private boolean checkMayRecord(ClusterIdentity identity) {
+        if (isOriginalRepository || catalog.acceptsCluster(identity)) {
+            return true;
+        }
+        findings.addWarning(
+                "The restore runs as with --read-only, because the repository's owner writes to another address or in format 1");
+        return false;
     }
 
     private void checkSafetyBackupIsPossible(RestorePlan plan, ClusterIdentity identity) {

@@ -12,6 +12,7 @@ import io.schemafence.protocol.id.OperationId;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.repository.catalog.BackupHistory;
 import io.schemafence.repository.catalog.BackupStatus;
+import io.schemafence.repository.catalog.CatalogFaultException;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.RestoreEntry;
 import io.schemafence.repository.catalog.WriterAuthorization;
@@ -39,7 +40,24 @@ final class StatusProblems {
         return List.copyOf(problems);
     }
 
+    void checkMetadataCopies(List<String> damagedKeys) {
+        if (!damagedKeys.isEmpty()) {
+            addProblem(
+                    "metadata_copy_damaged",
+                    "Missing or corrupt metadata objects whose second copy is in use: " + damagedKeys.size()
+                            + ", the first being " + damagedKeys.get(0),
+                    "Run 'schemafence repository repair'");
+        }
+    }
+
     void addRepositoryFailure(StoreException failure) {
+        if (failure instanceof CatalogFaultException) {
+            addProblem(
+                    CatalogFaultException.CODE,
+                    String.valueOf(failure.getMessage()),
+                    "See what is lost with 'schemafence repository repair --dry-run'");
+            return;
+        }
         addProblem(
                 "repository_unusable",
                 "Backups cannot use the repository: " + failure.getMessage(),

@@ -27,6 +27,7 @@ import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.ClusterMatch;
 import io.schemafence.repository.catalog.WriterAuthorization;
+import io.schemafence.repository.repair.RepositoryMonitor;
 import io.schemafence.repository.store.StoreException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,6 +52,7 @@ public final class StatusService {
 
     private final ManagerSettings settings;
     private final Repository repository;
+    private final RepositoryMonitor repositoryMonitor;
     private final Cluster cluster;
     private final ClusterOwnership ownership;
     private final GrpcAgentClient agents;
@@ -63,6 +65,7 @@ public final class StatusService {
     public StatusService(
             ManagerSettings settings,
             Repository repository,
+            RepositoryMonitor repositoryMonitor,
             Cluster cluster,
             ClusterOwnership ownership,
             GrpcAgentClient agents,
@@ -73,6 +76,7 @@ public final class StatusService {
             Clock clock) {
         this.settings = settings;
         this.repository = repository;
+        this.repositoryMonitor = repositoryMonitor;
         this.cluster = cluster;
         this.ownership = ownership;
         this.agents = agents;
@@ -94,6 +98,9 @@ public final class StatusService {
             state.filter(ownership::ownsRepository)
                     .flatMap(retention::findMismatch)
                     .ifPresent(problems::addRetentionMismatch);
+            
+            repository.getCatalog().checkNoFault();
+            problems.checkMetadataCopies(repositoryMonitor.findDamagedCopies(state.get()));
 
         } catch (StoreException e) {
             problems.addRepositoryFailure(e);

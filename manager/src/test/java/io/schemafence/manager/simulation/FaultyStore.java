@@ -9,7 +9,9 @@ import io.schemafence.repository.store.UnknownOutcomeException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -22,6 +24,7 @@ final class FaultyStore extends ForwardingObjectStore {
 
     private final Environment environment;
     private final SimulatedProcess process;
+    private final Map<String, byte[]> cachedRecords = new HashMap<>();
 
     FaultyStore(Environment environment, SimulatedProcess process) {
         super(environment.store);
@@ -31,6 +34,9 @@ final class FaultyStore extends ForwardingObjectStore {
 
     @Override
     public void put(String key, ObjectContent content) {
+        if (environment.bug == PlantedBug.MANIFEST_STORED_ONCE && key.endsWith(".copy")) {
+            return;
+        }
         executeWrite(key, () -> {
             super.put(key, content);
             return true;
@@ -39,17 +45,28 @@ final class FaultyStore extends ForwardingObjectStore {
 
     @Override
     public boolean createIfAbsent(String key, byte[] content) {
+        if (environment.bug == PlantedBug.RECORD_STORED_ONCE && key.startsWith("catalog/mirrors/")) {
+            return true;
+        }
         boolean isCreated = executeWrite(key, () -> super.createIfAbsent(key, content));
-        if (!isCreated && environment.bug == PlantedBug.RETRY_WITHOUT_VALIDATION) {
+        if (!isCreated
+                && key.startsWith("catalog/records/")
+                && environment.bug == PlantedBug.RETRY_WITHOUT_VALIDATION) {
             CatalogBugs.appendWithoutValidation(environment.store, content);
             throw new UnknownOutcomeException(key, new IOException("Written at a later position"));
+        }
+        if (isCreated) {
+            cacheRecord(key, content);
         }
         return isCreated;
     }
 
     @Override
     public Optional<byte[]> find(String key) {
-        return executeRead(() -> super.find(key));
+        Optional<byte[]> content =
+                Optional.ofNullable(cachedRecords.get(key)).or(() -> executeRead(() -> super.find(key)));
+        content.ifPresent(bytes -> cacheRecord(key, bytes));
+        return content;
     }
 
     @Override
@@ -78,6 +95,12 @@ final class FaultyStore extends ForwardingObjectStore {
             super.delete(List.of(key));
             return true;
         }));
+    }
+
+    private void cacheRecord(String key, byte[] content) {
+        if (environment.bug == PlantedBug.CACHED_RECORDS_TRUSTED && key.startsWith("catalog/mirrors/")) {
+            cachedRecords.put(key, content);
+        }
     }
 
     private <T> T executeRead(Supplier<T> request) {

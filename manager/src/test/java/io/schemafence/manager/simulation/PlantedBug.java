@@ -11,6 +11,12 @@ public enum PlantedBug {
     KEY_USED_TWICE,
     /** A record that loses its position is written to the next free one unchanged. */
     RETRY_WITHOUT_VALIDATION,
+    /** A process takes each catalog record that it has read or written from memory. */
+    CACHED_RECORDS_TRUSTED,
+    /** A catalog record gets no mirror. */
+    RECORD_STORED_ONCE,
+    /** Root manifests and schema layers get no copy. */
+    MANIFEST_STORED_ONCE,
     /** The barrier answers with the epoch from before the coordinator's snapshot. */
     BARRIER_BEFORE_SNAPSHOT,
     /** A node that has lost rows reports no data gap. */

@@ -2,9 +2,11 @@ package io.schemafence.manager.simulation;
 
 import static com.google.common.base.Verify.verify;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.OperationId;
 import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupEvents;
 import io.schemafence.repository.catalog.BackupParameters;
 import io.schemafence.repository.catalog.BackupStatus;
@@ -18,8 +20,10 @@ import io.schemafence.repository.catalog.RetentionEvents;
 import io.schemafence.repository.catalog.ScheduleSlot;
 import io.schemafence.repository.store.ForwardingObjectStore;
 import io.schemafence.repository.store.MemoryObjectStore;
+import io.schemafence.repository.store.MetadataCopies;
 import io.schemafence.repository.store.ObjectContent;
 import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoredObject;
 import java.time.Clock;
 import java.util.Arrays;
@@ -38,7 +42,8 @@ import java.util.Set;
 public final class PromiseChecker extends ForwardingObjectStore {
     private final Environment environment;
     private final BackupChecker backupChecker;
-    private final Map<String, byte[]> everWritten = new HashMap<>();
+    private final Map<String, byte[]> everWritten = new LinkedHashMap<>();
+    private final Map<BackupId, Set<String>> committedKeys = new HashMap<>();
     private final Map<BackupId, BackupParameters> startedBackups = new LinkedHashMap<>();
     private final Set<BackupId> runningBackups = new HashSet<>();
     private final Set<BackupId> restorableBackups = new HashSet<>();
@@ -48,6 +53,7 @@ public final class PromiseChecker extends ForwardingObjectStore {
     private final Map<OperationId, Set<String>> neededKeys = new HashMap<>();
 
     private long position;
+    private boolean stopped;
 
     PromiseChecker(Environment environment) {
         super(new MemoryObjectStore());
@@ -71,7 +77,7 @@ public final class PromiseChecker extends ForwardingObjectStore {
     @Override
     public boolean createIfAbsent(String key, byte[] content) {
         boolean isCreated = super.createIfAbsent(key, content);
-        if (isCreated && everWritten.putIfAbsent(key, content) == null) {
+        if (isCreated && everWritten.putIfAbsent(key, content) == null && key.startsWith("catalog/records/")) {
             runCheck(() -> checkRecord(openCatalog().readRecord(++position)));
         }
         return isCreated;
@@ -82,12 +88,41 @@ public final class PromiseChecker extends ForwardingObjectStore {
         for (String key : keys) {
             environment.incrementCount("deletion");
             runCheck(() -> {
-                verify(!key.startsWith("catalog/records/"), "record %s was deleted", key);
-                neededKeys.forEach((id, needed) ->
-                        verify(!needed.contains(key), "promise 5: %s was deleted, but %s needs it", key, id));
+                verify(!key.matches("catalog/(records|mirrors)/.*"), "record %s was deleted", key);
+                neededKeys.forEach((id, needed) -> verify(
+                        !needed.contains(MetadataCopies.getOriginalKey(key)),
+                        "promise 5: %s was deleted, but %s needs it",
+                        key,
+                        id));
             });
         }
         super.delete(keys);
+    }
+
+    /** Returns the true contents, for a scenario that damages them unchecked. */
+    ObjectStore getUncheckedStore() {
+        return getDelegate();
+    }
+
+    /** Ends the checks of each step, whose model of the catalog cannot follow a rollback. */
+    void stopChecks() {
+        stopped = true;
+    }
+
+    /** Restores a committed backup now, and returns the keys that it needs. */
+    @CanIgnoreReturnValue
+    Set<String> checkBackup(BackupEntry backup) {
+        return backupChecker.checkBackup(backup.id(), backup.requireResult());
+    }
+
+    /** Returns the keys that a backup needed at its commit, even if it has expired. */
+    Set<String> getCommittedKeys(BackupId id) {
+        return committedKeys.getOrDefault(id, Set.of());
+    }
+
+    /** Returns the keys in the order of their writes. Unlike their random names, it follows from the seed. */
+    List<String> listWrittenKeys() {
+        return List.copyOf(everWritten.keySet());
     }
 
     void recordRequest(BackupId id) {
@@ -102,7 +137,8 @@ public final class PromiseChecker extends ForwardingObjectStore {
     void checkNoGarbage() {
         List<String> garbage = list("").map(StoredObject::key)
                 .filter(key -> !key.startsWith(ObjectKeys.CATALOG_PREFIX)
-                        && neededKeys.values().stream().noneMatch(keys -> keys.contains(key)))
+                        && neededKeys.values().stream()
+                                .noneMatch(keys -> keys.contains(MetadataCopies.getOriginalKey(key))))
                 .toList();
         verify(garbage.isEmpty(), "cleanup left %s", garbage);
     }
@@ -148,6 +184,7 @@ public final class PromiseChecker extends ForwardingObjectStore {
     private void checkCommit(BackupEvents.BackupCommitted commit) {
         verify(runningBackups.remove(commit.id()), "invalid record: %s ended twice", commit.id());
         neededKeys.put(commit.id(), backupChecker.checkBackup(commit.id(), commit.result()));
+        committedKeys.put(commit.id(), neededKeys.get(commit.id()));
         environment.incrementCount(
                 commit.result().status() + " with coverage " + commit.result().coverage());
         if (commit.result().status() == BackupStatus.RESTORABLE) {
@@ -178,7 +215,9 @@ public final class PromiseChecker extends ForwardingObjectStore {
 
     private void runCheck(Runnable check) {
         try {
-            check.run();
+            if (!stopped) {
+                check.run();
+            }
         } catch (RuntimeException e) {
             environment.scheduler.reportFailure(e);
         }

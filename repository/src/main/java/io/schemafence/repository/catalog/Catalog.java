@@ -1,7 +1,9 @@
 package io.schemafence.repository.catalog;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.repository.store.ObjectNotFoundException;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoreException;
 import io.schemafence.repository.store.UnknownOutcomeException;
@@ -10,8 +12,8 @@ import java.time.temporal.ChronoUnit;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The only place where a backup or a restore changes state. Thread-safe, and it holds no lock during a request, so a
@@ -19,37 +21,66 @@ import java.util.function.Function;
  */
 public final class Catalog {
     /** Keeps a cold read at 20 requests or fewer. */
-    private static final int CHECKPOINT_INTERVAL = 12;
+    private static final int CHECKPOINT_INTERVAL = 10;
 
+    private final ObjectStore store;
     private final RecordLog log;
-    private final Checkpoints checkpoints;
+    private final CatalogReader reader;
     private final Clock clock;
-    private final Executor checkpointExecutor;
-    private final AtomicReference<CatalogState> cachedState = new AtomicReference<>(CatalogState.EMPTY);
-    private volatile boolean loaded;
-    private volatile ClusterMatcher writer = recorded -> ClusterMatch.SAME;
+    
+    private final Executor backgroundExecutor;
+    private final @Nullable String location; private volatile ClusterMatcher writer = recorded -> ClusterMatch.SAME;
 
-    /** Creates a catalog that dates its records by {@code clock} and writes checkpoints on {@code checkpointExecutor}. */
-    public Catalog(ObjectStore store, Clock clock, Executor checkpointExecutor) {
-        this.log = new RecordLog(store);
-        this.checkpoints = new Checkpoints(store);
-        this.clock = clock;
-        this.checkpointExecutor = checkpointExecutor;
+    /** Creates a catalog of a store that has no address, as {@link #Catalog(ObjectStore, Clock, Executor, String)} does. */
+    public Catalog(ObjectStore store, Clock clock, Executor backgroundExecutor) {
+        this(store, clock, backgroundExecutor, null, false);
     }
 
     /**
-     * Returns a state that includes every record appended before this call. After the first call, it costs one request
-     * plus one for each new record.
+     * Creates a catalog that dates its records by {@code clock} and writes checkpoints on {@code backgroundExecutor}.
      *
-     * @throws StoreException if a record is missing, corrupt or of an unknown type
+     * @param location the address of {@code store}, by which {@link #isOriginal} tells the repository from its copies
+     */
+    public Catalog(ObjectStore store, Clock clock, Executor backgroundExecutor, String location) {
+        this(store, clock, backgroundExecutor, location, false);
+    }
+
+    Catalog(
+            ObjectStore store,
+            Clock clock,
+            Executor backgroundExecutor,
+            @Nullable String location,
+            boolean ignoresFaults) {
+        this.store = store;
+        this.clock = clock;
+        this.backgroundExecutor = backgroundExecutor;
+        this.location = location;
+        log = new RecordLog(store);
+        reader = new CatalogReader(store, ignoresFaults);
+    }
+
+    /**
+     * Returns a state that includes every record appended before this call. After the first call, it costs two requests
+     * plus one for each new record, and at least three. If the store shows that records are lost, it returns the state
+     * before them, so that backups can still be listed and read.
+     *
+     * @throws CatalogFaultException if the store lacks a record that this instance has seen
+     * @throws StoreException if a record needs a newer version
      */
     public CatalogState read() {
-        if (loaded) {
-            return readRecordsAfter(getCachedState());
-        }
-        CatalogState state = readRecordsAfter(checkpoints.readNewest(log));
-        log.checkNoGapAfter(state.position());
-        loaded = true;
+        return reader.addUnrecordedDamage(reader.readState());
+    }
+
+    /**
+     * Reads the state from the store alone, and checks that no record is known to be lost. Whatever deletes starts from
+     * this state. From the first call on, this instance tells other processes about the losses that it notices.
+     *
+     * @throws CatalogFaultException if the catalog was rolled back, forked or damaged
+     */
+    @CanIgnoreReturnValue
+    public CatalogState confirmState() {
+        CatalogState state = reader.confirmState();
+        checkWriterVersion(state);
         return state;
     }
 
@@ -68,12 +99,44 @@ public final class Catalog {
 
     /** Throws {@link CatalogRefusalException} unless this process may act for the owner of {@code state}. */
     public void checkOwner(CatalogState state) {
-        WriterAuthorization.checkOwner(state, writer);
+        WriterAuthorization.checkOwner(state, writer); }
+
+    /** Throws {@link CatalogFaultException} if the last read found that records are lost. Sends no request. */
+    public void checkNoFault() {
+        reader.checkNoFault();
+    }
+
+    /**
+     * Runs one short deletion that {@code state} justifies, between two checks that the store still holds that state. No
+     * store can make the deletion conditional, so a rollback between the checks stops all writers until a repair has
+     * found what the listed backups lack.
+     *
+     * @throws CatalogFaultException if either check fails
+     */
+    public void runDeletion(CatalogState state, Runnable deletion) {
+        reader.checkNoFault();
+        if (log.containsState(state)) {
+            deletion.run();
+            if (log.containsState(state)) {
+                return;
+            }
+            new Witnesses(store)
+                    .writeUniqueWitness(state.position(), state.log().sha256());
+        }
+        throw new CatalogFaultException(CatalogLoader.describeLostRecord(state.position()));
+    }
+
+    /**
+     * Returns whether the owner backs up to the address under which this catalog was opened. If not, an append could fork a
+     * replica, or stop the managers of a catalog that is still in format 1.
+     */
+    public boolean isOriginal(CatalogState state) {
+        return Objects.equals(location, state.log().location());
     }
 
     /** Returns the newest state that this instance has seen, without a request. It may be stale or empty. */
     public CatalogState getCachedState() {
-        return Objects.requireNonNull(cachedState.get());
+        return reader.addUnrecordedDamage(reader.getCachedState());
     }
 
     /** Appends an event that does not depend on the state, with the contract of {@link #append(String, Function)}. */
@@ -85,11 +148,12 @@ public final class Catalog {
      * Atomically appends the event that {@code eventFactory} derives from the state directly before it.
      *
      * <p>Record {@code n + 1} is derived from and validated against state {@code n}, again after every lost race, so the
-     * factory must have no side effect. It may throw to refuse. An uncontended append costs one existence check and one write.
+     * factory must have no side effect. It may throw to refuse. An uncontended append costs one read and two writes.
      *
      * @param actor who asked, for the audit log
      * @return the state directly after the record, which is durable
      * @throws CatalogRefusalException if the current state does not allow the event; nothing was written
+     * @throws CatalogFaultException if the catalog has lost records; nothing was written
      * @throws UnknownOutcomeException if the record may have been written, or may be written later. It can only take
      *     the position for which it was validated, so any later successful append settles the outcome.
      */
@@ -99,8 +163,8 @@ public final class Catalog {
 
     /** Like {@link #append(String, Function)}, but returns the current state if the factory derives no event from it. */
     public CatalogState appendIfPresent(String actor, Function<CatalogState, Optional<CatalogEvent>> eventFactory) {
-        boolean isFresh = !loaded;
-        CatalogState state = isFresh ? read() : getCachedState();
+        boolean isFresh = !reader.isConfirmed();
+        CatalogState state = isFresh ? reader.confirmState() : reader.getCachedState();
         while (true) {
             Optional<Proposal> proposal = Optional.empty();
             try {
@@ -115,19 +179,23 @@ public final class Catalog {
                 return state;
             }
             if (proposal.isPresent()
-                    && log.createRecord(
-                            proposal.get().nextState().position(),
-                            proposal.get().bytes())) {
-                return finishAppend(proposal.get().nextState());
+                    && confirmPredecessor(state)
+                    && createRecord(proposal.get().encoded())) {
+                return finishAppend(state, proposal.get().nextState());
             }
-            state = read();
+            state = readAfterConflict(state, proposal.isPresent());
             isFresh = true;
         }
     }
 
-    /** Reads one record, from 1 to the position of a state. Records are never deleted, so they form the audit log. */
+    /** Reads one record, unless both of its objects are lost. Records are never deleted, so they form the audit log. */
+    public Optional<CatalogRecord> findRecord(long position) {
+        return log.findIntactRecord(position).map(RecordLog.StoredRecord::record);
+    }
+
+    /** Like {@link #findRecord}, but throws {@link ObjectNotFoundException} for a lost record. */
     public CatalogRecord readRecord(long position) {
-        return log.getRecord(position);
+        return findRecord(position).orElseThrow(() -> new ObjectNotFoundException(RecordLog.getKey(position)));
     }
 
     private Optional<Proposal> createProposal(
@@ -136,36 +204,77 @@ public final class Catalog {
                 new RecordHeader(state.position() + 1, clock.instant().truncatedTo(ChronoUnit.MILLIS), actor);
         return eventFactory.apply(state).map(event -> {
             WriterAuthorization.checkWriter(state, event, writer);
+            checkWriterVersion(state);
             state.validateEvent(event);
             CatalogCodec.EncodedRecord encoded =
-                    CatalogCodec.encodeRecord(header, event, state.log().sha256(), null, ObjectKeys.createToken());
-            return new Proposal(encoded.bytes(), state.applyRecord(encoded.record()));
+                    CatalogCodec.encodeRecord(header, event, state.log().sha256(), location, ObjectKeys.createToken());
+            return new Proposal(encoded, state.applyRecord(encoded.record()));
         });
     }
 
-    private CatalogState finishAppend(CatalogState state) {
-        updateCache(state);
-        if (state.position() % CHECKPOINT_INTERVAL == 0) {
-            checkpointExecutor.execute(() -> checkpoints.write(state));
+    /** Returns whether the store holds the newest record of {@code state}, and creates its mirror if its writer has not. */
+    private boolean confirmPredecessor(CatalogState state) {
+        return state.position() == 0
+                || log.findIntactRecord(state.position())
+                        .filter(stored ->
+                                stored.record().sha256().equals(state.log().sha256()))
+                        .filter(stored -> stored.isMirror() || createMirror(stored.record(), stored.bytes()))
+                        .isPresent();
+    }
+
+    /** Returns false if another record has the position. */
+    private boolean createRecord(CatalogCodec.EncodedRecord encoded) {
+        String key = RecordLog.getKey(encoded.record().header().position());
+        byte[] bytes = encoded.bytes().toByteArray();
+        // A backup that cannot store its start would only use up the reserve.
+        boolean hasPrimary = encoded.record().event() instanceof BackupEvents.BackupStarted
+                ? store.createIfAbsent(key, bytes)
+                : new SpaceReserve(store).createIfAbsent(key, bytes);
+        try {
+            return hasPrimary && createMirror(encoded.record(), encoded.bytes());
+        } catch (StoreException e) {
+            throw new UnknownOutcomeException(key, e);
+        }
+    }
+
+    /** Another writer's encrypted mirror of the same record has other bytes, so the hash decides. */
+    private boolean createMirror(CatalogRecord record, ByteString bytes) {
+        long position = record.header().position();
+        return new SpaceReserve(store).createIfAbsent(RecordLog.getMirrorKey(position), bytes.toByteArray())
+                || log.containsRecord(position, record.sha256());
+    }
+
+    /** A proposal that was not stored although no later record is readable can only mean a damaged log. */
+    private CatalogState readAfterConflict(CatalogState previous, boolean hasProposed) {
+        CatalogState state = reader.readState();
+        reader.checkNoFault();
+        if (hasProposed && state.log().equals(previous.log())) {
+            state = reader.confirmState();
+            if (state.log().equals(previous.log())) {
+                throw new CatalogFaultException(
+                        "position " + (state.position() + 1) + " is taken, but holds no readable record");
+            }
         }
         return state;
     }
 
-    private CatalogState readRecordsAfter(CatalogState start) {
-        CatalogState state = start;
-        while (true) {
-            updateCache(state);
-            Optional<CatalogRecord> record = log.findRecord(state.position() + 1);
-            if (record.isEmpty()) {
-                return state;
-            }
-            state = state.applyRecord(record.get());
+    /** The first record in a new format is followed by a checkpoint, so that no read depends on an unmirrored record. */
+    private CatalogState finishAppend(CatalogState previous, CatalogState state) {
+        reader.updateCache(state);
+        boolean isUpgrade = previous.position() > 0
+                && previous.log().minWriterVersion() < state.log().minWriterVersion();
+        if (isUpgrade || state.position() % CHECKPOINT_INTERVAL == 0) {
+            backgroundExecutor.execute(new Checkpoints(store)::writeCheckpoint);
+        }
+        return state;
+    }
+
+    private static void checkWriterVersion(CatalogState state) {
+        if (state.log().minWriterVersion() > CatalogCodec.FORMAT_VERSION) {
+            throw new NewerFormatException(
+                    "Changing a catalog of format " + state.log().minWriterVersion());
         }
     }
 
-    private void updateCache(CatalogState state) {
-        cachedState.updateAndGet(cached -> cached.position() >= state.position() ? cached : state);
-    }
-
-    private record Proposal(ByteString bytes, CatalogState nextState) {}
+    private record Proposal(CatalogCodec.EncodedRecord encoded, CatalogState nextState) {}
 }

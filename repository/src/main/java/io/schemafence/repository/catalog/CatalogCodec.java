@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.hash.Hashing;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.schemafence.repository.store.CorruptObjectException;
 import java.io.IOException;
@@ -110,16 +111,14 @@ public final class CatalogCodec {
     /**
      * Decodes a checkpoint, with the contract of {@link #decodeRecord}.
      *
-     * @param recordReader supplies the newest record of a format 1 checkpoint, which lacks that record's hash
+     * @param hashReader supplies the hash of the record at a position, which a format 1 checkpoint lacks
      */
-    static CatalogState decodeState(String key, byte[] stored, LongFunction<CatalogRecord> recordReader) {
+    static CatalogState decodeState(String key, byte[] stored, LongFunction<String> hashReader) {
         return decodeContent(key, unwrapContent(key, stored), json -> {
             if (!json.has(MIN_READER_VERSION)) {
                 StoredFields fields = new StoredFields(json);
                 fields.put(
-                        "log",
-                        StateFormat.LOG,
-                        LogState.EMPTY.addRecord(recordReader.apply(fields.get("position", LONG))));
+                        "log", StateFormat.LOG, new LogState(hashReader.apply(fields.get("position", LONG)), 1, null));
             }
             return StateFormat.STATE.decode(json);
         });
@@ -133,7 +132,9 @@ public final class CatalogCodec {
         return stored;
     }
 
-    private static byte[] unwrapContent(String key, byte[] stored) {
+    /** Returns the content of an envelope, or throws {@link CorruptObjectException}. */
+    @CanIgnoreReturnValue
+    public static byte[] unwrapContent(String key, byte[] stored) {
         if (stored.length <= CONTENT_OFFSET) {
             throw new CorruptObjectException(key, "it has only " + stored.length + " bytes");
         }

@@ -102,6 +102,14 @@ public record CatalogState(
         return next.toState();
     }
 
+    /** Validates {@code event}, and returns this state as the event would change it, at the same position. */
+    public CatalogState previewEvent(CatalogEvent event) {
+        validateEvent(event);
+        Transition next = Transition.createPreview(this);
+        EventTypes.getType(event).applyEvent(next, event);
+        return next.toState();
+    }
+
     /** Returns the listed backups of every status, oldest first. */
     public List<BackupEntry> listBackups() {
         return List.copyOf(backups.values());

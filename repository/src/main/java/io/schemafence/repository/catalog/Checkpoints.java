@@ -1,8 +1,8 @@
 package io.schemafence.repository.catalog;
 
 import io.schemafence.repository.store.CorruptObjectException;
+import io.schemafence.repository.store.MetadataCopies;
 import io.schemafence.repository.store.ObjectKeys;
-import io.schemafence.repository.store.ObjectNotFoundException;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoreException;
 import io.schemafence.repository.store.StoredObject;
@@ -14,6 +14,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.slf4j.Logger;
@@ -31,26 +32,53 @@ final class Checkpoints {
         this.store = store;
     }
 
-    /** Returns the state in the newest readable checkpoint, or the empty state. */
-    CatalogState readNewest(RecordLog log) {
+    /**
+     * Returns the state in the newest checkpoint that is readable and belongs to {@code log}, or the empty state.
+     *
+     * @param foreignKeyConsumer receives each skipped checkpoint that is intact, but whose record the log lacks
+     */
+    CatalogState readNewest(RecordLog log, Consumer<String> foreignKeyConsumer) {
         for (String key : listNewestFirst()) {
             try {
-                return CatalogCodec.decodeState(key, decompress(key, store.get(key)), log::getRecord);
-            } catch (ObjectNotFoundException | CorruptObjectException e) {
+                CatalogState state = CatalogCodec.decodeState(
+                        key,
+                        decompress(key, store.get(key)),
+                        position -> log.findIntactRecord(position)
+                                .map(RecordLog.StoredRecord::record)
+                                .filter(record -> record.previousSha256() == null)
+                                .map(CatalogRecord::sha256)
+                                .orElse(""));
+                if (log.containsState(state)) {
+                    return state;
+                }
+                foreignKeyConsumer.accept(key);
+            } catch (StoreException e) {
+                if (!MetadataCopies.isDamage(e) && !(e instanceof NewerFormatException)) {
+                    throw e;
+                }
                 LOGGER.warn("Skipping a catalog checkpoint: {}", e.getMessage());
             }
         }
         return CatalogState.EMPTY;
     }
 
-    /** Writes a checkpoint and deletes the oldest ones. A failure is only logged. */
-    void write(CatalogState state) {
-        String key = PREFIX + RecordLog.formatPosition(state.position()) + "-" + ObjectKeys.createToken() + ".json.gz";
+    /**
+     * Writes a checkpoint and deletes the oldest ones. A failure is only logged. The state comes from the store, because a
+     * cached one could cover a gap in the log.
+     */
+    void writeCheckpoint() {
         try {
-            store.put(key, compress(CatalogCodec.encodeState(state)));
-            store.delete(listNewestFirst().stream().skip(RETAINED_COUNT).toList());
+            CatalogLoader.LoadedCatalog stored = new CatalogLoader(store).loadCatalog(false);
+            CatalogState state = stored.state();
+            if (stored.fault() == null && state.log().minWriterVersion() == CatalogCodec.FORMAT_VERSION) {
+                store.put(
+                        PREFIX + RecordLog.formatPosition(state.position()) + "-" + ObjectKeys.createToken()
+                                + ".json.gz",
+                        compress(CatalogCodec.encodeState(state)));
+                store.delete(listNewestFirst().stream().skip(RETAINED_COUNT).toList());
+            }
         } catch (StoreException e) {
-            LOGGER.warn("Cannot write the catalog checkpoint at position {}: {}", state.position(), e.getMessage());
+            LOGGER.warn("Cannot write a catalog checkpoint: {}", e.getMessage());
         }
     }
 
@@ -61,7 +89,7 @@ final class Checkpoints {
                 .toList();
     }
 
-    private static byte[] compress(byte[] bytes) {
+    static byte[] compress(byte[] bytes) {
         ByteArrayOutputStream compressed = new ByteArrayOutputStream();
         try (OutputStream output = new GZIPOutputStream(compressed)) {
             output.write(bytes);

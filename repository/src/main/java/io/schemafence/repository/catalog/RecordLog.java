@@ -1,15 +1,27 @@
 package io.schemafence.repository.catalog;
 
+import com.google.common.base.Strings;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.schemafence.repository.store.CorruptObjectException;
+import io.schemafence.repository.store.MetadataCopies;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoreException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.Optional;
+import java.util.OptionalLong;
 
-/** Stores catalog records, 100 to a directory, so that the end of the log is checked with one short listing. */
+/**
+ * Stores each catalog record as two objects, 100 records to a directory. A writer creates the primary and then the mirror,
+ * and a reader prefers the mirror. So if either is lost, the other still keeps a second record out of that position.
+ */
 final class RecordLog {
-    private static final String PREFIX = ObjectKeys.CATALOG_PREFIX + "records/";
+    static final String PREFIX = ObjectKeys.CATALOG_PREFIX + "records/";
+    static final String MIRROR_PREFIX = ObjectKeys.CATALOG_PREFIX + "mirrors/";
 
     private final ObjectStore store;
 
@@ -17,56 +29,126 @@ final class RecordLog {
         this.store = store;
     }
 
+    /** An intact object of a record. */
+    record StoredRecord(CatalogRecord record, ByteString bytes, boolean isMirror) {}
+
     /**
-     * Returns false if another record already has the position. Fails if the previous record is gone: a writer's cached
-     * state would otherwise let it confirm backups in an emptied or unmounted repository, where no reader finds them.
+     * Reads a record with one request, or with two if its mirror is absent or damaged.
+     *
+     * @throws CorruptObjectException if it has an object, but no intact one
      */
-    boolean createRecord(long position, ByteString bytes) {
-        long previousPosition = position - 1;
-        if (previousPosition > 0 && store.findSize(getKey(previousPosition)).isEmpty()) {
-            throw new StoreException(
-                    "Catalog record " + getKey(previousPosition) + " has disappeared. Mount or recover the repository,"
-                            + " or restart the managers if it was emptied on purpose");
+    Optional<StoredRecord> findStoredRecord(long position) {
+        try {
+            Optional<StoredRecord> mirror = readObject(getMirrorKey(position), position);
+            if (mirror.isPresent()) {
+                return mirror;
+            }
+        } catch (StoreException e) {
+            if (!MetadataCopies.isDamage(e)) {
+                throw e;
+            }
+            return Optional.of(readObject(getKey(position), position).orElseThrow(() -> e));
         }
-        return store.createIfAbsent(getKey(position), bytes.toByteArray());
+        return readObject(getKey(position), position);
     }
 
-    Optional<CatalogRecord> findRecord(long position) {
-        String key = getKey(position);
-        Optional<CatalogRecord> record = store.find(key).map(bytes -> CatalogCodec.decodeRecord(key, bytes));
-        if (record.isPresent() && record.get().header().position() != position) {
-            throw new CorruptObjectException(
-                    key, "it holds record " + record.get().header().position());
+    /** Like {@link #findStoredRecord}, but returns empty for a corrupt record. */
+    Optional<StoredRecord> findIntactRecord(long position) {
+        try {
+            return findStoredRecord(position);
+        } catch (CorruptObjectException e) {
+            return Optional.empty();
         }
-        return record;
     }
 
-    CatalogRecord getRecord(long position) {
-        return findRecord(position)
-                .orElseThrow(
-                        () -> new StoreException(
-                                "Catalog record " + getKey(position)
-                                        + " was deleted, and later records depend on it. Recover it from the bucket's versions or a copy"));
+    /** Returns whether the store holds the record with {@code sha256} at {@code position}. Every log contains position 0. */
+    boolean containsRecord(long position, String sha256) {
+        return position == 0
+                || findIntactRecord(position)
+                        .filter(stored -> stored.record().sha256().equals(sha256))
+                        .isPresent();
     }
 
-    /** Fails if the log appeared to end at {@code position} only because the next record was deleted. */
-    void checkNoGapAfter(long position) {
-        String laterKey = getKey(position + 2);
-        String directory = laterKey.substring(0, laterKey.lastIndexOf('/') + 1);
-        if (store.list(directory)
-                .anyMatch(object -> object.key().length() == laterKey.length()
-                        && object.key().compareTo(laterKey) >= 0)) {
-            getRecord(position + 1);
+    /** Returns whether the store holds the newest record of {@code state}, whose hash covers all earlier ones. */
+    boolean containsState(CatalogState state) {
+        return containsRecord(state.position(), state.log().sha256());
+    }
+
+    /** Applies the records after {@code start} up to the first that is absent, corrupt or not in its hash chain. */
+    CatalogState replayRecords(CatalogState start) {
+        CatalogState state = start;
+        while (true) {
+            Optional<CatalogRecord> record = findIntactRecord(state.position() + 1)
+                    .map(StoredRecord::record)
+                    .filter(state.log()::isContinuedBy);
+            if (record.isEmpty()) {
+                return state;
+            }
+            try {
+                state = state.applyRecord(record.get());
+            } catch (CatalogRefusalException | NoSuchElementException e) {
+                // Format 1 has no hashes, so its forks show only as records about unknown operations.
+                if (record.get().previousSha256() != null) {
+                    throw e;
+                }
+                return state;
+            }
         }
+    }
+
+    /** Returns the highest position that has an object under {@code prefix}, or 0. It usually takes two listings. */
+    long findLastPosition(String prefix) {
+        for (String directory : store.listDirectories(prefix).stream()
+                .sorted(Comparator.reverseOrder())
+                .toList()) {
+            OptionalLong position = store.list(prefix + directory + "/")
+                    .map(object -> object.key().substring(prefix.length()))
+                    .filter(name -> name.matches("([0-9]{10})/\\1[0-9]{2}\\.json"))
+                    .mapToLong(name -> Long.parseLong(name.substring(11, 23)))
+                    .max();
+            if (position.isPresent()) {
+                return position.getAsLong();
+            }
+        }
+        return 0;
+    }
+
+    /** Compares both objects of a record, with the contract of {@link MetadataCopies#findRepairs}. */
+    Optional<Map<String, byte[]>> findRepairs(long position) {
+        return MetadataCopies.findRepairs(
+                store,
+                List.of(getMirrorKey(position), getKey(position)),
+                bytes -> decodeObject(getKey(position), position, bytes));
     }
 
     static String getKey(long position) {
-        String digits = formatPosition(position);
-        return PREFIX + digits.substring(0, 10) + "/" + digits + ".json";
+        return PREFIX + formatName(position);
+    }
+
+    static String getMirrorKey(long position) {
+        return MIRROR_PREFIX + formatName(position);
     }
 
     static String formatPosition(long position) {
-        String digits = Long.toString(position);
-        return "0".repeat(12 - digits.length()) + digits;
+        return Strings.padStart(Long.toString(position), 12, '0');
+    }
+
+    private static String formatName(long position) {
+        String digits = formatPosition(position);
+        return digits.substring(0, 10) + "/" + digits + ".json";
+    }
+
+    private Optional<StoredRecord> readObject(String key, long position) {
+        return store.find(key).map(bytes -> decodeObject(key, position, bytes));
+    }
+
+    @CanIgnoreReturnValue
+    private static StoredRecord decodeObject(String key, long position, byte[] bytes) {
+        CatalogRecord record = CatalogCodec.decodeRecord(key, bytes);
+        if (record.header().position() != position) {
+            throw new CorruptObjectException(
+                    key, "it holds record " + record.header().position());
+        }
+        return new StoredRecord(record, ByteString.copyFrom(bytes), key.startsWith(MIRROR_PREFIX));
     }
 }

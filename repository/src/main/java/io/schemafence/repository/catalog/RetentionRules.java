@@ -44,6 +44,10 @@ final class RetentionRules {
             next.backups.remove(id);
             next.expiredBackups.put(id, next.before.getBackup(id));
             next.scheduleCleanup(id);
+            // Otherwise nothing could free a store that a failed backup has filled. Format 1 kept these uploads.
+            if (!next.before.getBackup(id).isCommitted() && next.log.minWriterVersion() > 1) {
+                next.partialUploads.removeIf(upload -> upload.backupId().equals(id));
+            }
         }
     }
 

@@ -4,6 +4,7 @@ import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.OperationId;
 import io.schemafence.protocol.id.RestoreId;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,9 +46,13 @@ final class Transition {
     Long rateLimitBytesPerSecond;
 
     Transition(CatalogState before, CatalogRecord record) {
+        this(before, record.header(), before.log().addRecord(record));
+    }
+
+    private Transition(CatalogState before, RecordHeader header, LogState log) {
         this.before = before;
-        header = record.header();
-        log = before.log().addRecord(record);
+        this.header = header;
+        this.log = log;
         sessions = before.sessions().deferCleanup(before.getProtectedSessions(), header.position());
         repairs = before.repairs();
         backups = new LinkedHashMap<>(before.backups());
@@ -71,6 +76,11 @@ final class Transition {
         if (before.log().minWriterVersion() == 1 && log.minWriterVersion() > 1) {
             RetentionRules.applyUpgrade(this);
         }
+    }
+
+    /** Returns a transition that keeps the position of {@code state}, which must have a record. Its result is never stored. */
+    static Transition createPreview(CatalogState state) {
+        return new Transition(state, new RecordHeader(state.position(), Instant.EPOCH, ""), state.log());
     }
 
     CatalogState toState() {

@@ -1,33 +1,34 @@
 package io.schemafence.repository.cleanup;
 
-import com.google.common.base.Throwables;
-import com.google.common.util.concurrent.Futures;
-import io.schemafence.protocol.id.HostId;
+import com.google.common.collect.Lists;
+import io.schemafence.protocol.id.BackupId;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.RetentionEvents;
+import io.schemafence.repository.catalog.SpaceReserve;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoreErrorKind;
 import io.schemafence.repository.store.StoreException;
+import io.schemafence.repository.store.StoreTasks;
 import io.schemafence.repository.verify.DamageRecorder;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ExecutionException;
+import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
  * Deletes each object whose writer has ended and that no listed or pinned backup references, judged at one catalog
  * position. That stays true at every later position, because a backup reuses only what it pinned at its start. So a
  * cleanup needs no lock or clock: it may crash, pause or run beside anything, and the next one finishes its work.
+ * A rollback undoes later positions, so the store must confirm that position around each batch of deletions.
  */
 public final class Cleanup {
-    private static final int MAX_CONCURRENT_TASKS = 16;
+    /** The keys of one S3 request. A rollback during a cleanup can cost at most one batch of each concurrent sweep. */
+    private static final int DELETION_BATCH_SIZE = 1_000;
 
     private final ObjectStore store;
     private final Catalog catalog;
@@ -46,14 +47,14 @@ public final class Cleanup {
      * @throws StoreException if the store fails, or a manifest of a retained backup is unreadable
      */
     public CleanupReport run(String actor, CleanupOptions options) {
-        CatalogState state = catalog.read();
-        catalog.checkOwner(state);
+        CatalogState state = catalog.confirmState(); catalog.checkOwner(state);
         try {
-            CleanupReport report = executePlan(CleanupPlan.create(state, options));
+            CleanupReport report =
+                    executePlan(CleanupPlan.create(state, options), createDeleter(state, () -> {}), true);
             if (!options.dryRun()
                     && (report.deletedObjectCount() > 0
-                            || !state.cleanup().pendingBackups().isEmpty())) {
-                catalog.append(
+                            || !state.getWritersAwaitingCleanup().isEmpty())) {
+                recordCleanup(
                         actor,
                         new RetentionEvents.CleanupFinished(
                                 state.position(), report.full(), report.deletedObjectCount()));
@@ -71,54 +72,79 @@ public final class Cleanup {
         }
     }
 
-    private CleanupReport executePlan(CleanupPlan plan) {
+    /**
+     * Frees a store that refuses even the record of an expiry, by deleting what that expiry would release. The root
+     * manifests go first, and readers show such backups as damaged. The caller appends the expiry when the store accepts it.
+     * Backups that a new backup could pin, and partial uploads, are left alone, since no record keeps that backup from starting.
+     *
+     * @throws CatalogRefusalException if one of {@code ids} cannot expire
+     * @throws StoreException if the reserve is not exhausted, or the catalog gains a record meanwhile
+     */
+    public CleanupReport deleteBeforeExpiry(List<BackupId> ids) {
+        CatalogState state = catalog.confirmState();
+        catalog.checkOwner(state); if (!new SpaceReserve(store).isExhausted()) {
+            throw new StoreException(
+                    StoreErrorKind.FULL,
+                    "The repository is full and has no reserve. Give it 1 MiB more, and repeat the command");
+        }
+        Set<BackupId> kept = new HashSet<>(state.reuse().getProtectedUploads().keySet());
+        state.listBackups().stream()
+                .map(backup -> backup.parameters().selection())
+                .distinct()
+                .forEach(selection -> kept.addAll(state.selectPins(selection).backups()));
+        CatalogState expired = state.previewEvent(new RetentionEvents.BackupsExpired(
+                ids.stream().filter(id -> !kept.contains(id)).toList()));
+        Runnable precondition = () -> {
+            if (catalog.read().position() != state.position()) {
+                throw new StoreException(
+                        StoreErrorKind.TRANSIENT, "The repository accepts records again; repeat the expiry");
+            }
+        };
+        return executePlan(
+                CleanupPlan.create(expired, CleanupOptions.DEFAULT), createDeleter(state, precondition), false);
+    }
+
+    /** A quota may count deleted objects for some time. The next cleanup then writes the record. */
+    private void recordCleanup(String actor, RetentionEvents.CleanupFinished event) {
+        try {
+            catalog.append(actor, event);
+        } catch (StoreException e) {
+            if (e.getKind() != StoreErrorKind.FULL) {
+                throw e;
+            }
+        }
+    }
+
+    private Consumer<List<String>> createDeleter(CatalogState state, Runnable precondition) {
+        return keys -> Lists.partition(keys, DELETION_BATCH_SIZE).forEach(batch -> {
+            precondition.run();
+            catalog.runDeletion(state, () -> store.delete(batch));
+        });
+    }
+
+    private CleanupReport executePlan(CleanupPlan plan, Consumer<List<String>> deleter, boolean isExpiryRecorded) {
         List<BackupReferences> backups = Stream.concat(
-                        mapConcurrently(plan.protectedBackups(), backup -> BackupReferences.read(store, backup, true))
+                        StoreTasks.mapConcurrently(
+                                executor, plan.protectedBackups(), backup -> BackupReferences.read(store, backup, true))
                                 .stream(),
-                        mapConcurrently(plan.releasedBackups(), backup -> BackupReferences.read(store, backup, false))
+                        StoreTasks.mapConcurrently(
+                                executor, plan.releasedBackups(), backup -> BackupReferences.read(store, backup, false))
                                 .stream())
                 .flatMap(Optional::stream)
                 .toList();
-        List<CleanupReport> nodeReports = mapConcurrently(listHostIds(), hostId -> {
-            Sweep sweep = new Sweep(store, plan, ObjectKeys.getNodePrefix(hostId), plan.getProtectedWriters(hostId));
-            backups.forEach(backup -> backup.markNode(store, hostId, sweep));
-            return sweep.deleteGarbage();
-        });
-        // Root manifests go last, because they name the node manifests.
-        Sweep rootSweep = new Sweep(store, plan, ObjectKeys.BACKUPS_PREFIX, plan.runningWriters());
+        Sweep rootSweep = new Sweep(store, plan, ObjectKeys.BACKUPS_PREFIX, plan.runningWriters(), deleter);
         backups.forEach(backup -> backup.markRoot(rootSweep));
+        rootSweep.findGarbage();
+        rootSweep.deleteManifestsEarly(isExpiryRecorded);
+        List<CleanupReport> nodeReports =
+                StoreTasks.mapConcurrently(executor, StoreTasks.listHostIds(store), hostId -> {
+                    Sweep sweep = new Sweep(
+                            store, plan, ObjectKeys.getNodePrefix(hostId), plan.getProtectedWriters(hostId), deleter);
+                    backups.forEach(backup -> backup.markNode(store, hostId, sweep));
+                    sweep.findGarbage();
+                    return sweep.deleteGarbage();
+                });
+        // Root manifests go last, because they name the node manifests.
         return nodeReports.stream().reduce(rootSweep.deleteGarbage(), CleanupReport::add);
-    }
-
-    private List<HostId> listHostIds() {
-        return store.listDirectories(ObjectKeys.NODES_PREFIX).stream()
-                .filter(name -> name.matches("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}"))
-                .map(HostId::parse)
-                .toList();
-    }
-
-    private <T, R> List<R> mapConcurrently(List<T> inputs, Function<T, R> function) {
-        List<Future<R>> tasks = new ArrayList<>();
-        try {
-            for (T input : inputs) {
-                if (tasks.size() >= MAX_CONCURRENT_TASKS) {
-                    tasks.get(tasks.size() - MAX_CONCURRENT_TASKS).get();
-                }
-                tasks.add(Futures.submit(() -> function.apply(input), executor));
-            }
-            List<R> results = new ArrayList<>();
-            for (Future<R> task : tasks) {
-                results.add(task.get());
-            }
-            return results;
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new StoreException(StoreErrorKind.TRANSIENT, "Cleanup was interrupted");
-        } catch (ExecutionException e) {
-            Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
-            throw new IllegalStateException(e);
-        } finally {
-            tasks.forEach(task -> task.cancel(true));
-        }
     }
 }

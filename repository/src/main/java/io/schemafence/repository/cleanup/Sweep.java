@@ -2,6 +2,7 @@ package io.schemafence.repository.cleanup;
 
 import io.schemafence.protocol.id.WriterId;
 import io.schemafence.repository.manifest.ReferencedObjects;
+import io.schemafence.repository.store.MetadataCopies;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoredObject;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -22,6 +24,7 @@ final class Sweep {
     private static final int MAX_MEASURED_DIRECTORY_COUNT = 8;
 
     private final ObjectStore store;
+    private final Consumer<List<String>> deleter;
     private final CleanupOptions options;
     private final String prefix;
     private final Set<String> protectedDirectories;
@@ -34,7 +37,13 @@ final class Sweep {
     private long unmeasuredCount;
     private long unknownCount;
 
-    Sweep(ObjectStore store, CleanupPlan plan, String prefix, Set<WriterId> protectedWriters) {
+    Sweep(
+            ObjectStore store,
+            CleanupPlan plan,
+            String prefix,
+            Set<WriterId> protectedWriters,
+            Consumer<List<String>> deleter) {
+        this.deleter = deleter;
         this.store = store;
         this.options = plan.options();
         this.prefix = prefix;
@@ -53,17 +62,35 @@ final class Sweep {
         return keys;
     }
 
-    CleanupReport deleteGarbage() {
+    /** Lists the objects that are not marked as protected. */
+    void findGarbage() {
         Stream<String> listedPrefixes = options.full() ? Stream.of(prefix) : endedDirectories.stream();
         listedPrefixes.flatMap(store::list).forEach(this::examineObject);
         examineReleasedKeys();
+    }
+
+    /**
+     * Deletes the released manifests ahead of the objects that they name, so that a catalog that still lists their backups
+     * finds them incomplete.
+     *
+     * @param keepsOneCopy whether to leave each manifest readable for a cleanup that resumes this one
+     */
+    void deleteManifestsEarly(boolean keepsOneCopy) {
+        if (!options.dryRun()) {
+            deleter.accept(garbageKeys.stream()
+                    .filter(this::isReleasedManifest)
+                    .filter(key -> !keepsOneCopy || hasOriginal(key))
+                    .toList());
+        }
+    }
+
+    /** Deletes what {@link #findGarbage} has found. */
+    CleanupReport deleteGarbage() {
         if (!options.dryRun()) {
             // Manifests go last, so that the next cleanup can still find what an interrupted one left.
-            store.delete(garbageKeys.stream()
-                    .filter(key -> !releasedManifestKeys.contains(key))
-                    .toList());
-            store.delete(
-                    garbageKeys.stream().filter(releasedManifestKeys::contains).toList());
+            deleter.accept(
+                    garbageKeys.stream().filter(key -> !isReleasedManifest(key)).toList());
+            deleter.accept(garbageKeys.stream().filter(this::isReleasedManifest).toList());
             Stream.concat(endedDirectories.stream(), garbageKeys.stream().map(this::getDirectory))
                     .distinct()
                     .forEach(store::abortIncompleteUploads);
@@ -72,12 +99,22 @@ final class Sweep {
                 options.dryRun(), options.full(), garbageKeys.size(), garbageBytes, unmeasuredCount, unknownCount);
     }
 
+    private boolean hasOriginal(String key) {
+        String originalKey = MetadataCopies.getOriginalKey(key);
+        return !originalKey.equals(key) && garbageKeys.contains(originalKey);
+    }
+
+    private boolean isReleasedManifest(String key) {
+        return releasedManifestKeys.contains(MetadataCopies.getOriginalKey(key));
+    }
+
     private void examineObject(StoredObject object) {
+        String originalKey = MetadataCopies.getOriginalKey(object.key());
         String directory = getDirectory(object.key());
-        if (protectedKeys.contains(object.key()) || protectedDirectories.contains(directory)) {
+        if (protectedKeys.contains(originalKey) || protectedDirectories.contains(directory)) {
             return;
         }
-        if (endedDirectories.contains(directory) || releasedKeys.contains(object.key())) {
+        if (endedDirectories.contains(directory) || releasedKeys.contains(originalKey)) {
             garbageKeys.add(object.key());
             garbageBytes += object.size();
         } else {
@@ -94,6 +131,9 @@ final class Sweep {
         Map<String, Set<String>> keysByDirectory = releasedKeys
                 .streamKeys()
                 .filter(key -> !protectedKeys.contains(key) && key.startsWith(prefix) && ObjectKeys.isValidKey(key))
+                .flatMap(key -> MetadataCopies.isCopiedKind(key)
+                        ? Stream.of(key, MetadataCopies.getCopyKey(key))
+                        : Stream.of(key))
                 .collect(Collectors.groupingBy(this::getDirectory, TreeMap::new, Collectors.toSet()));
         keysByDirectory.keySet().removeAll(protectedDirectories);
         keysByDirectory.keySet().removeAll(endedDirectories);

@@ -7,6 +7,7 @@ import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.ObjectSeries;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.repository.pack.Extents;
+import io.schemafence.repository.store.MetadataCopies;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoredObject;
@@ -41,6 +42,7 @@ public final class ObjectListing {
     private final Map<String, int[]> sizesByPrefix = new HashMap<>();
 
     private final Map<String, Instant> firstWritesByPrefix = new HashMap<>();
+    private final Set<String> copiedKeys = new HashSet<>();
 
     private ObjectListing() {}
 
@@ -99,6 +101,11 @@ public final class ObjectListing {
         return getSize(NumberedKey.parse(blob.getKey())) >= Extents.getEndOffset(blob);
     }
 
+    /** Returns whether the copy of the segment {@code key} exists. */
+    public boolean hasCopy(String key) {
+        return copiedKeys.contains(key);
+    }
+
     /** Returns the objects whose keys start with {@code prefix}. */
     public Stream<NumberedKey> streamKeys(String prefix) {
         return sizesByPrefix.entrySet().stream()
@@ -109,6 +116,10 @@ public final class ObjectListing {
     }
 
     private synchronized void addObject(StoredObject object) {
+        String originalKey = MetadataCopies.getOriginalKey(object.key());
+        if (!originalKey.equals(object.key())) {
+            copiedKeys.add(originalKey);
+        }
         NumberedKey.tryParse(object.key()).ifPresent(key -> {
             int[] sizes = Ints.ensureCapacity(
                     sizesByPrefix.getOrDefault(key.prefix(), NO_SIZES), key.number() + 1, key.number() / 2);

@@ -71,6 +71,15 @@ public final class ReferencedObjects {
         return numbers != null && numbers.get(key.number());
     }
 
+    /** Returns the packs and segments that {@code manifest} needs and this set lacks. */
+    public List<ObjectSeries> findMissing(NodeManifest manifest) {
+        ReferencedObjects missing = of(manifest);
+        missing.numbersByPrefix.forEach(
+                (prefix, numbers) -> numbers.andNot(numbersByPrefix.getOrDefault(prefix, new BitSet())));
+        missing.numbersByPrefix.values().removeIf(BitSet::isEmpty);
+        return missing.toSeries();
+    }
+
     public Stream<String> streamKeys() {
         return Stream.concat(
                 otherKeys.stream(),

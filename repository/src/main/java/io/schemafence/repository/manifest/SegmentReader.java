@@ -15,7 +15,9 @@ import io.schemafence.protocol.id.TableId;
 import io.schemafence.repository.pack.Blobs;
 import io.schemafence.repository.pack.PackReader;
 import io.schemafence.repository.store.CorruptObjectException;
+import io.schemafence.repository.store.MetadataCopies;
 import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.StoreException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -125,15 +127,25 @@ public final class SegmentReader {
             return;
         }
         Map<BlobReference, byte[]> frames = new HashMap<>(recentFrames);
-        new PackReader(store)
-                .readExtents(
-                        blocks.stream()
-                                .filter(block -> !frames.containsKey(block.blob()))
-                                .map(block -> Extent.newBuilder()
-                                        .setBlob(block.blob())
-                                        .build())
-                                .toList(),
-                        (extent, frame) -> frames.put(extent.getBlob(), frame));
+        List<BlobReference> blobs = blocks.stream()
+                .map(Block::blob)
+                .filter(blob -> !frames.containsKey(blob))
+                .toList();
+        try {
+            new PackReader(store)
+                    .readExtents(
+                            blobs.stream()
+                                    .map(blob ->
+                                            Extent.newBuilder().setBlob(blob).build())
+                                    .toList(),
+                            (extent, frame) -> frames.put(extent.getBlob(), frame));
+        } catch (StoreException e) {
+            if (!MetadataCopies.isDamage(e)) {
+                throw e;
+            }
+            // Single reads fall back to the segment's copy.
+            blobs.forEach(blob -> frames.computeIfAbsent(blob, unused -> Blobs.read(store, blob)));
+        }
         for (Block block : blocks) {
             byte[] frame = requireNonNull(frames.get(block.blob()));
             recentFrames.put(block.blob(), frame);

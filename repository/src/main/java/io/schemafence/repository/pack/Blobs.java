@@ -11,6 +11,7 @@ import dev.failsafe.Failsafe;
 import dev.failsafe.RetryPolicy;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.repository.store.CorruptObjectException;
+import io.schemafence.repository.store.MetadataCopies;
 import io.schemafence.repository.store.ObjectNotFoundException;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoreException;
@@ -32,9 +33,9 @@ public final class Blobs {
 
     private Blobs() {}
 
-    /** Stores {@code bytes} as the whole object {@code key}. */
+    /** Stores {@code bytes} as the whole metadata object {@code key}, and as its copy. */
     public static BlobReference write(ObjectStore store, String key, byte[] bytes) {
-        store.put(key, bytes);
+        MetadataCopies.putWithCopy(store, key, bytes);
         return createReference(key, 0, bytes);
     }
 
@@ -54,18 +55,20 @@ public final class Blobs {
     }
 
     /**
-     * Reads and verifies a blob.
+     * Reads and verifies a blob, from the copy if it is in a damaged metadata object.
      *
      * @throws ObjectNotFoundException if the object is still missing after retries
      * @throws CorruptObjectException if the bytes still have another SHA-256 after retries
      */
     public static byte[] read(ObjectStore store, BlobReference blob) {
         checkRange(blob, MAX_LENGTH);
-        return Failsafe.with(READ_RETRY).get(() -> {
-            byte[] bytes = store.readRange(blob.getKey(), blob.getOffset(), (int) blob.getLength());
-            verify(blob, bytes);
-            return bytes;
-        });
+        return MetadataCopies.readWithFallback(
+                blob.getKey(),
+                key -> Failsafe.with(READ_RETRY).get(() -> {
+                    byte[] bytes = store.readRange(key, blob.getOffset(), (int) blob.getLength());
+                    verify(blob, bytes);
+                    return bytes;
+                }));
     }
 
     /** Reads what {@link #writeMessage} stored, with the contract of {@link #read}. */

@@ -12,6 +12,7 @@ import io.schemafence.protocol.id.BackupId;
 import io.schemafence.repository.cql.SchemaScript;
 import io.schemafence.repository.pack.Blobs;
 import io.schemafence.repository.store.CorruptObjectException;
+import io.schemafence.repository.store.MetadataCopies;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectNotFoundException;
 import io.schemafence.repository.store.ObjectStore;
@@ -73,10 +74,16 @@ public final class SchemaStore {
         return schema.toBuilder().setEpoch(reference.getEpoch()).build();
     }
 
-    /** Returns whether the store, not the cache, holds every layer of {@code reference} with the right hash. */
+    /** Returns whether the store, not the cache, holds every layer of {@code reference} with the right hash, twice. */
     public boolean isIntact(SchemaReference reference) {
         try {
-            reference.getLayersList().forEach(layer -> Blobs.read(store, layer.getDefinitions()));
+            for (SchemaLayerReference layer : reference.getLayersList()) {
+                BlobReference blob = layer.getDefinitions();
+                Blobs.verify(blob, store.readRange(blob.getKey(), blob.getOffset(), Math.toIntExact(blob.getLength())));
+                if (store.findSize(MetadataCopies.getCopyKey(blob.getKey())).isEmpty()) {
+                    return false;
+                }
+            }
             return true;
         } catch (ObjectNotFoundException | CorruptObjectException e) {
             return false;
@@ -133,7 +140,8 @@ public final class SchemaStore {
         byte[] definitions = Blobs.compress(layer.toByteArray());
         int definitionsOffset = cql.length + 2 * Integer.BYTES;
         String key = ObjectKeys.createBackupKey(backupId, "schema");
-        store.put(
+        MetadataCopies.putWithCopy(
+                store,
                 key,
                 ByteBuffer.allocate(definitionsOffset + definitions.length)
                         .order(ByteOrder.LITTLE_ENDIAN)

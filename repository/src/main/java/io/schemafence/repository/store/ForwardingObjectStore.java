@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 
 /** A base for stores that change some operations of another store. */
@@ -62,6 +63,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
     @Override
     public void abortIncompleteUploads(String prefix) {
         delegate.abortIncompleteUploads(prefix);
+    }
+
+    @Override
+    public Executor getRequestExecutor() {
+        return getDelegate().getRequestExecutor();
     }
 
     @Override

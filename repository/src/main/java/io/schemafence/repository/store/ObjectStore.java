@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 
 /**
@@ -103,6 +104,11 @@ public interface ObjectStore extends AutoCloseable {
 
     /** Discards what interrupted writes left under a prefix. A write that is still in progress there may fail. */
     void abortIncompleteUploads(String prefix);
+
+    /** Returns the executor for a request that may overlap the caller's next one. By default, requests do not overlap. */
+    default Executor getRequestExecutor() {
+        return Runnable::run;
+    }
 
     @Override
     void close();

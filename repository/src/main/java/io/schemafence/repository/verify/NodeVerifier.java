@@ -52,7 +52,7 @@ final class NodeVerifier {
         ObjectListing listing = ObjectListing.read(store, hostId, List.of(manifest), Set.of(), Set.of(), readExecutor);
         referenced.streamKeys().forEach(key -> {
             findings.objectCount.increment();
-            if (listing.getSize(NumberedKey.parse(key)) == 0) {
+            if (listing.getSize(NumberedKey.parse(key)) == 0 && !listing.hasCopy(key)) {
                 findings.addObject(key, hostId, new ObjectNotFoundException(key));
             }
         });

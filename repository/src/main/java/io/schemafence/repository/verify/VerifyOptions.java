@@ -20,7 +20,8 @@ public record VerifyOptions(boolean readData, double samplePercent, Optional<Hos
                 samplePercent);
     }
 
-    boolean readsEverything() {
+    /** Returns whether a run that finds no damage proves the backup intact. */
+    public boolean readsEverything() {
         return readData && samplePercent == 100 && node.isEmpty();
     }
 }

@@ -20,7 +20,8 @@ public record VerifyReport(
         long readBytes,
         List<DamagedObject> problems,
         @Nullable String catalogError) {
-    VerifyReport withCatalogError(String error) {
+    /** Returns this report with the reason why the catalog was not updated. */
+    public VerifyReport withCatalogError(String error) {
         return new VerifyReport(id, intact, nodeCount, fileCount, objectCount, readBytes, problems, error);
     }
 }

@@ -6,6 +6,7 @@ import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.protocol.id.SessionId;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.store.MemoryObjectStore;
 import io.schemafence.repository.store.ObjectKeys;
@@ -94,7 +95,7 @@ public final class CatalogFixture {
     }
 
     public static CatalogEvent createCommit(
-            BackupId id, BackupStatus status, List<HostId> missingHosts, BlobReference root) {
+            BackupId id, BackupStatus status, List<HostId> missingHosts, BlobReference root, SessionId... sessions) {
         BackupResult result = new BackupResult(
                 root,
                 status,
@@ -111,6 +112,7 @@ public final class CatalogFixture {
                 MANAGER,
                 result,
                 status == BackupStatus.RESTORABLE ? null : REASON,
-                HOSTS.stream().filter(host -> !missingHosts.contains(host)).toList());
+                HOSTS.stream().filter(host -> !missingHosts.contains(host)).toList(),
+                List.of(sessions));
     }
 }

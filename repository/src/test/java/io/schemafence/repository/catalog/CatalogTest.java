@@ -67,14 +67,16 @@ class CatalogTest {
     }
 
     @Test
-    void uncontendedAppendIsTwoRequests() {
+    void uncontendedAppendIsThreeRequests() {
         fixture.takeBackup(ALL);
         MeteredObjectStore metered = new MeteredObjectStore(store);
         Catalog catalog = openCatalog(metered);
-        catalog.read();
+        catalog.confirmState();
         long requestCountBefore = metered.getRequestCount();
+
         catalog.append("operator", new ControlEvents.SchedulePauseChanged(true));
-        assertThat(metered.getRequestCount() - requestCountBefore).isEqualTo(2);
+
+        assertThat(metered.getRequestCount() - requestCountBefore).isEqualTo(3);
     }
 
     @Test
@@ -110,7 +112,7 @@ class CatalogTest {
     void deletedRecordIsNotTakenForTheEndOfTheLog() {
         fixture.takeBackup(ALL);
         fixture.takeBackup(ALL);
-        store.delete(List.of(RecordLog.getKey(2)));
+        store.delete(List.of(RecordLog.getKey(2), RecordLog.getMirrorKey(2)));
         assertThatThrownBy(() -> openCatalog(store).append("operator", new ControlEvents.SchedulePauseChanged(true)))
                 .hasMessageContaining(RecordLog.getKey(2) + " was deleted");
     }

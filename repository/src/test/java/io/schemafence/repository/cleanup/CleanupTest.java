@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.repository.catalog.CatalogFixture;
 import io.schemafence.repository.store.ForwardingObjectStore;
+import io.schemafence.repository.store.MetadataCopies;
 import io.schemafence.repository.store.MeteredObjectStore;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
@@ -57,8 +58,9 @@ class CleanupTest {
 
         MeteredObjectStore metered = new MeteredObjectStore(fixture.getStore());
         assertThat(runCleanup(metered, CleanupOptions.DEFAULT).full()).isFalse();
-        // For each node and for the root: 3 manifests, at most 9 listings and 2 deletions.
-        assertThat(metered.getRequestCount()).isLessThanOrEqualTo(1 + 4 * 14);
+        // For each node and for the root: 3 manifests, at most 9 listings and 2 deletions. The root has a third
+        // deletion.
+        assertThat(metered.getRequestCount()).isLessThanOrEqualTo(1 + 4 * 14 + 1);
         assertThat(listStoredKeys()).isEqualTo(history.getRetainedKeys());
     }
 
@@ -94,15 +96,15 @@ class CleanupTest {
         BackupId expired = history.takeBackup();
         BackupId damaged = history.takeBackup();
         history.expireBackup(expired);
-        fixture.getStore()
-                .put(
-                        fixture.getCatalog()
-                                .read()
-                                .getBackup(damaged)
-                                .requireResult()
-                                .rootManifest()
-                                .getKey(),
-                        new byte[1]);
+        MetadataCopies.putWithCopy(
+                fixture.getStore(),
+                fixture.getCatalog()
+                        .read()
+                        .getBackup(damaged)
+                        .requireResult()
+                        .rootManifest()
+                        .getKey(),
+                new byte[1]);
         Set<String> before = listStoredKeys();
 
         assertThatThrownBy(() -> runCleanup(fixture.getStore(), CleanupOptions.DEFAULT))

@@ -9,6 +9,7 @@ import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.SavedNode;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.SessionId;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.catalog.BackupEntry;
@@ -24,6 +25,8 @@ import io.schemafence.repository.catalog.RetentionEvents;
 import io.schemafence.repository.catalog.ReuseState;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.manifest.ReferencedObjects;
+import io.schemafence.repository.pack.Blobs;
+import io.schemafence.repository.store.MetadataCopies;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
 import java.util.ArrayList;
@@ -42,7 +45,7 @@ import java.util.stream.Stream;
  * Overlapping backups, restores and expiries, with real manifests over one-byte objects. Each backup reuses a random
  * part of all that it pinned, and the history keeps its own record of what each one needs.
  */
-final class RandomHistory {
+public final class RandomHistory {
     private static final TableSelection ONE_TABLE = new TableSelection(List.of("shop.orders"), List.of());
 
     private final CatalogFixture fixture;
@@ -51,13 +54,13 @@ final class RandomHistory {
     private final Map<BackupId, List<String>> dataKeys = new HashMap<>();
     private final Map<BackupId, List<String>> manifestKeys = new HashMap<>();
 
-    RandomHistory(CatalogFixture fixture, Random random) {
+    public RandomHistory(CatalogFixture fixture, Random random) {
         this.fixture = fixture;
         this.store = fixture.getStore();
         this.random = random;
     }
 
-    void takeRandomStep() {
+    public void takeRandomStep() {
         CatalogState state = fixture.getCatalog().read();
         List<BackupEntry> backups = state.listBackups();
         Optional<BackupId> running =
@@ -85,13 +88,26 @@ final class RandomHistory {
         }
     }
 
-    BackupId takeBackup() {
+    /** Takes a backup that also references {@code key}, which {@code session} wrote. */
+    BackupId takeBackup(SessionId session, String key) {
+        BackupId id = startBackup(TableSelection.ALL);
+        dataKeys.get(id).add(key);
+        commitBackup(id, List.of(), session);
+        return id;
+    }
+
+    /** Keeps later backups from reusing {@code key} through the backup {@code id}. */
+    void forgetKey(BackupId id, String key) {
+        dataKeys.get(id).remove(key);
+    }
+
+    public BackupId takeBackup() {
         BackupId id = startBackup(TableSelection.ALL);
         commitBackup(id, List.of());
         return id;
     }
 
-    void expireBackup(BackupId id) {
+    public void expireBackup(BackupId id) {
         fixture.append(new RetentionEvents.BackupsExpired(List.of(id)));
     }
 
@@ -152,11 +168,11 @@ final class RandomHistory {
                 .flatMap(prefix -> Stream.of(prefix + "pack-a-0", prefix + "pack-a-1"));
     }
 
-    private Stream<String> streamKeys(BackupId id) {
+    public Stream<String> streamKeys(BackupId id) {
         return Stream.concat(dataKeys.get(id).stream(), manifestKeys.get(id).stream());
     }
 
-    private void commitBackup(BackupId id, List<HostId> missingHosts) {
+    private void commitBackup(BackupId id, List<HostId> missingHosts, SessionId... sessions) {
         missingHosts.forEach(
                 hostId -> dataKeys.get(id).removeIf(key -> key.startsWith(ObjectKeys.getNodePrefix(hostId))));
         RootManifest.Builder root = RootManifest.newBuilder().setBackupId(id.value());
@@ -165,14 +181,14 @@ final class RandomHistory {
                 .forEach(hostId -> root.addNodes(writeNode(id, hostId)));
         dataKeys.get(id).stream()
                 .filter(key -> key.startsWith(ObjectKeys.BACKUPS_PREFIX))
-                .map(key -> BlobReference.newBuilder().setKey(key))
+                .map(key -> Blobs.createReference(key, 0, new byte[1]))
                 .forEach(layer -> root.getSchemaBuilder()
                         .addLayersBuilder()
                         .setDefinitions(layer)
                         .setCql(layer));
         BlobReference reference = RootManifests.write(store, root.build());
-        manifestKeys.get(id).add(reference.getKey());
-        fixture.append(CatalogFixture.createCommit(id, BackupStatus.RESTORABLE, missingHosts, reference));
+        manifestKeys.get(id).addAll(List.of(reference.getKey(), MetadataCopies.getCopyKey(reference.getKey())));
+        fixture.append(CatalogFixture.createCommit(id, BackupStatus.RESTORABLE, missingHosts, reference, sessions));
     }
 
     private SavedNode writeNode(BackupId id, HostId hostId) {
@@ -187,7 +203,7 @@ final class RandomHistory {
                         .setHostId(hostId.toBytes())
                         .addAllObjects(objects.toSeries())
                         .build());
-        manifestKeys.get(id).add(reference.getKey());
+        manifestKeys.get(id).addAll(List.of(reference.getKey(), MetadataCopies.getCopyKey(reference.getKey())));
         return SavedNode.newBuilder()
                 .setNode(RingNode.newBuilder().setHostId(hostId.toBytes()))
                 .setManifest(reference)

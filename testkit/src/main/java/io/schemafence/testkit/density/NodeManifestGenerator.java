@@ -15,6 +15,7 @@ import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.manifest.SegmentWriter;
+import io.schemafence.repository.store.MetadataCopies;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
 import java.util.ArrayList;
@@ -96,7 +97,7 @@ final class NodeManifestGenerator {
                     getKeyPrefix(upload, "pack") + (index * packsPerUpload / entryCount)));
         }
         SegmentWriter.EncodedSegment segment = writer.encode();
-        store.put(keyPrefix + 0, segment.bytes().toByteArray());
+        MetadataCopies.putWithCopy(store, keyPrefix + 0, segment.bytes().toByteArray());
         return segment.index();
     }
 

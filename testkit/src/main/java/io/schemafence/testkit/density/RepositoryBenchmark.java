@@ -118,7 +118,8 @@ public final class RepositoryBenchmark {
 
     private void measureCleanup(String name, BackupId expired, int dataObjectsPerNode) {
         new Expiry(catalog).expireBackups(ACTOR, List.of(expired), false);
-        long expectedCount = (dataObjectsPerNode + 1L) * shape.nodeCount() + 1;
+        // Each manifest has a copy.
+        long expectedCount = (dataObjectsPerNode + 2L) * shape.nodeCount() + 2;
         measureOperation(name, () -> {
             long deletedCount = runCleanup(false).deletedObjectCount();
             checkState(

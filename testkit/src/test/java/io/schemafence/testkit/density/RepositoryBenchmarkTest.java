@@ -15,7 +15,8 @@ class RepositoryBenchmarkTest {
     @Test
     void cleanupRequestsDoNotGrowWithTheRetainedBackups(@TempDir Path directory) {
         Map<String, Double> small = runBenchmark(directory.resolve("small"), 12);
-        Map<String, Double> large = runBenchmark(directory.resolve("large"), 60);
+        // Both logs end equally far after a checkpoint.
+        Map<String, Double> large = runBenchmark(directory.resolve("large"), 62);
 
         assertThat(large.get("cleanup after the oldest expires requests"))
                 .isEqualTo(small.get("cleanup after the oldest expires requests"));

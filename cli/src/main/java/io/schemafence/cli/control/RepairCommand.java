@@ -1,0 +1,82 @@
+package io.schemafence.cli.control;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.schemafence.cli.command.Confirmation;
+import io.schemafence.cli.command.ExitCode;
+import io.schemafence.cli.command.Subcommand;
+import io.schemafence.cli.output.TextTable;
+import io.schemafence.manager.api.ApiJson;
+import io.schemafence.repository.Repository;
+import io.schemafence.repository.repair.RepositoryRepair;
+import java.io.IOException;
+import java.time.Clock;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "repair",
+        description =
+                "Rewrite damaged metadata from its copies, and resume after the catalog has lost records. Needs no manager.")
+final class RepairCommand extends Subcommand {
+    private static final int THREAD_COUNT = 16;
+
+    @Option(names = "--dry-run", description = "Report what is damaged, and write nothing.")
+    boolean dryRun;
+
+    /**
+     * Frees the space of the backups whose records are lost. It is off by default because their files may hold the only
+     * copy of recent rows. Turn it on once a newer backup is restorable. See journal/catalog-integrity.md.
+     */
+    @Option(
+            names = "--discard-unlisted",
+            description = "Let 'cleanup --full' delete the objects of backups whose records are lost.")
+    boolean discardUnlisted;
+
+    @Mixin
+    Confirmation confirmation = new Confirmation();
+
+    @Override
+    public Integer call() throws IOException {
+        boolean discards = discardUnlisted && !dryRun;
+        if (discards && confirmation.needsPrompt("--discard-unlisted")) {
+            confirmation.askUser(getOutput(), "Let cleanup delete the objects of backups whose records are lost?");
+        }
+        String actor = "user:" + System.getProperty("user.name");
+        ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT);
+        try (Repository repository =
+                Repository.openForWriting(getConfiguration().getRepositorySettings())) {
+            Set<String> descriptorKeys = repository.repairDescriptor(dryRun);
+            RepositoryRepair repair = new RepositoryRepair(repository.getStore(), Clock.systemUTC(), executor);
+            ObjectNode report = (ObjectNode) ApiJson.toTree(repair.repairRepository(actor, dryRun));
+            descriptorKeys.forEach(report.withArrayProperty("rewritten_keys")::add);
+            if (discards) {
+                repair.discardUnlistedWriters(actor);
+            }
+            getOutput().printResult(report, this::renderReport);
+            return ExitCode.SUCCESS;
+        } finally {
+            executor.shutdownNow();
+        }
+    }
+
+    private String renderReport(JsonNode report) {
+        TextTable table = new TextTable()
+                .addRow(
+                        "Catalog",
+                        report.hasNonNull("fault") ? report.path("fault").asText() : "no record is lost");
+        report.path("rewritten_keys").forEach(key -> table.addRow(dryRun ? "Would rewrite" : "Rewritten", key));
+        report.path("lost_positions").forEach(position -> table.addRow("Lost record", position));
+        report.path("damaged_backups").forEach(id -> table.addRow("Damaged backup", id));
+        report.path("unlisted_writers")
+                .forEach(id -> table.addRow(discardUnlisted && !dryRun ? "Discarded" : "Unlisted, kept", id));
+        return table
+                + (report.hasNonNull("fault") && !dryRun
+                        ? "\nBackups, expiry and cleanup resume. Holds and settings in the lost records are not in effect."
+                        : "");
+    }
+}

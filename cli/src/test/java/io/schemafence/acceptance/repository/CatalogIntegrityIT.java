@@ -1,0 +1,244 @@
+package io.schemafence.acceptance.repository;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.schemafence.acceptance.AcceptanceFixture;
+import io.schemafence.acceptance.TestCluster;
+import io.schemafence.repository.store.FileObjectStore;
+import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.StoredObject;
+import io.schemafence.testkit.cluster.Cli;
+import io.schemafence.testkit.cluster.ConfigFile;
+import io.schemafence.testkit.process.CommandResult;
+import io.schemafence.testkit.process.Directories;
+import io.schemafence.testkit.process.JvmProfile;
+import io.schemafence.testkit.process.ManagedProcess;
+import io.schemafence.testkit.process.Unchecked;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rolls back, forks, corrupts and copies a repository under two running managers. */
+class CatalogIntegrityIT {
+    @RegisterExtension
+    static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
+
+    private static TestCluster cluster;
+    private static ObjectStore store;
+    private static int rowCount;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = FIXTURE.startCluster(settings -> settings.nodeCount(1).managerCount(2));
+        store = new FileObjectStore(cluster.getRepositoryDirectory());
+        Orders.createTable(cluster);
+    }
+
+    @BeforeEach
+    void emptyRepository() {
+        cluster.getManagers().forEach(ManagedProcess::kill);
+        Directories.deleteRecursively(cluster.getRepositoryDirectory());
+        startManagers();
+    }
+
+    @Test
+    void cleanupAfterARollbackDeletesNothingOfAListedBackup() {
+        String expired = addRowsAndTakeBackup();
+        int expiredRowCount = rowCount;
+        addRowsAndTakeBackup();
+        Path older = copyRepository();
+        cluster.runJson("expire", expired, "--yes");
+        replaceDirectory(cluster.getRepositoryDirectory(), older);
+
+        CommandResult cleanup = cluster.runCli("cleanup", "--json");
+
+        cluster.runJson("verify", expired, "--read-data");
+        assertThat(cleanup.parseJson().path("reason_code").asText()).isEqualTo("catalog_damaged");
+        cluster.runJson("repository", "repair");
+        cluster.runJson("cleanup");
+        assertRestores(expired, expiredRowCount);
+    }
+
+    @Test
+    void rollbackStopsARestartedManagerTooUntilTheRepair() {
+        String kept = addRowsAndTakeBackup();
+        Path older = copyRepository();
+        addRowsAndTakeBackup();
+        addRowsAndTakeBackup();
+        cluster.getManager(1).kill();
+        awaitCurrentState();
+        replaceDirectory(cluster.getRepositoryDirectory(), older);
+        assertThat(listProblems()).contains("catalog_damaged");
+        cluster.getManager(1).start();
+        cluster.getManager(2).kill();
+
+        CommandResult refused = cluster.runCli("backup", "--json");
+
+        assertThat(refused.exitCode()).isEqualTo(1);
+        assertThat(refused.parseJson().path("reason").asText()).contains("rolled back", "repository repair");
+        assertThat(listProblems()).contains("catalog_damaged");
+        assertThat(cluster.runJson("repository", "repair").path("fault").asText())
+                .contains("has disappeared");
+        String added = addRowsAndTakeBackup();
+        assertThat(cluster.runJson("list").findValuesAsText("id")).containsExactly(kept, added);
+        assertThat(listProblems()).doesNotContain("catalog_damaged");
+        assertRestores(added, rowCount);
+    }
+
+    @Test
+    void olderCatalogNeverOffersABackupWhoseFilesAreDeleted() {
+        String deleted = addRowsAndTakeBackup();
+        Path older = copyRepository();
+        String unlisted = addRowsAndTakeBackup();
+        cluster.runJson("expire", deleted, "--yes");
+        cluster.runJson("cleanup");
+        cluster.getManagers().forEach(ManagedProcess::kill);
+        replaceDirectory(cluster.getRepositoryDirectory().resolve("catalog"), older.resolve("catalog"));
+        startManagers();
+
+        assertThat(cluster.runCli("backup").exitCode()).isEqualTo(1);
+
+        assertThat(listProblems()).contains("catalog_damaged");
+        assertThat(cluster.runJson("list").findValuesAsText("status")).containsExactly("damaged");
+        assertThat(cluster.runCli("repository", "repair").requireSuccess().stdout())
+                .containsPattern("Damaged backup.*" + deleted)
+                .containsPattern("Unlisted.*" + unlisted);
+        assertThat(cluster.runJson("list").findValuesAsText("status")).containsExactly("damaged");
+        assertRestores(addRowsAndTakeBackup(), rowCount);
+    }
+
+    /** Damages one object of every kind at once, which covers the loss of each by itself. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void backupSurvivesADamagedMetadataObjectOfEveryKind(boolean deletesObjects) {
+        IntStream.range(0, 4).forEach(index -> Orders.takeBackup(cluster));
+        String id = addRowsAndTakeBackup();
+        List<String> damagedKeys = Stream.of(
+                        "repository.properties",
+                        "catalog/records/.*",
+                        "backups/" + id + "/root-\\w+",
+                        "backups/.*/schema-\\w+",
+                        "nodes/.*/" + id + "/manifest-\\w+",
+                        "nodes/.*/" + id + "/segment-[\\w-]+")
+                .map(CatalogIntegrityIT::findLastKey)
+                .toList();
+        for (String key : Iterables.concat(
+                damagedKeys,
+                store.list("catalog/checkpoints/").map(StoredObject::key).toList())) {
+            byte[] content = store.get(key);
+            content[content.length - 2] ^= 1;
+            if (deletesObjects) {
+                store.delete(List.of(key));
+            } else {
+                store.put(key, content);
+            }
+        }
+
+        assertThat(cluster.runJson("list").findValuesAsText("status"))
+                .hasSize(5)
+                .containsOnly("restorable");
+        assertThat(cluster.runJson("show", "latest").path("id").asText()).isEqualTo(id);
+        cluster.runJson("verify", id, "--read-data");
+        assertThat(listProblems()).contains("metadata_copy_damaged");
+        cluster.runJson("cleanup", "--full");
+        assertRestores(id, rowCount);
+
+        assertThat(cluster.runJson("repository", "repair").path("rewritten_keys"))
+                .extracting(JsonNode::asText)
+                .containsExactlyInAnyOrderElementsOf(damagedKeys);
+        assertThat(listProblems()).doesNotContain("metadata_copy_damaged", "catalog_damaged");
+        assertThat(cluster.runJson("repository", "repair", "--dry-run").path("rewritten_keys"))
+                .isEmpty();
+    }
+
+    @Test
+    void verifyWritesNothingToACopyWhoseDataLags() {
+        String id = addRowsAndTakeBackup();
+        Path replica = copyRepository();
+        ObjectStore replicaStore = new FileObjectStore(replica);
+        String pack = findLastKey("nodes/.*/pack-.*");
+        replicaStore.delete(List.of(pack));
+        List<StoredObject> before = replicaStore.list("").toList();
+        ConfigFile config = new ConfigFile(FIXTURE.createDirectory().resolve("schemafence.yaml"));
+        config.putValues(Map.of("repository.uri", replica.toUri().toString()));
+        Cli replicaCli = new Cli(config, Map.of(), JvmProfile.LIGHT);
+
+        CommandResult result = replicaCli.run("verify", id);
+
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.stdout()).contains(pack);
+        assertThat(replicaStore.list("")).containsExactlyElementsOf(before);
+
+        assertThat(replicaCli.run("verify", id, "--record").exitCode()).isEqualTo(1);
+        assertThat(replicaCli.runJson("list").findValuesAsText("status")).containsExactly("damaged");
+        store.delete(List.of(pack));
+        assertThat(cluster.runCli("verify", id).exitCode()).isEqualTo(1);
+        assertThat(cluster.runJson("list").findValuesAsText("status")).containsExactly("damaged");
+    }
+
+    private static void startManagers() {
+        cluster.getManagers().forEach(ManagedProcess::launch);
+        cluster.getManagers().forEach(ManagedProcess::awaitReady);
+    }
+
+    /** Makes the answering manager confirm the newest record. */
+    private static void awaitCurrentState() {
+        cluster.runJson("cleanup", "--dry-run");
+    }
+
+    @CanIgnoreReturnValue
+    private static String addRowsAndTakeBackup() {
+        Orders.writeRows(cluster, rowCount, rowCount + 10);
+        rowCount += 10;
+        return Orders.takeBackup(cluster);
+    }
+
+    private static void assertRestores(String id, int expectedRowCount) {
+        String table = "shop.restored_" + rowCount;
+        cluster.runJson("restore", id, "--include", "shop.orders", "--rename", "shop.orders=" + table);
+        Orders.checkRows(cluster, table, expectedRowCount);
+    }
+
+    private static List<String> listProblems() {
+        return cluster.runCli("status", "--json").parseJson().path("problems").findValuesAsText("code");
+    }
+
+    private static String findLastKey(String pattern) {
+        return store.list("")
+                .map(StoredObject::key)
+                .filter(key -> key.matches(pattern))
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+    }
+
+    private static Path copyRepository() {
+        Path directory = FIXTURE.createDirectory();
+        ObjectStore copy = new FileObjectStore(directory);
+        store.list("")
+                .forEach(object -> store.find(object.key()).ifPresent(content -> copy.put(object.key(), content)));
+        return directory;
+    }
+
+    /** The managers are paused, so that no heartbeat creates the directory between the two moves. */
+    private static void replaceDirectory(Path directory, Path replacement) {
+        cluster.getManagers().stream().filter(ManagedProcess::isRunning).forEach(ManagedProcess::pause);
+        Unchecked.run(() -> {
+            Files.move(directory, FIXTURE.createDirectory().resolve("replaced"));
+            Files.move(replacement, directory);
+        });
+        cluster.getManagers().forEach(ManagedProcess::resume);
+    }
+}

@@ -1,0 +1,137 @@
+package io.schemafence.repository.catalog;
+
+import com.google.common.collect.Sets;
+import io.schemafence.protocol.id.WriterId;
+import io.schemafence.repository.store.MetadataCopies;
+import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.StoreException;
+import io.schemafence.repository.store.StoreTasks;
+import java.time.Clock;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Makes the stored log whole again. It copies what writers once stored, and never creates a start or a commit. */
+public final class CatalogRepair {
+    private final ObjectStore store;
+    private final RecordLog log;
+    private final Catalog catalog;
+    private List<String> witnesses = List.of();
+
+    public CatalogRepair(ObjectStore store, Clock clock) {
+        this.store = store;
+        log = new RecordLog(store);
+        catalog = new Catalog(store, clock, Runnable::run, null, true);
+    }
+
+    /** Returns a catalog that appends although a fault stops all other writers. */
+    public Catalog getCatalog() {
+        return catalog;
+    }
+
+    /** Returns the evidence of lost records that stops the writers, if there is any. */
+    public Optional<String> findFault() {
+        return Optional.ofNullable(new CatalogLoader(store).loadCatalog(true).fault());
+    }
+
+    /** Returns the objects of the record at {@code position} that must be written again from its intact object. */
+    public Map<String, byte[]> findRecordRepairs(long position) {
+        return log.findRepairs(position).orElse(Map.of());
+    }
+
+    /** Returns whether {@code key} names the second object of a record. */
+    public static boolean isMirrorKey(String key) {
+        return key.startsWith(RecordLog.MIRROR_PREFIX);
+    }
+
+    /**
+     * Links the records after a break in the hash chain to those before it, and returns the positions whose records
+     * could not be kept. Every replaced object is saved under {@code catalog/replaced/}. Writers stay stopped until
+     * {@link #acceptLoss}, and a repeated or concurrent call writes the same bytes.
+     */
+    public List<Long> relinkRecords() {
+        CatalogLoader.LoadedCatalog stored = new CatalogLoader(store).loadCatalog(false);
+        CatalogState state = stored.state();
+        new Witnesses(store).writeUniqueWitness(state.position() + 1, Witnesses.NO_SHA256);
+        // A later witness reports a deletion that the caller's search for damage may miss.
+        witnesses = new Witnesses(store).listNames();
+        stored.foreignCheckpoints().forEach(this::saveObject);
+        store.delete(stored.foreignCheckpoints());
+        long lastPosition =
+                Math.max(log.findLastPosition(RecordLog.PREFIX), log.findLastPosition(RecordLog.MIRROR_PREFIX));
+        List<Long> lostPositions = new ArrayList<>();
+        for (long position = state.position() + 1; position <= lastPosition; position++) {
+            CatalogCodec.EncodedRecord encoded = relinkRecord(state, position);
+            for (String key : List.of(RecordLog.getKey(position), RecordLog.getMirrorKey(position))) {
+                saveObject(key);
+                store.put(key, encoded.bytes().toByteArray());
+            }
+            state = state.applyRecord(encoded.record());
+            if (encoded.record().event() instanceof RepairEvents.RecordLost) {
+                lostPositions.add(position);
+            }
+        }
+        return lostPositions;
+    }
+
+    /** Appends the record that lets writers continue. After {@link #relinkRecords}, the caller must have recorded all damage. */
+    public void acceptLoss(String actor, String fault) {
+
+        CatalogLoader loader = new CatalogLoader(store);
+        Set<WriterId> writers = Stream.concat(
+                        StoreTasks.listHostIds(store).stream().map(ObjectKeys::getNodePrefix),
+                        Stream.of(ObjectKeys.BACKUPS_PREFIX))
+                .flatMap(prefix -> loader.listWriters(prefix).stream())
+                .collect(Collectors.toCollection(TreeSet::new));
+        catalog.append(
+                actor,
+                state -> new RepairEvents.CatalogRepaired(
+                        fault, witnesses, List.copyOf(Sets.difference(writers, state.getKnownWriters()))));
+    }
+
+    /** Skips an object that is absent or cannot be decrypted. */
+    private void saveObject(String key) {
+        try {
+            store.put(key.replaceFirst("/", "/replaced/") + "." + ObjectKeys.createToken(), store.get(key));
+        } catch (StoreException e) {
+            if (!MetadataCopies.isDamage(e)) {
+                throw e;
+            }
+        }
+    }
+
+    private CatalogCodec.EncodedRecord relinkRecord(CatalogState state, long position) {
+        Optional<CatalogRecord> record = log.findIntactRecord(position).map(RecordLog.StoredRecord::record);
+        return CatalogCodec.encodeRecord(
+                record.map(CatalogRecord::header).orElse(new RecordHeader(position, Instant.EPOCH, "unknown")),
+                record.map(present -> salvageEvent(state, present.event()))
+                        .orElse(new RepairEvents.RecordLost("The record was missing or corrupt")),
+                state.log().sha256(),
+                record.map(CatalogRecord::location).orElse(null),
+                "repair");
+    }
+
+    /** Drops expiries and cleanups, since they were decided with backups in view that may be lost. */
+    private static CatalogEvent salvageEvent(CatalogState state, CatalogEvent stored) {
+        if (stored instanceof RetentionEvents.BackupsExpired || stored instanceof RetentionEvents.CleanupFinished) {
+            return new RepairEvents.RecordLost(stored.getTypeName() + " followed a lost record");
+        }
+        CatalogEvent event = stored instanceof BackupEvents.BackupStarted start
+                ? new BackupEvents.BackupStarted(
+                        start.id(), start.parameters(), start.cluster(), start.managerId(), Pins.NONE)
+                : stored;
+        try {
+            state.validateEvent(event);
+            return event;
+        } catch (CatalogRefusalException e) {
+            return new RepairEvents.RecordLost(stored.getTypeName() + " depended on a lost record: " + e.getMessage());
+        }
+    }
+}

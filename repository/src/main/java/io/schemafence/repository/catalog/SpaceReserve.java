@@ -1,0 +1,65 @@
+package io.schemafence.repository.catalog;
+
+import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.StoreErrorKind;
+import io.schemafence.repository.store.StoreException;
+import io.schemafence.repository.store.StoredObject;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Occupies 1 MiB of the store, which is given up piece by piece so that a full store still accepts catalog records. */
+public final class SpaceReserve {
+    private static final String PREFIX = ObjectKeys.CATALOG_PREFIX + "reserve/";
+
+    /** Empty and never deleted: it tells an exhausted reserve from one that never existed. */
+    private static final String MARKER_KEY = PREFIX + "created";
+
+    private static final int PIECE_COUNT = 4;
+    private static final int PIECE_BYTES = 256 << 10;
+
+    private final ObjectStore store;
+
+    public SpaceReserve(ObjectStore store) {
+        this.store = store;
+    }
+
+    /** Writes the missing pieces. Their content is random, so that a compressing file system allocates them too. */
+    public void fillReserve() {
+        List<String> keys = listKeys();
+        if (!keys.contains(MARKER_KEY)) {
+            store.put(MARKER_KEY, new byte[0]);
+        }
+        for (long count = keys.stream().filter(key -> !key.equals(MARKER_KEY)).count(); count < PIECE_COUNT; count++) {
+            byte[] content = new byte[PIECE_BYTES];
+            ThreadLocalRandom.current().nextBytes(content);
+            store.put(PREFIX + "piece-" + ObjectKeys.createToken(), content);
+        }
+    }
+
+    /** Returns whether the reserve once existed and has no piece left. */
+    public boolean isExhausted() {
+        return listKeys().equals(List.of(MARKER_KEY));
+    }
+
+    /** Like {@link ObjectStore#createIfAbsent}, but deletes pieces until the store has space or none is left. */
+    boolean createIfAbsent(String key, byte[] content) {
+        while (true) {
+            try {
+                return store.createIfAbsent(key, content);
+            } catch (StoreException e) {
+                if (e.getKind() != StoreErrorKind.FULL) {
+                    throw e;
+                }
+                store.delete(List.of(listKeys().stream()
+                        .filter(piece -> !piece.equals(MARKER_KEY))
+                        .findFirst()
+                        .orElseThrow(() -> e)));
+            }
+        }
+    }
+
+    private List<String> listKeys() {
+        return store.list(PREFIX).map(StoredObject::key).toList();
+    }
+}

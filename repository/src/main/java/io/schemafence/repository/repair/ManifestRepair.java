@@ -1,0 +1,153 @@
+package io.schemafence.repository.repair;
+
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.protocol.format.ObjectSeries;
+import io.schemafence.protocol.format.RootManifest;
+import io.schemafence.protocol.format.SchemaLayerReference;
+import io.schemafence.protocol.format.SegmentReference;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.repository.backup.RootManifests;
+import io.schemafence.repository.catalog.BackupEntry;
+import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.manifest.NodeManifests;
+import io.schemafence.repository.manifest.ReferencedObjects;
+import io.schemafence.repository.manifest.SegmentReader;
+import io.schemafence.repository.pack.Blobs;
+import io.schemafence.repository.store.MemoryObjectStore;
+import io.schemafence.repository.store.MetadataCopies;
+import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.StoreTasks;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Checks both copies of the listed backups' metadata, and that their packs exist, with one listing for each node. Used once. */
+final class ManifestRepair {
+    private final ObjectStore store;
+    private final Executor executor;
+    private final BiConsumer<String, byte[]> rewriter;
+    private final ReferencedObjects lostObjects = new ReferencedObjects();
+    private final Set<String> intactKeys = ConcurrentHashMap.newKeySet();
+    private final Map<HostId, Map<BackupId, BlobReference>> nodeManifests = new ConcurrentSkipListMap<>();
+
+    /** {@code rewriter} receives each damaged object that has an intact copy, with the content that it must have. */
+    ManifestRepair(ObjectStore store, Executor executor, BiConsumer<String, byte[]> rewriter) {
+        this.store = store;
+        this.executor = executor;
+        this.rewriter = rewriter;
+    }
+
+    /** Returns the committed backups of {@code state} that lack a pack, or both copies of a metadata object. */
+    Set<BackupId> repairManifests(CatalogState state) {
+        Set<BackupId> damaged = new TreeSet<>();
+        List<BackupEntry> backups =
+                state.listBackups().stream().filter(BackupEntry::isCommitted).toList();
+        StoreTasks.mapConcurrently(
+                        executor, backups, backup -> repairRoot(backup) ? List.<BackupId>of() : List.of(backup.id()))
+                .forEach(damaged::addAll);
+        StoreTasks.mapConcurrently(
+                        executor,
+                        List.copyOf(nodeManifests.entrySet()),
+                        node -> repairNode(node.getKey(), node.getValue()))
+                .forEach(damaged::addAll);
+        return damaged;
+    }
+
+    /** Returns the objects that {@link #repairManifests} found missing or could not repair. */
+    ReferencedObjects getLostObjects() {
+        return lostObjects;
+    }
+
+    private boolean repairRoot(BackupEntry backup) {
+        BlobReference reference = backup.requireResult().rootManifest();
+        if (!repairBlobs(reference)) {
+            return false;
+        }
+        RootManifest root = RootManifests.read(store, reference);
+        root.getNodesList()
+                .forEach(node -> nodeManifests
+                        .computeIfAbsent(
+                                HostId.fromBytes(node.getNode().getHostId()), hostId -> new ConcurrentSkipListMap<>())
+                        .put(backup.id(), node.getManifest()));
+        boolean isIntact = true;
+        for (SchemaLayerReference layer : root.getSchema().getLayersList()) {
+            isIntact &= repairBlobs(layer.getDefinitions(), layer.getCql());
+        }
+        for (List<BlobReference> blobs : RootManifests.listRoleBlobs(root).stream()
+                .collect(Collectors.groupingBy(BlobReference::getKey))
+                .values()) {
+            isIntact &= repairBlobs(blobs.toArray(BlobReference[]::new));
+        }
+        return isIntact;
+    }
+
+    private List<BackupId> repairNode(HostId hostId, Map<BackupId, BlobReference> manifests) {
+        ReferencedObjects present = new ReferencedObjects();
+        store.list(ObjectKeys.getNodePrefix(hostId))
+                .forEach(object -> present.add(MetadataCopies.getOriginalKey(object.key())));
+        return manifests.entrySet().stream()
+                .filter(entry -> !repairNodeManifest(entry.getValue(), present))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private boolean repairNodeManifest(BlobReference reference, ReferencedObjects present) {
+        if (!repairBlobs(reference)) {
+            return false;
+        }
+        NodeManifest manifest = NodeManifests.read(store, reference);
+        List<ObjectSeries> missing = present.findMissing(manifest);
+        synchronized (lostObjects) {
+            lostObjects.addSeries(missing);
+        }
+        boolean isIntact = missing.isEmpty();
+        for (SegmentReference segment : manifest.getSegmentsList()) {
+            BlobReference index = segment.getIndex();
+            if (MetadataCopies.isCopiedKind(index.getKey())) {
+                isIntact &= repairObject(
+                        index.getKey(),
+                        candidate -> SegmentReader.open(candidate, index).verifyBlocks());
+            }
+        }
+        return isIntact;
+    }
+
+    private boolean repairBlobs(BlobReference... blobsOfOneObject) {
+        return repairObject(
+                blobsOfOneObject[0].getKey(),
+                candidate -> Stream.of(blobsOfOneObject).forEach(blob -> Blobs.read(candidate, blob)));
+    }
+
+    /** Returns whether a copy is intact. {@code verifier} reads {@code key} from a store that holds only one copy. */
+    private boolean repairObject(String key, Consumer<ObjectStore> verifier) {
+        if (!intactKeys.contains(key)) {
+            MetadataCopies.findRepairs(store, List.of(key, MetadataCopies.getCopyKey(key)), content -> {
+                        ObjectStore candidate = new MemoryObjectStore();
+                        candidate.put(key, content);
+                        verifier.accept(candidate);
+                    })
+                    .ifPresentOrElse(
+                            repairs -> {
+                                repairs.forEach(rewriter);
+                                intactKeys.add(key);
+                            },
+                            () -> {
+                                synchronized (lostObjects) {
+                                    lostObjects.add(key);
+                                }
+                            });
+        }
+        return intactKeys.contains(key);
+    }
+}

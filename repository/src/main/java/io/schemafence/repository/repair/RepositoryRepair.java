@@ -1,0 +1,89 @@
+package io.schemafence.repository.repair;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.WriterId;
+import io.schemafence.repository.catalog.Catalog;
+import io.schemafence.repository.catalog.CatalogRepair;
+import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.RepairEvents;
+import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.StoreTasks;
+import io.schemafence.repository.verify.DamageRecorder;
+import java.time.Clock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
+
+/**
+ * Restores the second copy of every metadata object, marks the backups that lack objects, and lets writers continue after
+ * the catalog has lost records. It deletes no backup's object, and may be interrupted and repeated.
+ */
+public final class RepositoryRepair {
+    private final ObjectStore store;
+    private final CatalogRepair catalogRepair;
+    private final Executor executor;
+
+    /** Creates a repair that sends up to 16 requests at once on {@code executor}. */
+    public RepositoryRepair(ObjectStore store, Clock clock, Executor executor) {
+        this.store = store;
+        this.executor = executor;
+        catalogRepair = new CatalogRepair(store, clock);
+    }
+
+    /** Repairs the repository. A dry run writes nothing, and examines only the records before a break in the log. */
+    public RepairReport repairRepository(String actor, boolean dryRun) {
+        Catalog catalog = catalogRepair.getCatalog();
+        catalog.confirmState();
+        Optional<String> fault = catalogRepair.findFault();
+        List<Long> lostPositions = fault.isPresent() && !dryRun ? catalogRepair.relinkRecords() : List.of();
+        Set<String> rewrittenKeys = new ConcurrentSkipListSet<>();
+        BiConsumer<String, byte[]> rewriter = (key, content) -> {
+            if (!dryRun) {
+                store.put(key, content);
+            }
+            rewrittenKeys.add(key);
+        };
+        CatalogState state = catalog.confirmState();
+        for (List<Long> positions : Lists.partition(
+                LongStream.rangeClosed(1, state.position()).boxed().toList(), 1_000)) {
+            StoreTasks.mapConcurrently(executor, positions, position -> {
+                catalogRepair.findRecordRepairs(position).forEach(rewriter);
+                return position;
+            });
+        }
+        ManifestRepair manifests = new ManifestRepair(store, executor, rewriter);
+        List<BackupId> damaged = new ArrayList<>(manifests.repairManifests(state));
+        // Cleanup may have deleted a backup that expired during the scan.
+        damaged.retainAll(catalog.read().backups().keySet());
+        if (!dryRun) {
+            new DamageRecorder(store, catalog).recordDamage(actor, manifests.getLostObjects());
+            fault.ifPresent(description -> catalogRepair.acceptLoss(actor, description));
+        }
+        return new RepairReport(
+                dryRun,
+                fault.orElse(null),
+                List.copyOf(rewrittenKeys),
+                lostPositions,
+                damaged,
+                catalog.read().repairs().unlistedWriters().stream()
+                        .map(WriterId::value)
+                        .toList());
+    }
+
+    /** Lets a full cleanup delete what the unlisted writers stored, unless a listed backup references it. */
+    public void discardUnlistedWriters(String actor) {
+        catalogRepair.getCatalog().appendIfPresent(actor, state -> {
+            List<WriterId> ids = List.copyOf(
+                    Sets.difference(new TreeSet<>(state.repairs().unlistedWriters()), state.getKnownWriters()));
+            return ids.isEmpty() ? Optional.empty() : Optional.of(new RepairEvents.WritersDiscarded(ids));
+        });
+    }
+}

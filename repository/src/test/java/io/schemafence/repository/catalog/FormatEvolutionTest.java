@@ -1,0 +1,123 @@
+package io.schemafence.repository.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.repair.RepositoryRepair;
+import io.schemafence.repository.store.ObjectStore;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What this version does with the records and checkpoints of older and newer formats. */
+class FormatEvolutionTest {
+    private static final CatalogEvent PAUSE = new ControlEvents.SchedulePauseChanged(true);
+    private static final String PAUSE_JSON = "{'type':'schedule_pause_changed','paused':true,'comment':'x'}";
+
+    private final CatalogFixture fixture = new CatalogFixture();
+    private final ObjectStore store = fixture.getStore();
+    private final Catalog catalog = fixture.getCatalog();
+
+    @Test
+    void unknownFieldWithoutARaisedVersionStopsNobody() {
+        storeNextRecord(2, 2, PAUSE_JSON);
+
+        assertThat(catalog.confirmState().schedulePaused()).isTrue();
+        assertThat(catalog.append("operator", PAUSE).position()).isEqualTo(2);
+    }
+
+    @Test
+    void raisedWriterVersionStopsWritersAndDeletersButNoReader() {
+        BackupId id = fixture.takeBackup(TableSelection.ALL);
+        storeNextRecord(2, 3, "{'type':'future_pin'}");
+
+        assertThat(CatalogFixture.openCatalog(store).read().backups()).containsOnlyKeys(id);
+        assertThat(CatalogCodec.toJson(catalog.readRecord(3).event())
+                        .path("type")
+                        .asText())
+                .isEqualTo("future_pin");
+        assertThatThrownBy(() -> catalog.append("operator", PAUSE)).hasMessageContaining("needs a newer version");
+        assertThatThrownBy(catalog::confirmState).hasMessageContaining("needs a newer version");
+        assertThatThrownBy(() -> new RepositoryRepair(store, Clock.systemUTC(), Runnable::run)
+                        .repairRepository("operator", false))
+                .hasMessageContaining("needs a newer version");
+    }
+
+    @Test
+    void raisedReaderVersionStopsReaders() {
+        storeNextRecord(3, 3, PAUSE_JSON);
+
+        assertThatThrownBy(catalog::read).hasMessageContainingAll("min_reader_version is 3", "needs a newer version");
+    }
+
+    @Test
+    void checkpointOfANewerFormatIsSkipped() {
+        fixture.takeBackup(TableSelection.ALL);
+        store.put(
+                "catalog/checkpoints/000000000002-a.json.gz",
+                Checkpoints.compress(wrapJson("{'min_reader_version':3}")));
+
+        assertThat(CatalogFixture.openCatalog(store).confirmState()).isEqualTo(catalog.read());
+    }
+
+    @Test
+    void replayAcceptsARecordThatValidationRefuses() {
+        BackupId id = fixture.takeBackup(TableSelection.ALL);
+        fixture.append(new RetentionEvents.HoldChanged(id, true));
+        assertThatThrownBy(() -> fixture.append(new RetentionEvents.BackupsExpired(List.of(id))))
+                .isInstanceOf(CatalogRefusalException.class);
+
+        storeNextRecord(2, 2, "{'type':'backups_expired','ids':['" + id + "']}");
+
+        assertThat(catalog.confirmState().backups()).isEmpty();
+    }
+
+    @Test
+    void format1RecordCountsOnlyBeforeTheFirstFormat2Record() {
+        storeRecord(1, "", PAUSE_JSON);
+        catalog.confirmState();
+        storeRecord(2, "", PAUSE_JSON);
+
+        assertThat(catalog.append("operator", PAUSE).position()).isEqualTo(3);
+        assertThat(catalog.readRecord(3).previousSha256())
+                .isEqualTo(catalog.readRecord(2).sha256());
+
+        storeRecord(4, "", PAUSE_JSON);
+
+        assertThatThrownBy(() -> catalog.append("operator", PAUSE)).isInstanceOf(CatalogFaultException.class);
+    }
+
+    @Test
+    void formatSpecificationNamesEveryEventType() throws IOException {
+        assertThat(Files.readString(Path.of("../docs/format.md")))
+                .contains(EventTypes.getNames().stream()
+                        .map(name -> "| `" + name + "` |")
+                        .toList());
+    }
+
+    private void storeNextRecord(int minReaderVersion, int minWriterVersion, String event) {
+        CatalogState state = catalog.read();
+        storeRecord(
+                state.position() + 1,
+                "'min_reader_version':" + minReaderVersion + ",'min_writer_version':" + minWriterVersion
+                        + ",'previous_sha256':'" + state.log().sha256() + "',",
+                event);
+    }
+
+    private void storeRecord(long position, String fields, String event) {
+        store.put(
+                RecordLog.getKey(position),
+                wrapJson("{" + fields + "'header':{'position':" + position
+                        + ",'time':'2027-01-01T00:00:00Z','actor':'a'},'writer_token':'t','event':" + event + "}"));
+    }
+
+    private static byte[] wrapJson(String json) {
+        return CatalogCodec.wrapContent(json.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+    }
+}
