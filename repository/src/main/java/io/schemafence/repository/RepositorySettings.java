@@ -1,5 +1,6 @@
 package io.schemafence.repository;
 
+import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.repository.store.S3Settings;
 import java.net.URI;
 import java.nio.file.Path;
@@ -16,13 +17,12 @@ public record RepositorySettings(
         URI uri, S3Settings s3, @Nullable Path encryptionKeyFile) {
     public RepositorySettings {
         if (uri.getRawAuthority() != null && uri.getRawAuthority().contains("@")) {
-            throw new IllegalArgumentException("repository uri must not contain credentials");
+            throw new InvalidInputException("repository uri must not contain credentials");
         }
         boolean isDirectory = "file".equals(uri.getScheme()) && uri.getAuthority() == null && !uri.isOpaque();
         boolean isBucket = "s3".equals(uri.getScheme()) && uri.getAuthority() != null && uri.getPort() < 0;
         if (!(isDirectory || isBucket) || uri.getQuery() != null || uri.getFragment() != null) {
-            throw new IllegalArgumentException(
-                    "repository uri must be file:///path or s3://bucket/prefix, but is " + uri);
+            throw new InvalidInputException("repository uri must be file:///path or s3://bucket/prefix, but is " + uri);
         }
     }
 

@@ -9,6 +9,7 @@ import io.schemafence.cli.output.Formats;
 import io.schemafence.cli.output.TextTable;
 import io.schemafence.manager.api.ApiJson;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.repository.Repository;
 import io.schemafence.repository.backup.BackupResolver;
 import io.schemafence.repository.catalog.BackupEntry;
@@ -54,8 +55,7 @@ final class VerifyCommand extends Subcommand {
     @Override
     public Integer call() {
         if (sample != null && !sample.matches("[0-9]*\\.?[0-9]+%?")) {
-            throw new IllegalArgumentException(
-                    "--sample must be a percentage such as 5 or 0.5, but is '" + sample + "'");
+            throw new InvalidInputException("--sample must be a percentage such as 5 or 0.5, but is '" + sample + "'");
         }
         VerifyOptions options = new VerifyOptions(
                 readData || sample != null, sample == null ? 100 : Double.parseDouble(sample.replace("%", "")), node);

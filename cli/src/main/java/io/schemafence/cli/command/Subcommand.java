@@ -19,7 +19,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
 
 /**
- * The base of every command. {@link #call} returns an {@link ExitCode}. An {@link IllegalArgumentException} ends the
+ * The base of every command. {@link #call} returns an {@link ExitCode}. An {@link io.schemafence.protocol.input.InvalidInputException} ends the
  * command with {@link ExitCode#USAGE}, and any other exception with {@link ExitCode#FAILURE}.
  */
 public abstract class Subcommand implements Callable<Integer> {

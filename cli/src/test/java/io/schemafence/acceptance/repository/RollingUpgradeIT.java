@@ -16,6 +16,7 @@ import io.schemafence.repository.store.FileObjectStore;
 import io.schemafence.repository.store.MemoryObjectStore;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.S3Settings;
+import io.schemafence.repository.store.StoredObject;
 import io.schemafence.testkit.cluster.ServiceProcess;
 import io.schemafence.testkit.process.Polling;
 import java.io.IOException;

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.schemafence.manager.cluster.ClusterUnavailableException;
 import io.schemafence.manager.restore.RestoreRefusedException;
+import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.repository.catalog.CatalogFaultException;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.Refusal;
@@ -62,7 +63,7 @@ public final class ApiException extends RuntimeException {
             return new ApiException(503, "store_error", failure.getMessage());
         } else if (failure instanceof InterruptedException) {
             return new ApiException(503, "manager_stopping", "The manager is stopping");
-        } else if (failure instanceof IllegalArgumentException) {
+        } else if (failure instanceof InvalidInputException) {
             return new ApiException(400, "invalid_request", failure.getMessage());
         } else if (failure instanceof IOException ioFailure) {
             return new ApiException(500, "io_error", describeIoFailure(ioFailure));

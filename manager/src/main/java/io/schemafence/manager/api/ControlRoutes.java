@@ -5,6 +5,7 @@ import io.schemafence.manager.Manager;
 import io.schemafence.manager.history.AuditLog;
 import io.schemafence.manager.schedule.RetentionService;
 import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
@@ -51,7 +52,7 @@ final class ControlRoutes {
     private ScheduleBody setSchedulePause(ApiRequest request) throws IOException {
         ScheduleBody body = request.parseBody(ScheduleBody.class);
         if (body.paused() == null) {
-            throw new IllegalArgumentException("Field 'paused' is required");
+            throw new InvalidInputException("Field 'paused' is required");
         }
         catalog.append(request.actor(), new ControlEvents.SchedulePauseChanged(body.paused()));
         return body;

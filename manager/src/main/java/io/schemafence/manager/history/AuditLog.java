@@ -2,6 +2,7 @@ package io.schemafence.manager.history;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogCodec;
 import io.schemafence.repository.catalog.CatalogRecord;
@@ -25,7 +26,7 @@ public final class AuditLog {
     /** Returns the last {@code limit} records whose position is below {@code beforePosition}, oldest first. */
     public static List<AuditEntry> readEntries(Catalog catalog, long limit, long beforePosition) {
         if (limit < 1 || limit > MAX_LIMIT) {
-            throw new IllegalArgumentException("limit must be from 1 to " + MAX_LIMIT + ", but is " + limit);
+            throw new InvalidInputException("limit must be from 1 to " + MAX_LIMIT + ", but is " + limit);
         }
         long lastPosition = Math.min(catalog.read().position(), Math.max(1, beforePosition) - 1);
         return LongStream.rangeClosed(Math.max(1, lastPosition - limit + 1), lastPosition)

@@ -61,7 +61,14 @@ final class StatusProblems {
         addProblem(
                 "repository_unusable",
                 "Backups cannot use the repository: " + failure.getMessage(),
-                "Check repository.uri and the manager's credentials; the store must support conditional writes");
+                switch (failure.getKind()) {
+                    case DENIED -> "Check the manager's credentials and their permissions";
+                    case FULL -> "Free space with 'schemafence expire ID' and 'schemafence cleanup'";
+                    case TRANSIENT, THROTTLED, UNKNOWN_OUTCOME -> "Check that the store is running and reachable";
+                    case NOT_FOUND, CORRUPT -> "Run 'schemafence repository repair'";
+                    case LOCAL_IO, MISCONFIGURED, INVALID ->
+                        "Check the repository section of the manager's configuration";
+                });
     }
 
     void addClusterFailure(ClusterUnavailableException failure) {
