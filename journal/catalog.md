@@ -1,5 +1,7 @@
 # The catalog
 
+This entry describes format 1. [Format 2](catalog-format-2.md) and [its integrity checks](catalog-integrity.md) revise it.
+
 ## Problem
 
 Several managers, any of which can pause for any time, must agree on which backups exist, with only an object store in

@@ -20,6 +20,7 @@ import io.schemafence.repository.store.MetadataCopies;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoreTasks;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,6 +39,7 @@ final class ManifestRepair {
     private final Executor executor;
     private final BiConsumer<String, byte[]> rewriter;
     private final ReferencedObjects lostObjects = new ReferencedObjects();
+    private final Map<BackupId, String> firstMissingKeys = new ConcurrentHashMap<>();
     private final Set<String> intactKeys = ConcurrentHashMap.newKeySet();
     private final Map<HostId, Map<BackupId, BlobReference>> nodeManifests = new ConcurrentSkipListMap<>();
 
@@ -69,6 +71,11 @@ final class ManifestRepair {
         return lostObjects;
     }
 
+    /** Returns one absent pack or segment of each backup whose manifests list any. */
+    Map<BackupId, String> getFirstMissingKeys() {
+        return firstMissingKeys;
+    }
+
     private boolean repairRoot(BackupEntry backup) {
         BlobReference reference = backup.requireResult().rootManifest();
         if (!repairBlobs(reference)) {
@@ -97,12 +104,12 @@ final class ManifestRepair {
         store.list(ObjectKeys.getNodePrefix(hostId))
                 .forEach(object -> present.add(MetadataCopies.getOriginalKey(object.key())));
         return manifests.entrySet().stream()
-                .filter(entry -> !repairNodeManifest(entry.getValue(), present))
+                .filter(entry -> !repairNodeManifest(entry.getKey(), entry.getValue(), present))
                 .map(Map.Entry::getKey)
                 .toList();
     }
 
-    private boolean repairNodeManifest(BlobReference reference, ReferencedObjects present) {
+    private boolean repairNodeManifest(BackupId id, BlobReference reference, ReferencedObjects present) {
         if (!repairBlobs(reference)) {
             return false;
         }
@@ -111,6 +118,13 @@ final class ManifestRepair {
         synchronized (lostObjects) {
             lostObjects.addSeries(missing);
         }
+        missing.stream()
+                .findFirst()
+                .ifPresent(series -> firstMissingKeys.putIfAbsent(
+                        id,
+                        series.getKeyPrefix()
+                                + BitSet.valueOf(series.getNumbers().toByteArray())
+                                        .nextSetBit(0)));
         boolean isIntact = missing.isEmpty();
         for (SegmentReference segment : manifest.getSegmentsList()) {
             BlobReference index = segment.getIndex();

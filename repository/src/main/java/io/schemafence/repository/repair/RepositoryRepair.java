@@ -1,12 +1,15 @@
 package io.schemafence.repository.repair;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.WriterId;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogRepair;
 import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.Damage;
+import io.schemafence.repository.catalog.DamageEvents;
 import io.schemafence.repository.catalog.RepairEvents;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoreTasks;
@@ -14,6 +17,7 @@ import io.schemafence.repository.verify.DamageRecorder;
 import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -65,6 +69,7 @@ public final class RepositoryRepair {
         damaged.retainAll(catalog.read().backups().keySet());
         if (!dryRun) {
             new DamageRecorder(store, catalog).recordDamage(actor, manifests.getLostObjects());
+            markRemainingBackups(actor, manifests.getFirstMissingKeys());
             fault.ifPresent(description -> catalogRepair.acceptLoss(actor, description));
         }
         return new RepairReport(
@@ -76,6 +81,21 @@ public final class RepositoryRepair {
                 catalog.read().repairs().unlistedWriters().stream()
                         .map(WriterId::value)
                         .toList());
+    }
+
+    /** Marks all tables of each backup whose missing object no entry attributes to a table. */
+    private void markRemainingBackups(String actor, Map<BackupId, String> missingKeys) {
+        catalogRepair.getCatalog().appendIfPresent(actor, state -> {
+            Map<BackupId, String> unmarked = Maps.filterKeys(
+                    missingKeys,
+                    id -> state.findBackup(id)
+                            .filter(backup -> backup.damage() == null)
+                            .isPresent());
+            return unmarked.isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(new DamageEvents.DamageFound(
+                            List.copyOf(unmarked.values()), Maps.transformValues(unmarked, Damage::ofAllTables)));
+        });
     }
 
     /** Lets a full cleanup delete what the unlisted writers stored, unless a listed backup references it. */
