@@ -103,7 +103,8 @@ public final class Manager implements AutoCloseable {
                         true,
                         settings.retention(),
                         settings.schedules().stream().map(BackupSchedule::name).toList()));
-        repositoryMonitor = new RepositoryMonitor(repository, runner.getManagerId(), backupDependencies.ownership()::ownsRepository);
+        repositoryMonitor = new RepositoryMonitor(
+                repository, runner.getManagerId(), backupDependencies.ownership()::ownsRepository);
         statusService = new StatusService(
                 settings,
                 repository,
@@ -208,18 +209,14 @@ public final class Manager implements AutoCloseable {
             Catalog catalog = repository.getCatalog();
             BackupScheduler scheduler = new BackupScheduler(settings.schedules(), catalog, backupService, clock);
             RepositoryMaintenance maintenance = new RepositoryMaintenance(
-                    catalog,
-                    createCleanup(),
-                    backupDependencies.ownership(),
-                    retentionService,
-                    runner.getManagerId());
+                    catalog, createCleanup(), backupDependencies.ownership(), retentionService, runner.getManagerId());
             backgroundTasks.startTask(
                     "schedules",
                     MAX_POLL_RETRY_DELAY,
                     () -> backupDependencies.ownership().ownsRepository(catalog.getCachedState())
                             ? scheduler.startDueBackups()
                             : OperationRunner.POLL_INTERVAL);
-                    
+
             backgroundTasks.startTask("maintenance", MAX_MAINTENANCE_RETRY_DELAY, maintenance::runDueMaintenance);
         }
     }

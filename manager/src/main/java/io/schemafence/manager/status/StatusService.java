@@ -98,7 +98,7 @@ public final class StatusService {
             state.filter(ownership::ownsRepository)
                     .flatMap(retention::findMismatch)
                     .ifPresent(problems::addRetentionMismatch);
-            
+
             repository.getCatalog().checkNoFault();
             problems.checkMetadataCopies(repositoryMonitor.findDamagedCopies(state.get()));
 

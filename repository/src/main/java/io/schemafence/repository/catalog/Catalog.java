@@ -27,9 +27,10 @@ public final class Catalog {
     private final RecordLog log;
     private final CatalogReader reader;
     private final Clock clock;
-    
+
     private final Executor backgroundExecutor;
-    private final @Nullable String location; private volatile ClusterMatcher writer = recorded -> ClusterMatch.SAME;
+    private final @Nullable String location;
+    private volatile ClusterMatcher writer = recorded -> ClusterMatch.SAME;
 
     /** Creates a catalog of a store that has no address, as {@link #Catalog(ObjectStore, Clock, Executor, String)} does. */
     public Catalog(ObjectStore store, Clock clock, Executor backgroundExecutor) {
@@ -99,7 +100,8 @@ public final class Catalog {
 
     /** Throws {@link CatalogRefusalException} unless this process may act for the owner of {@code state}. */
     public void checkOwner(CatalogState state) {
-        WriterAuthorization.checkOwner(state, writer); }
+        WriterAuthorization.checkOwner(state, writer);
+    }
 
     /** Throws {@link CatalogFaultException} if the last read found that records are lost. Sends no request. */
     public void checkNoFault() {

@@ -47,7 +47,8 @@ public final class Cleanup {
      * @throws StoreException if the store fails, or a manifest of a retained backup is unreadable
      */
     public CleanupReport run(String actor, CleanupOptions options) {
-        CatalogState state = catalog.confirmState(); catalog.checkOwner(state);
+        CatalogState state = catalog.confirmState();
+        catalog.checkOwner(state);
         try {
             CleanupReport report =
                     executePlan(CleanupPlan.create(state, options), createDeleter(state, () -> {}), true);
@@ -82,7 +83,8 @@ public final class Cleanup {
      */
     public CleanupReport deleteBeforeExpiry(List<BackupId> ids) {
         CatalogState state = catalog.confirmState();
-        catalog.checkOwner(state); if (!new SpaceReserve(store).isExhausted()) {
+        catalog.checkOwner(state);
+        if (!new SpaceReserve(store).isExhausted()) {
             throw new StoreException(
                     StoreErrorKind.FULL,
                     "The repository is full and has no reserve. Give it 1 MiB more, and repeat the command");

@@ -18,6 +18,7 @@ import io.schemafence.protocol.id.TableId;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.manifest.SegmentWriter;
 import io.schemafence.repository.store.MemoryObjectStore;
+import io.schemafence.repository.store.MetadataCopies;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -69,7 +70,8 @@ class SourceNodesTest {
 
     @Test
     void reportsALostManifestAndReadsTheOthers() {
-        store.delete(List.of(root.getNodes(48).getManifest().getKey()));
+        String key = root.getNodes(48).getManifest().getKey();
+        store.delete(List.of(key, MetadataCopies.getCopyKey(key)));
 
         SourceNodes.TableEntries table =
                 sources.readEntries(sources.groupTables(planTable()).get(0)).get(0);
