@@ -41,6 +41,9 @@ public final class AuditLog {
         RecordHeader header = record.header();
         ObjectNode details = ((ObjectNode) CatalogCodec.toJson(record.event()))
                 .remove(List.of("type", "pins", "saved_nodes", "partial_nodes", "plan", "grants"));
+        if (details.path("cluster") instanceof ObjectNode cluster) {
+            cluster.remove("nodes");
+        }
         return new AuditEntry(
                 header.position(), header.time(), header.actor(), record.event().getTypeName(), details);
     }

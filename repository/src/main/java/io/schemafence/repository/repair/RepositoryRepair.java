@@ -58,10 +58,10 @@ public final class RepositoryRepair {
         CatalogState state = catalog.confirmState();
         for (List<Long> positions : Lists.partition(
                 LongStream.rangeClosed(1, state.position()).boxed().toList(), 1_000)) {
-            StoreTasks.mapConcurrently(executor, positions, position -> {
-                catalogRepair.findRecordRepairs(position).forEach(rewriter);
-                return position;
-            });
+            StoreTasks.runConcurrently(
+                    executor,
+                    positions,
+                    position -> catalogRepair.findRecordRepairs(position).forEach(rewriter));
         }
         ManifestRepair manifests = new ManifestRepair(store, executor, rewriter);
         List<BackupId> damaged = new ArrayList<>(manifests.repairManifests(state));

@@ -5,11 +5,13 @@ import com.google.common.util.concurrent.Futures;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.protocol.id.HostId;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Runs independent store requests concurrently. */
@@ -43,6 +45,14 @@ public final class StoreTasks {
         } finally {
             tasks.forEach(task -> task.cancel(true));
         }
+    }
+
+    /** Like {@link #mapConcurrently}, without results. */
+    public static <T> void runConcurrently(Executor executor, Collection<T> inputs, Consumer<T> task) {
+        mapConcurrently(executor, List.copyOf(inputs), input -> {
+            task.accept(input);
+            return input;
+        });
     }
 
     /** Returns the nodes that have a prefix in {@code store}. */

@@ -18,6 +18,7 @@ import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.pack.Blobs;
 import io.schemafence.repository.schema.SchemaStore;
 import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.StoreTasks;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -94,8 +95,8 @@ public final class DamageScanner {
             return;
         }
         Map<BlobReference, ScannedBackup> backups = new ConcurrentHashMap<>();
-        NodeTasks.runForEach(newRoots, root -> backups.put(root, scanRoot(root)));
-        NodeTasks.runForEach(hostIds, hostId -> {
+        StoreTasks.runConcurrently(store.getRequestExecutor(), newRoots, root -> backups.put(root, scanRoot(root)));
+        StoreTasks.runConcurrently(store.getRequestExecutor(), hostIds, hostId -> {
             NodeDamageScanner scanner = new NodeDamageScanner(store, hostId, suspects);
             for (ScannedBackup backup : backups.values()) {
                 Optional.ofNullable(backup.nodeManifests().get(hostId))
