@@ -42,6 +42,9 @@ independent of the number of tables.
 backup would slow it, and would not help older backups. One agent instead reconciles the saved replicas of
 `system_auth.role_permissions` while the restore is planned.
 
+Our first test found the grants intact on 0.1.0. It had revoked one of three permissions before the backup, after which the drop left
+the other two in place. With a `GRANT` after the `REVOKE`, the drop removed them and the test failed as expected.
+
 A node that applies a drop late revokes the grants of whichever table has that name by then. The grants are therefore kept in
 the nodes' fill record until every member has applied the drop, and written again for each table that then has none. A table
 whose last grant an administrator has revoked meanwhile looks the same, and gets its grants back.

@@ -48,6 +48,9 @@ missing at the end. In each, a filled node had been replaced at its own address,
 replica that was not filled yet, and was unreachable when the restore completed. The record now stays until every replica
 has shown its disk's fingerprint after the last fill. Seeds 0 to 4,999 then passed.
 
+In a run of 8,000, seed 6,142 cancelled a read-only restore while every node was down. Its release threw, and nothing resumes a
+read-only restore. The manager now waits for the cluster there.
+
 Seven planted bugs show that the simulation can fail. Each removes one thing that the procedure relies on, such as the
 mark check of an import or the future replicas of the ring.
 

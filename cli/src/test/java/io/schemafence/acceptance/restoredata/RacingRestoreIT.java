@@ -207,4 +207,22 @@ class RacingRestoreIT {
 
         assertThat(awaitEnd(cluster, restoreId).get("reason").asText()).contains("truncated table emptied.items");
     }
+
+    @Test
+    void turningCompactionOnBeforeTheImportFailsTheRestore() throws IOException {
+        String backupId = createAndBackUpItems(cluster, "compacted", 2);
+        String restoreId;
+        try (Closeable outage = blockDownloads(FIXTURE, cluster)) {
+            restoreId = startRestore(cluster, backupId, "--rename", "compacted.items=compacted.copy");
+            awaitRestore(
+                    cluster,
+                    restoreId,
+                    "is importing",
+                    restore -> restore.get("phase").asText().equals("importing"));
+            cluster.executeDdl("ALTER TABLE compacted.copy WITH compaction = {'class': 'LeveledCompactionStrategy'}");
+        }
+
+        assertThat(awaitEnd(cluster, restoreId).get("reason").asText())
+                .contains("turned on the compaction of table compacted.copy");
+    }
 }

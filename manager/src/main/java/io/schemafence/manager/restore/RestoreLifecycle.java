@@ -5,7 +5,10 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.schemafence.manager.cluster.ClusterUnavailableException;
+import io.schemafence.manager.eventloop.EventLoop;
+import io.schemafence.manager.eventloop.LoopFutures;
 import io.schemafence.manager.restore.fill.PendingNodeFiller;
+import io.schemafence.manager.restore.node.TargetNodes;
 import io.schemafence.manager.restore.ring.Ring;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
@@ -83,7 +86,7 @@ public final class RestoreLifecycle implements PendingNodeFiller.Restores {
                 runProcedure(log);
             }
             if (!log.getEntry().isReleased() && log.isOwned() && !log.getEntry().isRunning()) {
-                RestoreRelease.releaseTarget(dependencies.discoverNodes(RETRY_TIMEOUT), log.getEntry());
+                RestoreRelease.releaseTarget(awaitNodes(), log.getEntry());
                 log.recordRelease();
             }
         } finally {
@@ -91,7 +94,10 @@ public final class RestoreLifecycle implements PendingNodeFiller.Restores {
         }
     }
 
-    /** Ends a running restore as failed. The manager that runs it, or its successor, then releases it. */
+    /**
+     * Ends a running restore as failed. The manager that runs it, or its successor, then releases it. Another cluster's
+     * restore is released at once, because that cluster may no longer exist.
+     */
     public void cancelRestore(RestoreId id, String actor) {
         MemoryRestoreLog readOnlyLog = readOnlyLogs.get(id);
         if (readOnlyLog != null) {
@@ -101,7 +107,11 @@ public final class RestoreLifecycle implements PendingNodeFiller.Restores {
         catalog.append(actor, state -> {
             RestoreEntry restore = addLocalProgress(state.findRestore(id).orElseThrow(() -> createNotFound(id)));
             return new RestoreEvents.RestoreEnded(
-                    id, null, RestoreFailures.describeCancellation(restore, actor), restore.progress(), false);
+                    id,
+                    null,
+                    RestoreFailures.describeCancellation(restore, actor),
+                    restore.progress(),
+                    !catalog.writesFor(restore.cluster()));
         });
     }
 
@@ -164,11 +174,8 @@ public final class RestoreLifecycle implements PendingNodeFiller.Restores {
         RestoreId id = log.getEntry().id();
         LOGGER.info("Running {} from phase {}", id, log.getEntry().progress().phase());
         try {
-            RestoreProcedure procedure = new RestoreProcedure(
-                    dependencies,
-                    log,
-                    dependencies.discoverNodes(RETRY_TIMEOUT),
-                    progress -> localProgress.put(id, progress));
+            RestoreProcedure procedure =
+                    new RestoreProcedure(dependencies, log, awaitNodes(), progress -> localProgress.put(id, progress));
             RestoreProgress result;
             try {
                 result = procedure.runRemainingPhases();
@@ -179,6 +186,21 @@ public final class RestoreLifecycle implements PendingNodeFiller.Restores {
             LOGGER.info("Completed {}", id);
         } catch (RuntimeException e) {
             handleFailure(log, e);
+        }
+    }
+
+    /** Waits out an outage of the whole cluster, because no manager would resume a read-only restore after it. */
+    private TargetNodes awaitNodes() throws InterruptedException {
+        EventLoop loop = new EventLoop(dependencies.taskQueues().get());
+        while (true) {
+            try {
+                return dependencies.discoverNodes(RETRY_TIMEOUT);
+            } catch (ClusterUnavailableException e) {
+                if (loop.hasElapsed(RETRY_TIMEOUT, Duration.ZERO)) {
+                    throw e;
+                }
+                LoopFutures.awaitDelay(loop, Duration.ofSeconds(2));
+            }
         }
     }
 

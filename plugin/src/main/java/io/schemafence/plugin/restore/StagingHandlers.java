@@ -53,6 +53,12 @@ public final class StagingHandlers {
                     CallStatus.Code.FAILED_PRECONDITION,
                     "The table " + table.metadata() + " is no longer being filled by " + restoreId);
         }
+        if (!restoreId.isEmpty() && table.metadata().params.compaction.isEnabled()) {
+            throw new PluginException(
+                    CallStatus.Code.FAILED_PRECONDITION,
+                    "Another client turned on the compaction of table " + table.metadata()
+                            + ", so an import could bring back deleted rows");
+        }
     }
 
     /** A node that drains accepts no SSTable, and the import is repeated after its restart. */
