@@ -1,13 +1,17 @@
 package io.schemafence.manager.backup;
 
 import io.schemafence.manager.eventloop.EventLoop;
+import io.schemafence.protocol.format.RoleCopy;
 import io.schemafence.protocol.format.SchemaReference;
+import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.repository.catalog.ReasonCode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -134,12 +138,12 @@ final class BackupProcedure {
                     nodes.awaitManifests(fenced.snapshots(), fenced.createFinishArguments(saveNodeSchemas));
 
             stored.forEach(node -> context.addSuspectObjects(node.manifest()));
-            BackupOutcome outcome = BackupOutcome.decideOutcome(
-                    assembler.assembleManifest(stored, nodes.explainMissingNodes(), List.of()),
-                    requireAllReplicas,
-                    fenced);
+            Map<HostId, String> missingReasons = nodes.explainMissingNodes();
+            Function<List<RoleCopy>, BackupOutcome> decideOutcome = roleCopies -> BackupOutcome.decideOutcome(
+                    assembler.assembleManifest(stored, missingReasons, roleCopies), requireAllReplicas, fenced);
+            BackupOutcome outcome = decideOutcome.apply(List.of());
             if (outcome.isFinal(requireAllReplicas) && !stored.isEmpty()) {
-                finalOutcome = Optional.of(outcome);
+                finalOutcome = Optional.of(completeRoles(outcome, decideOutcome));
             }
             if (nodes.hasSnapshotOutside(fenced.snapshots())) {
                 return Optional.empty();
@@ -159,7 +163,13 @@ final class BackupProcedure {
             if (stored.isEmpty()) {
                 throw nodes.createNoNodeFailure();
             }
-            return Optional.of(outcome);
+            return Optional.of(completeRoles(outcome, decideOutcome));
         }
+    }
+
+    private BackupOutcome completeRoles(BackupOutcome outcome, Function<List<RoleCopy>, BackupOutcome> decideOutcome)
+            throws InterruptedException {
+        List<RoleCopy> copies = RoleCopier.copyMissingRoles(context, outcome.manifest());
+        return copies.isEmpty() ? outcome : decideOutcome.apply(copies);
     }
 }

@@ -3,11 +3,13 @@ package io.schemafence.manager.backup;
 import io.schemafence.manager.cluster.ClusterUnavailableException;
 import io.schemafence.manager.cluster.ClusterView;
 import io.schemafence.manager.coverage.CoverageCheck;
+import io.schemafence.manager.coverage.PendingFills;
 import io.schemafence.manager.coverage.SavedReplica;
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.manager.operation.Operation;
 import io.schemafence.manager.operation.OperationRunner;
 import io.schemafence.protocol.format.CoverageLevel;
+import io.schemafence.protocol.format.DataGap;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
@@ -31,8 +33,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Plans, starts, shows and cancels backups, and resumes those that the {@link OperationRunner} takes over. Thread-safe. */
 public final class BackupService {
@@ -89,6 +93,11 @@ public final class BackupService {
         PlacementHistory history = metadata.response().getPlacementHistory();
         List<NodeState> readyNodes =
                 view.getStates().stream().filter(NodeState::getReady).toList();
+        PendingFills pendingFills = new PendingFills(readyNodes.stream());
+        Function<NodeState, List<DataGap>> findGaps = state -> Stream.concat(
+                        SavedReplica.findGaps(state, history).stream(),
+                        pendingFills.findGaps(HostId.fromBytes(state.getHostId())).stream())
+                .toList();
         CoverageLevel coverage = CoverageCheck.getLowestLevel(new CoverageCheck(history)
                 .computeCoverage(
                         tables.stream()
@@ -99,7 +108,7 @@ public final class BackupService {
                                 .collect(Collectors.toMap(
                                         state -> HostId.fromBytes(state.getHostId()),
                                         state -> new SavedReplica(
-                                                new Epoch(state.getEpoch()), SavedReplica.findGaps(state, history))))));
+                                                new Epoch(state.getEpoch()), findGaps.apply(state))))));
         Predicate<ClusterView.Node> isReady =
                 node -> node.state() != null && node.state().getReady();
         return new BackupPlan(
@@ -116,7 +125,7 @@ public final class BackupService {
                         .toList(),
                 BackupViews.toCoverage(coverage),
                 readyNodes.stream()
-                        .flatMap(state -> SavedReplica.findGaps(state, history).stream()
+                        .flatMap(state -> findGaps.apply(state).stream()
                                 .filter(gap -> UncountedReplica.isRelevant(gap, coverage))
                                 .map(gap -> UncountedReplica.describeGap(
                                         HostId.fromBytes(state.getHostId()), state.getAddress(), gap)))

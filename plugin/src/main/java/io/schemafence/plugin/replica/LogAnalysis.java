@@ -172,7 +172,8 @@ final class LogAnalysis {
                         || previousOptions.containsKey(key)
                         || !isFutureDatacenter(key)));
         if (statement.type() == AuditLogEntryType.CREATE_KEYSPACE) {
-            changeReplication(statement.keyspace(), before.orElse(after), before.orElse(after), epoch);
+            // With IF NOT EXISTS, the loser of a race is logged too, and changes nothing.
+            recordReplication(statement.keyspace(), before.orElse(after));
             return;
         }
         if (before.isEmpty()) {
@@ -209,9 +210,15 @@ final class LogAnalysis {
             localEvents.addAll(change.listLocalEvents());
             summary.addAllEvents(change.listInheritableEvents());
         }
+        recordReplication(keyspace, after);
+    }
+
+    private void recordReplication(String keyspace, ReplicationParams replication) {
         summary.putReplicationByKeyspace(
                 keyspace,
-                LogSummary.Replication.newBuilder().putAllOptions(after.asMap()).build());
+                LogSummary.Replication.newBuilder()
+                        .putAllOptions(replication.asMap())
+                        .build());
     }
 
     /** A table that no statement creates is no older than this, unless its ID is of a kind that predates the log. */
