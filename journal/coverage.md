@@ -22,7 +22,7 @@ Without that rule a `CREATE KEYSPACE` during a backup would make it incomplete.
 
 | Change | Result |
 | --- | --- |
-| Bootstrap, move, replacement, CMS reconfiguration, with backups back to back | One restorable backup per observed epoch was restored into another cluster; each had exactly its rows |
+| Bootstrap, move, replacement, CMS reconfiguration, with backups back to back | Every backup was restorable. One per observed epoch was restored into another cluster; each had exactly its rows |
 | Decommission between the snapshots and the barrier | `restorable` with `quorum`: the nodes that gained ranges do not count for them |
 | RF 1 to 3 between the snapshots and the barrier | `incomplete`, naming that keyspace only |
 
