@@ -132,11 +132,13 @@ public final class SimulatedCluster {
 
     /** Gives every range between one and four replicas, and streams nothing. No node learns of it yet. */
     public void changeReplication() {
-        if (!cmsAvailable) {
-            return;
+        if (cmsAvailable) {
+            changeReplication(1 + environment.random.nextInt(4));
         }
+    }
+
+    void changeReplication(int replicationFactor) {
         Metadata current = getMetadata(getEpoch());
-        int replicationFactor = 1 + environment.random.nextInt(4);
         log.add(new Metadata(
                 current.tables(),
                 current.replicas().stream()
