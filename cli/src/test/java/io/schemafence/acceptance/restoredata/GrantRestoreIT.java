@@ -103,6 +103,24 @@ class GrantRestoreIT {
         assertThat(listPermissions("analyst")).containsExactly("SELECT <table late.orders>");
     }
 
+    @Test
+    void datacentersThatARoleMayAccessFollowARename() {
+        // CREATE ROLE accepts only this cluster's datacenters.
+        executeStatements(
+                "CREATE ROLE regional",
+                "UPDATE system_auth.network_permissions SET dcs = {'east', 'west'} WHERE role = 'regional'");
+        String backupId = cluster.runJson("backup").get("id").asText();
+        executeStatements("TRUNCATE system_auth.network_permissions");
+
+        cluster.runJson(
+                "restore", backupId, "--include", "system_auth.*", "--roles", "--datacenter", "east=datacenter1");
+
+        assertThat(executeOnFirstNode("SELECT dcs FROM system_auth.network_permissions WHERE role = 'regional'")
+                        .one()
+                        .getSet(0, String.class))
+                .containsExactlyInAnyOrder("datacenter1", "west");
+    }
+
     private static void executeStatements(String... statements) {
         Stream.of(statements).forEach(GrantRestoreIT::executeOnFirstNode);
     }

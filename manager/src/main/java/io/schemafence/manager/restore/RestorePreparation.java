@@ -49,6 +49,7 @@ import io.schemafence.repository.catalog.RestoreEntry;
 import io.schemafence.repository.verify.BackupDamage;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -126,7 +127,9 @@ final class RestorePreparation {
                 ? new GrantClient(nodes, schema).readGrants(filterByAction(plan, Action.REPLACE))
                 : Grants.getDefaultInstance();
         plan = plan.toBuilder()
-                .setSavedGrants(LoopFutures.awaitResult(nodes.getLoop(), savedGrants))
+                .setSavedGrants(LoopFutures.awaitResult(nodes.getLoop(), savedGrants).toBuilder()
+                        .putAllDatacenterRenames(
+                                request.hasOption(RestoreOption.ROLES) ? request.datacenters() : Map.of()))
                 .build();
         return new Result(
                 new PreparedRestore(

@@ -5,11 +5,13 @@ import io.schemafence.protocol.schema.ReadGrantsRequest;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.cql3.QueryProcessor;
 import org.apache.cassandra.cql3.UntypedResultSet;
 import org.apache.cassandra.db.ConsistencyLevel;
 import org.apache.cassandra.db.marshal.UTF8Type;
+import org.apache.cassandra.tcm.ClusterMetadata;
 
 /** Saves and reinstates the grants that Cassandra revokes when a table is dropped. */
 final class TableGrants {
@@ -42,6 +44,7 @@ final class TableGrants {
 
     /** Skips the roles that do not exist: a role that is created later under such a name must not inherit a grant. */
     static void writeGrants(Grants grants) {
+        renameDatacenters(grants.getDatacenterRenamesMap());
         if (!isAuthorizationEnabled()) {
             return;
         }
@@ -59,6 +62,26 @@ final class TableGrants {
                     "INSERT INTO system_auth.resource_role_permissons_index (resource, role) VALUES (?, ?)",
                     grant.getResource(),
                     grant.getRole());
+        }
+    }
+
+    /** A datacenter that the cluster has keeps its name, so the cluster's own roles are unaffected and a repeat changes nothing. */
+    private static void renameDatacenters(Map<String, String> allRenames) {
+        Map<String, String> renames = new HashMap<>(allRenames);
+        renames.keySet().removeAll(ClusterMetadata.current().directory.knownDatacenters());
+        if (renames.isEmpty()) {
+            return;
+        }
+        for (UntypedResultSet.Row row : executeQuery("SELECT role, dcs FROM system_auth.network_permissions")) {
+            Set<String> datacenters = row.has("dcs") ? row.getFrozenSet("dcs", UTF8Type.instance) : Set.of();
+            if (datacenters.stream().anyMatch(renames::containsKey)) {
+                executeQuery(
+                        "UPDATE system_auth.network_permissions SET dcs = ? WHERE role = ?",
+                        datacenters.stream()
+                                .map(name -> renames.getOrDefault(name, name))
+                                .collect(Collectors.toSet()),
+                        row.getString("role"));
+            }
         }
     }
 

@@ -35,7 +35,7 @@ public final class FillRecordFormat {
         FillRecord.Builder record = FillRecord.newBuilder()
                 .setSummary(FillSummary.newBuilder().setRestoreId(id.value()).setVersion(1))
                 .setEpoch(epoch.value());
-        return grants.getGrantsCount() == 0
+        return grants.equals(Grants.getDefaultInstance())
                 ? record
                 : record.setGrants(grants)
                         .setGrantsUnwritten(!grantsWritten)

@@ -86,7 +86,7 @@ public final class GrantClient {
     }
 
     private CompletableFuture<Empty> writeGrants(Grants grants) {
-        return grants.getGrantsCount() == 0
+        return grants.equals(Grants.getDefaultInstance())
                 ? CompletableFuture.completedFuture(Empty.getDefaultInstance())
                 : schema.callCoordinator(endpoint -> nodes.getAgents().writeGrants(endpoint, grants));
     }
