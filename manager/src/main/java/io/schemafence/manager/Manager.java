@@ -207,7 +207,8 @@ public final class Manager implements AutoCloseable {
         backgroundTasks.startTask("pending-nodes", MAX_POLL_RETRY_DELAY, restoreService::fillPendingNodes);
         if (!settings.schedules().isEmpty()) {
             Catalog catalog = repository.getCatalog();
-            BackupScheduler scheduler = new BackupScheduler(settings.schedules(), catalog, backupService, clock);
+            BackupScheduler scheduler =
+                    new BackupScheduler(settings.schedules(), catalog, backupService::startBackup, clock);
             RepositoryMaintenance maintenance = new RepositoryMaintenance(
                     catalog, createCleanup(), backupDependencies.ownership(), retentionService, runner.getManagerId());
             backgroundTasks.startTask(

@@ -11,11 +11,12 @@ import io.schemafence.cli.command.SelectionOptions;
 import io.schemafence.cli.command.Subcommand;
 import io.schemafence.cli.output.Formats;
 import io.schemafence.cli.output.TextTable;
-import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.Repository;
-import io.schemafence.repository.backup.BackupViews;
+import io.schemafence.repository.backup.BackupResolver;
+import io.schemafence.repository.backup.ResolvedBackup;
+import io.schemafence.repository.verify.DamageRecorder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,10 +50,19 @@ final class DownloadCommand extends Subcommand {
         // The worker starts while this JVM reads the catalog and the schema.
         try (SstableWorker worker = launchWorker();
                 Repository repository = openRepository()) {
-            BackupId id = BackupViews.resolveBackup(repository.getCatalog().read(), backup)
-                    .id();
+            ResolvedBackup resolved =
+                    BackupResolver.resolveBackup(repository.getCatalog().read(), backup, tables);
+            resolved.warnings().forEach(warning -> getOutput().printMessage("warning: " + warning));
             BackupDownloader downloader = new BackupDownloader(repository, worker);
-            DownloadResult result = downloader.downloadBackup(new DownloadRequest(id, outputDirectory, tables, node));
+            DownloadResult result;
+            try {
+                result = downloader.downloadBackup(
+                        new DownloadRequest(resolved.backup().id(), outputDirectory, tables, node));
+            } catch (IOException | RuntimeException e) {
+                new DamageRecorder(repository.getStore(), repository.getCatalog())
+                        .recordCause("user:" + System.getProperty("user.name"), e);
+                throw e;
+            }
             getOutput().printResult(result, DownloadCommand::renderResult);
             if (!result.droppedTables().isEmpty()) {
                 getOutput().printMessage("warning: " + BackupDownloader.describeDroppedTables(result.droppedTables()));

@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The steps that the tests of this package share, on a cluster of one node. */
+/** The steps that the tests of this package share. */
 record ClusterOperator(TestCluster cluster) {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
 

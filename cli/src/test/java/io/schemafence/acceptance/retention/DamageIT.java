@@ -75,6 +75,30 @@ class DamageIT {
     }
 
     @Test
+    void restoreMarksEveryBackup() throws IOException {
+        deleteSharedPacks();
+        assertThat(cluster.runCli("restore", reuserId, "--rename", "shop=copy").exitCode())
+                .isEqualTo(1);
+        assertBothAreDamaged();
+        assertThat(cluster.runCli("restore", writerId, "--rename", "shop=other").stderr())
+                .contains("Table shop.orders is damaged")
+                .doesNotContain("shop.items");
+    }
+
+    @Test
+    void downloadMarksEveryBackup() throws IOException {
+        deleteSharedPacks();
+        assertThat(cluster.runCli(
+                                "download",
+                                reuserId,
+                                "--output-directory",
+                                FIXTURE.createDirectory().toString())
+                        .exitCode())
+                .isEqualTo(1);
+        assertBothAreDamaged();
+    }
+
+    @Test
     void cleanupMarksTheBackupWhoseManifestIsMissing() throws IOException {
         for (Path copy : operator.listObjects(writerId, "manifest")) {
             Files.delete(copy);
@@ -82,6 +106,28 @@ class DamageIT {
         assertThat(cluster.runCli("cleanup", "--full").exitCode()).isEqualTo(1);
         assertThat(operator.readStatuses())
                 .isEqualTo(Map.of(intactId, "restorable", writerId, "damaged", reuserId, "restorable"));
+    }
+
+    @Test
+    void tableWithOneDamagedReplicaRestoresFromTheOther() throws IOException {
+        try (TestCluster pair = FIXTURE.startCluster(settings -> settings.nodeCount(2))) {
+            ClusterOperator pairOperator = new ClusterOperator(pair);
+            pair.executeDdl(
+                    "CREATE KEYSPACE shop WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 2}");
+            pairOperator.createTables("shop", "orders");
+            String id = pairOperator.takeBackup();
+            for (Path pack : ClusterOperator.findFiles(
+                    pair.getRepositoryDirectory(), ".*/" + pair.getNode(1).getHostId() + "/.*/pack-.*")) {
+                Files.delete(pack);
+            }
+            assertThat(pair.runCli("verify", id).exitCode()).isEqualTo(1);
+
+            assertThat(pair.runJson("restore", id, "--rename", "shop=copy")
+                            .path("warnings")
+                            .toString())
+                    .contains("Table shop.orders is damaged");
+            assertThat(pairOperator.readRows("copy.orders")).containsExactly(1);
+        }
     }
 
     @CanIgnoreReturnValue

@@ -115,11 +115,15 @@ public final class BackupLifecycle {
             participants = nodes::getMembers;
             progress.trackNodes(context.loop, nodes);
             BackupOutcome outcome = new BackupProcedure(context, nodes, progress).runBackup(members);
-            commitBackup(outcome, context.getSuspectObjects(), progress);
+            if (holdsSameLease(state, id)) {
+                commitBackup(outcome, context.getSuspectObjects(), progress);
+            }
         } catch (CatalogRefusalException e) {
             LOGGER.info("Stopped running {}: {}", id, e.getMessage());
         } catch (RuntimeException e) {
-            abortAfterFailure(id, e, participants.get());
+            if (holdsSameLease(state, id)) {
+                abortAfterFailure(id, e, participants.get());
+            }
         } finally {
             // After a takeover the attempts belong to the other manager.
             if (catalog.getCachedState().findLease(id).isEmpty()) {
@@ -151,6 +155,11 @@ public final class BackupLifecycle {
                         partialNodes));
         releaseNodes(id, members);
         return cancelled;
+    }
+
+    /** After a manager has lost a lease and acquired it again, the catalog would accept the result of its earlier run. */
+    private boolean holdsSameLease(CatalogState stateAtStart, BackupId id) {
+        return catalog.getCachedState().findLease(id).equals(stateAtStart.findLease(id));
     }
 
     private void commitBackup(BackupOutcome outcome, ReferencedObjects suspectObjects, BackupProgress progress) {

@@ -23,7 +23,6 @@ import java.util.stream.Collectors;
 final class TableReasons {
     private static final int MAX_NAMED_COUNT = 10;
 
-    /** The backup's reason has the code of its first finding. */
     private record Finding(String glob, ReasonCode code, String description) {}
 
     private final RootManifest manifest;
@@ -46,11 +45,15 @@ final class TableReasons {
                         new Finding(glob, ReasonCode.NO_MATCHING_TABLES, "No table matches the include glob " + glob)));
     }
 
-    /** Returns the backup's reason, or empty if every table is restorable. */
+    /** Returns the reason that applies to all tables, or else the first, or empty if every table is restorable. */
     Optional<Reason> findReason() {
         List<String> descriptions =
                 findings.stream().map(Finding::description).distinct().toList();
-        return findings.stream().findFirst().map(first -> new Reason(first.code(), summarizeList(descriptions)));
+        return findings.stream()
+                .findFirst()
+                .map(first -> new Reason(
+                        getUnrestorableTables().findReason(TableSet.ALL_TABLES).orElse(first.code()),
+                        summarizeList(descriptions)));
     }
 
     UnrestorableTables getUnrestorableTables() {

@@ -1,6 +1,6 @@
 package io.schemafence.manager.restore;
 
-import io.schemafence.manager.backup.BackupRequest;
+import io.schemafence.manager.backup.BackupStarter;
 import io.schemafence.manager.cluster.Cluster;
 import io.schemafence.manager.cluster.RestoreAgentClient;
 import io.schemafence.manager.eventloop.EventLoop;
@@ -20,11 +20,6 @@ public record RestoreDependencies(
         RestoreAgentClient agents,
         Supplier<TaskQueue> taskQueues,
         BackupStarter backups) {
-    /** Starts a backup in the background, unless one with the request's ID exists. */
-    @FunctionalInterface
-    public interface BackupStarter {
-        void startBackup(BackupRequest request) throws InterruptedException;
-    }
 
     /** Finds the target's nodes, on a new event loop. See {@link TargetNodes#discoverNodes}. */
     TargetNodes discoverNodes(Duration retryTimeout) throws InterruptedException {

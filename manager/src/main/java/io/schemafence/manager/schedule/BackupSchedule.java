@@ -13,7 +13,9 @@ import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
 import java.time.zone.ZoneOffsetTransition;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /**
@@ -25,6 +27,11 @@ import java.util.stream.IntStream;
  * @param cron five fields as in crontab, or six with the seconds first
  */
 public record BackupSchedule(String name, String cron, ZoneId timeZone, TableSelection selection) {
+    /** The scheduler evaluates every schedule each second, and parsing costs more than that. */
+    private static final Map<String, ParsedCron> PARSED_CRONS = new ConcurrentHashMap<>();
+
+    private record ParsedCron(ExecutionTime times, boolean everyHour) {}
+
     public BackupSchedule {
         if (name.isBlank()) {
             throw new InvalidInputException("name must not be blank");
@@ -36,18 +43,18 @@ public record BackupSchedule(String name, String cron, ZoneId timeZone, TableSel
 
     /** Returns the start of the slot that contains {@code time}. */
     public Optional<Instant> findSlotStart(Instant time) {
-        ExecutionTime times = parseCron(cron);
+        ExecutionTime times = getParsedCron().times();
         Instant second = time.truncatedTo(ChronoUnit.SECONDS);
-        return matchesEveryHour(times)
+        return getParsedCron().everyHour()
                 ? times.lastExecution(second.plusSeconds(1).atZone(timeZone)).map(ZonedDateTime::toInstant)
                 : times.lastExecution(toLocalClock(second).plusSeconds(1)).map(this::fromLocalClock);
     }
 
     /** Returns the start of the first slot after {@code time}. */
     public Optional<Instant> findNextSlotStart(Instant time) {
-        ExecutionTime times = parseCron(cron);
+        ExecutionTime times = getParsedCron().times();
         Instant second = time.truncatedTo(ChronoUnit.SECONDS);
-        return matchesEveryHour(times)
+        return getParsedCron().everyHour()
                 ? times.nextExecution(second.atZone(timeZone)).map(ZonedDateTime::toInstant)
                 : times.nextExecution(toLocalClock(second)).map(this::fromLocalClock);
     }
@@ -69,6 +76,13 @@ public record BackupSchedule(String name, String cron, ZoneId timeZone, TableSel
         return transition != null && transition.isGap()
                 ? transition.getInstant()
                 : local.atZone(timeZone).toInstant();
+    }
+
+    private ParsedCron getParsedCron() {
+        return PARSED_CRONS.computeIfAbsent(cron, text -> {
+            ExecutionTime times = parseCron(text);
+            return new ParsedCron(times, matchesEveryHour(times));
+        });
     }
 
     private static boolean matchesEveryHour(ExecutionTime times) {

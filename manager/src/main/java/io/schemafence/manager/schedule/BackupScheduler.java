@@ -1,7 +1,7 @@
 package io.schemafence.manager.schedule;
 
 import io.schemafence.manager.backup.BackupRequest;
-import io.schemafence.manager.backup.BackupService;
+import io.schemafence.manager.backup.BackupStarter;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogRefusalException;
@@ -24,10 +24,10 @@ public final class BackupScheduler {
 
     private final List<SlotSelection> selections;
     private final Catalog catalog;
-    private final BackupService backups;
+    private final BackupStarter backups;
     private final Clock clock;
 
-    public BackupScheduler(List<BackupSchedule> schedules, Catalog catalog, BackupService backups, Clock clock) {
+    public BackupScheduler(List<BackupSchedule> schedules, Catalog catalog, BackupStarter backups, Clock clock) {
         selections = schedules.stream().map(SlotSelection::new).toList();
         this.catalog = catalog;
         this.backups = backups;
@@ -51,8 +51,9 @@ public final class BackupScheduler {
 
     private void startBackup(BackupSchedule schedule, ScheduleSlot slot) throws InterruptedException {
         try {
-            BackupId id = backups.startBackup(new BackupRequest(
-                    "schedule " + schedule.name(), schedule.selection(), false, BackupId.generate(), slot));
+            BackupId id = BackupId.generate();
+            backups.startBackup(
+                    new BackupRequest("schedule " + schedule.name(), schedule.selection(), false, id, slot));
             LOGGER.info("Started backup {} for slot {} of schedule {}", id, slot.time(), schedule.name());
         } catch (CatalogRefusalException e) {
             if (e.getRefusal() != Refusal.SLOT_UNAVAILABLE) {

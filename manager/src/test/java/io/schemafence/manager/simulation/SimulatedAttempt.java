@@ -15,6 +15,7 @@ import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectNotFoundException;
 import io.schemafence.repository.store.StoredObject;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -77,6 +78,8 @@ final class SimulatedAttempt {
     /** Leaves out the header check, so that it cannot hide a wrong schema from the checker. */
     BlobReference writeManifest(FinishAttemptRequest finish) {
         NodeManifest.Builder finished = manifest.clone().addAllObjects(objects.toSeries());
+        finished.addAllHeaderMismatches(
+                environment.cluster.headerMismatches.getOrDefault(request.getBackupId(), List.of()));
         if (finish.hasSchema()) {
             finished.setCheckedSchema(finish.getSchema());
         }

@@ -6,6 +6,7 @@ import io.schemafence.protocol.format.ColumnKind;
 import io.schemafence.protocol.format.DataType;
 import io.schemafence.protocol.format.KeyspaceDefinition;
 import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.format.TableFinding;
 import io.schemafence.protocol.format.TokenRange;
 import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.TableId;
@@ -14,7 +15,9 @@ import io.schemafence.protocol.plugin.PlacementHistory;
 import io.schemafence.protocol.plugin.ReplicaPlacement;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,6 +35,9 @@ public final class SimulatedCluster {
 
     /** An acknowledged write. Its ID is its index in {@link #getRows}. */
     record Row(int rangeIndex, boolean isOnQuorum) {}
+
+    /** The findings that every agent reports in a backup, by its ID. */
+    final Map<String, List<TableFinding>> headerMismatches = new HashMap<>();
 
     private final Environment environment;
     private final List<SimulatedNode> nodes;

@@ -1,5 +1,6 @@
 package io.schemafence.manager.simulation;
 
+import io.schemafence.manager.backup.BackupStarter;
 import io.schemafence.manager.cluster.AgentClient;
 import io.schemafence.manager.cluster.Cluster;
 import io.schemafence.manager.cluster.ClusterUnavailableException;
@@ -36,7 +37,7 @@ final class TargetManager {
     private final PendingNodeFiller filler;
     private boolean runsRestore;
 
-    TargetManager(SimulatedTarget target, RestoreDependencies.BackupStarter backups, boolean hasFaultyStore) {
+    TargetManager(SimulatedTarget target, BackupStarter backups, boolean hasFaultyStore) {
         environment = target.environment;
         process = new SimulatedProcess(environment.scheduler);
         managerId = "manager-" + Integer.toHexString(environment.random.nextInt());

@@ -7,11 +7,9 @@ import io.schemafence.protocol.format.RingNode;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.SavedNode;
 import io.schemafence.protocol.format.TableProblem;
-import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
-import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.backup.BackupView.KeyspaceCoverageView;
 import io.schemafence.repository.backup.BackupView.MissingNodeView;
 import io.schemafence.repository.backup.BackupView.NodeView;
@@ -20,13 +18,11 @@ import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupParameters;
 import io.schemafence.repository.catalog.BackupResult;
 import io.schemafence.repository.catalog.BackupStatus;
-import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.Coverage;
 import io.schemafence.repository.catalog.Reason;
 import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.catalog.RecordHeader;
-import io.schemafence.repository.catalog.Refusal;
 import io.schemafence.repository.catalog.ScheduleSlot;
 import io.schemafence.repository.coverage.UncountedReplica;
 import io.schemafence.repository.store.CorruptObjectException;
@@ -40,24 +36,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes backups from the repository alone. */
 public final class BackupViews {
-    /** Names the newest restorable backup of the whole cluster. */
+    /** Stands for a backup ID; see {@link BackupResolver}. */
     public static final String LATEST = "latest";
 
     private BackupViews() {}
-
-    /**
-     * Returns the backup that a user named by its ID or as {@link #LATEST}.
-     *
-     * @throws CatalogRefusalException if there is none
-     */
-    public static BackupEntry resolveBackup(CatalogState state, String idOrLatest) {
-        if (!idOrLatest.equals(LATEST)) {
-            return state.getBackup(BackupId.parse(idOrLatest));
-        }
-        return state.findNewestRestorable(TableSelection.ALL)
-                .orElseThrow(() -> new CatalogRefusalException(
-                        Refusal.NOT_FOUND, "The repository holds no restorable backup of the whole cluster"));
-    }
 
     /** Returns every backup, oldest first, without reading a manifest. */
     public static List<BackupView> listBackups(CatalogState state) {

@@ -66,6 +66,7 @@ public final class Retention {
     /** If no schedule has the selection any more, its scheduled backups age as if each successor had continued the series. */
     private Set<BackupId> selectKept(RetentionPolicy policy, List<BackupEntry> series) {
         Set<BackupId> keptIds = SeriesRetention.selectKept(policy, series);
+        series.stream().filter(BackupEntry::isRestorable).findFirst().ifPresent(backup -> keptIds.add(backup.id()));
         List<BackupEntry> scheduled = series.stream()
                 .filter(backup -> backup.parameters().slot() != null)
                 .toList();

@@ -49,7 +49,8 @@ final class SeriesRetention {
 
     /**
      * A backup that lacks a table for a transient reason does not fill that table's counts, so an outage expires nothing.
-     * With a permanent reason it does, or one table would keep the other tables' old data for ever.
+     * With a permanent reason it does, or one table would keep the other tables' old data for ever. The caller
+     * keeps each table's newest restorable backup, which can be in another series.
      */
     private void keepRestorable(List<BackupEntry> backups) {
         List<UnrestorableTables> exceptions =
@@ -66,7 +67,6 @@ final class SeriesRetention {
             }
             applyCounts(counted);
         }
-        keepAll(backups.stream().filter(BackupEntry::isRestorable).limit(1));
     }
 
     /**
@@ -94,8 +94,8 @@ final class SeriesRetention {
     }
 
     private void applyCounts(List<CountedBackup> counted) {
-        keepAll(counted.stream().filter(CountedBackup::restorable).limit(1).map(CountedBackup::backup));
-        keepAll(counted.stream().limit(policy.last()).map(CountedBackup::backup));
+
+        keepAll(counted.stream().limit(Math.max(1, policy.last())).map(CountedBackup::backup));
         keepNewestPerPeriod(counted, policy.hourly(), time -> time.truncatedTo(ChronoUnit.HOURS));
         keepNewestPerPeriod(counted, policy.daily(), LocalDate::from);
         keepNewestPerPeriod(

@@ -12,6 +12,7 @@ import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TableProblem;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
+import io.schemafence.repository.coverage.SavedCoverage;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -53,9 +54,17 @@ final class BackupChecks {
 
     private void checkDamage(TableDefinition table) {
         Set<HostId> hostIds = source.damage().getDamagedHosts(TableId.fromBytes(table.getId()));
-        if (!hostIds.isEmpty()) {
-            findings.addProblem("Table " + TableName.of(table) + " is damaged in this backup, on the nodes " + hostIds
-                    + "; use another backup or --exclude it");
+        if (hostIds.isEmpty()) {
+            return;
+        }
+        String description = "Table " + TableName.of(table) + " is damaged in this backup, on the nodes " + hostIds;
+        boolean hasQuorum = SavedCoverage.findRangesAtRisk(
+                        source.root(), table.getKeyspace(), TableId.fromBytes(table.getId()), hostIds)
+                .isEmpty();
+        if (hasQuorum && !request.hasOption(RestoreOption.OWN_FILES)) {
+            findings.addWarning(description + "; the other replicas hold every write that a quorum acknowledged");
+        } else {
+            findings.addProblem(description + "; use another backup or --exclude it");
         }
     }
 
