@@ -16,6 +16,7 @@ import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.Repository;
 import io.schemafence.repository.backup.BackupResolver;
 import io.schemafence.repository.backup.ResolvedBackup;
+import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.verify.DamageRecorder;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -59,8 +60,11 @@ final class DownloadCommand extends Subcommand {
                 result = downloader.downloadBackup(
                         new DownloadRequest(resolved.backup().id(), outputDirectory, tables, node));
             } catch (IOException | RuntimeException e) {
-                new DamageRecorder(repository.getStore(), repository.getCatalog())
-                        .recordCause("user:" + System.getProperty("user.name"), e);
+                Catalog catalog = repository.getCatalog();
+                if (catalog.isOriginal(catalog.getCachedState())) {
+                    new DamageRecorder(repository.getStore(), catalog)
+                            .recordCause("user:" + System.getProperty("user.name"), e);
+                }
                 throw e;
             }
             getOutput().printResult(result, DownloadCommand::renderResult);
