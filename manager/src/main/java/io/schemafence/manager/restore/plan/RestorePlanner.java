@@ -129,6 +129,7 @@ public final class RestorePlanner {
                 plan.setAction(Action.MERGE).getTargetBuilder().setId(existing.getId());
             } else if (request.hasOption(RestoreOption.REPLACE)) {
                 plan.setAction(Action.REPLACE).setReplacedId(existing.getId());
+                checkWritesCanBeBlocked(existing);
                 warnOfLostViews(existing, selected.views());
             } else {
                 plan.setAction(Action.FILL).getTargetBuilder().setId(existing.getId());
@@ -142,6 +143,15 @@ public final class RestorePlanner {
             }
         });
         return plan.build();
+    }
+
+    /** Accord runs no triggers, so the write block would let transactions commit after the safety backup. */
+    private void checkWritesCanBeBlocked(TableDefinition replaced) {
+        if (TablePlans.mayUseAccord(replaced) && !request.hasOption(RestoreOption.SKIP_SAFETY_BACKUP)) {
+            findings.addProblem("Table " + TableName.of(replaced)
+                    + " uses Accord, whose transactions cannot be blocked; use --rename,"
+                    + " or stop its clients, back it up, and add --skip-safety-backup");
+        }
     }
 
     /** Another manager's read-only restore is known only by its mark. Two imports into one table would add up counters. */

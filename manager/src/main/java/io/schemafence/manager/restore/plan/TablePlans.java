@@ -2,6 +2,7 @@ package io.schemafence.manager.restore.plan;
 
 import com.google.common.collect.Lists;
 import io.schemafence.protocol.format.RestorePlan;
+import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TablePlan;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.repository.cql.TableStatements;
@@ -78,9 +79,18 @@ public final class TablePlans {
     /** Returns the tables on which an Accord transaction may read a single replica, so that all replicas must be equal. */
     public static List<TablePlan> filterTransactional(RestorePlan plan) {
         return plan.getTablesList().stream()
-                .filter(table -> !Set.of("", "off")
-                        .contains(table.getTarget().getOptions().getTransactionalMode()))
+                .filter(table -> isTransactional(table.getTarget()))
                 .toList();
+    }
+
+    /** Returns whether Accord may execute writes to {@code table}, as it also does until a migration from Accord has ended. */
+    static boolean mayUseAccord(TableDefinition table) {
+        return isTransactional(table)
+                || !Set.of("", "none", "off").contains(table.getOptions().getTransactionalMigrationFrom());
+    }
+
+    private static boolean isTransactional(TableDefinition table) {
+        return !Set.of("", "off").contains(table.getOptions().getTransactionalMode());
     }
 
     public static List<TableId> getTargetIds(List<TablePlan> tables) {
