@@ -115,13 +115,13 @@ public final class RestoreAuditor {
         return deviations;
     }
 
-    /** Returns the files in the staging directories, except the empty markers of ended restores. */
+    /** Returns the files in the staging directories, except the small records that prevent a second import. */
     public List<String> findStagedFiles() {
         return cluster.getNodes().stream()
                 .map(node ->
                         node.getDataDirectory().resolve(".schemafence-restore").toFile())
                 .flatMap(directory -> Streams.stream(Files.fileTraverser().breadthFirst(directory)))
-                .filter(file -> file.isFile() && !file.getName().endsWith(".ended"))
+                .filter(file -> file.isFile() && !file.getName().matches("journal|.*\\.ended"))
                 .map(File::toString)
                 .toList();
     }

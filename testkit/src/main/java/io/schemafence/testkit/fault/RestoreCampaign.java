@@ -71,9 +71,12 @@ public final class RestoreCampaign implements AutoCloseable {
     private final SavedKeyspace saved;
     private final ExecutorService clientExecutor = Executors.newCachedThreadPool();
     private final List<RestoreViolation> violations = new ArrayList<>();
-    private final RangeSet<Long> nodeFaultMicros = TreeRangeSet.create();
+
     private final Map<Boolean, Long> messageCountsByIsReplace = new HashMap<>();
     private final AtomicInteger nextPartitionKey = new AtomicInteger(SavedKeyspace.PARTITION_COUNT);
+
+    /** When statements on other tables may fail: before the first restore, and in rounds with a node fault. */
+    private final RangeSet<Long> exemptMicros = TreeRangeSet.create();
 
     /** What {@code saved.items} holds between rounds. */
     private List<Operation> liveOperations;
@@ -96,6 +99,8 @@ public final class RestoreCampaign implements AutoCloseable {
         auditor = new RestoreAuditor(cluster, session);
         saved = SavedKeyspace.createAndBackUp(cluster, session, settings.seed());
         liveOperations = saved.itemOperations();
+        // The download then lasts several seconds, so that many faults precede the import and hit a busy worker.
+        cluster.getCli().runJson("rate-limit", "1MiB/s");
     }
 
     /** Runs the campaign, and leaves campaign.jsonl and history.jsonl in the cluster's directory. */
@@ -105,6 +110,7 @@ public final class RestoreCampaign implements AutoCloseable {
         try (workload) {
             workload.createSchema(3);
             cluster.awaitSchemaAgreement();
+            exemptMicros.add(Range.atMost(workload.getHistory().nextTimestamp()));
             workload.start();
             runFaultFreeReplacement();
             for (RestoreRound planned :
@@ -179,7 +185,7 @@ public final class RestoreCampaign implements AutoCloseable {
         }
         awaitRecovery();
         if (!round.getNodeFaults().isEmpty()) {
-            nodeFaultMicros.add(Range.closed(startMicros, History.convertToMicros(Instant.now())));
+            exemptMicros.add(Range.closed(startMicros, History.convertToMicros(Instant.now())));
         }
         JsonNode result = restore.join();
         if (isCompleted(result)) {
@@ -308,6 +314,9 @@ public final class RestoreCampaign implements AutoCloseable {
     private void checkCompletedRestore(
             RestoreRound round, String keyspace, JsonNode result, List<Operation> inserts, List<Operation> deletions) {
         log.addCount("restores completed", 1);
+        if (round.deletesFromAllReplicas() && !result.path("pending_nodes").isEmpty()) {
+            log.addCount("deletions required of pending nodes", countAcknowledged(deletions));
+        }
         log.addCount(
                 "restores completed with pending nodes",
                 result.path("pending_nodes").isEmpty() ? 0 : 1);
@@ -323,11 +332,7 @@ public final class RestoreCampaign implements AutoCloseable {
         List<Operation> operations =
                 concatenateLists(saved.itemOperations(), concatenateLists(requiredInserts, deletions));
         checkWrites(keyspace, operations);
-        log.addCount(
-                "writes to restored tables acknowledged",
-                inserts.stream()
-                        .filter(insert -> insert.outcome() != Operation.Outcome.UNKNOWN)
-                        .count());
+        log.addCount("writes to restored tables acknowledged", countAcknowledged(inserts));
         if (round.mode() != Mode.NEW_NAME) {
             liveOperations = operations;
         }
@@ -381,7 +386,7 @@ public final class RestoreCampaign implements AutoCloseable {
     private void checkOtherTables(Workload workload) {
         awaitRecovery();
         List<Operation> operations = workload.getHistory().getOperations();
-        addViolations(Kind.FAILED_STATEMENT, failures.findUnexplained(operations, nodeFaultMicros));
+        addViolations(Kind.FAILED_STATEMENT, failures.findUnexplained(operations, exemptMicros));
         CheckReport report =
                 new RestoreChecker(session, QUORUM).checkRestore(operations, LiveTableChecker.WHOLE_HISTORY);
         addViolations(Kind.LOST_WRITE, report.violations().isEmpty() ? List.of() : List.of(report.toString()));
@@ -390,7 +395,7 @@ public final class RestoreCampaign implements AutoCloseable {
         log.addCount(
                 "statements on other tables outside node faults",
                 operations.stream()
-                        .filter(operation -> !StatementFailures.overlapsFault(operation, nodeFaultMicros))
+                        .filter(operation -> !StatementFailures.overlapsInterval(operation, exemptMicros))
                         .count());
         log.addCount("schema changes acknowledged", workload.getAcknowledgedSchemaChangeCount());
     }
@@ -427,6 +432,12 @@ public final class RestoreCampaign implements AutoCloseable {
             violations.add(violation);
             log.appendEvent("violation", violation);
         }
+    }
+
+    private static long countAcknowledged(List<Operation> operations) {
+        return operations.stream()
+                .filter(operation -> operation.outcome() != Operation.Outcome.UNKNOWN)
+                .count();
     }
 
     private static boolean isCompleted(JsonNode restore) {

@@ -3,22 +3,27 @@ package io.schemafence.testkit.fault;
 import com.datastax.oss.driver.api.core.config.DriverExecutionProfile;
 import com.datastax.oss.driver.api.core.cql.Statement;
 import com.datastax.oss.driver.api.core.metadata.Node;
+import com.datastax.oss.driver.api.core.servererrors.WriteFailureException;
 import com.datastax.oss.driver.api.core.session.Request;
 import com.datastax.oss.driver.api.core.tracker.RequestTracker;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import io.schemafence.testkit.workload.Operation;
-import io.schemafence.testkit.workload.Operation.Kind;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Records the error of each failed statement of a session, and finds those that have no cause outside schemafence. */
 final class StatementFailures implements RequestTracker {
+    /** The errors of a coordinator, or of replicas (code 3 is INCOMPATIBLE_SCHEMA), that lack a table or column. */
     private static final Pattern UNKNOWN_NAME = Pattern.compile(
-            "InvalidQueryException: (table \\S*temporary\\d+ does not exist|Undefined column name added\\d+)");
+            "InvalidQueryException: (table \\S+ does not exist|Undefined column name)|reason codes \\[3]");
+
+    /** Cassandra acknowledges a schema change before every node has applied it, and the workload does not wait. */
+    private static final long MAX_SCHEMA_LAG_MICROS = 5_000_000;
 
     private final Map<Long, String> errorsByTimestamp = new ConcurrentHashMap<>();
 
@@ -31,7 +36,11 @@ final class StatementFailures implements RequestTracker {
             @Nullable Node node,
             String logPrefix) {
         if (request instanceof Statement<?> statement) {
-            recordError(statement.getQueryTimestamp(), error + " from " + node);
+            String reasons = error instanceof WriteFailureException failure
+                    ? " with the reason codes "
+                            + Set.copyOf(failure.getReasonMap().values())
+                    : "";
+            recordError(statement.getQueryTimestamp(), error + reasons + " from " + node);
         }
     }
 
@@ -43,34 +52,40 @@ final class StatementFailures implements RequestTracker {
     }
 
     /**
-     * Describes the failed {@code operations}, except those that overlap {@code nodeFaultMicros} or raced the workload's
+     * Describes the failed {@code operations}, except those that overlap {@code exemptMicros} or raced the workload's
      * own creation or drop of their table or column.
      */
-    List<String> findUnexplained(List<Operation> operations, RangeSet<Long> nodeFaultMicros) {
-        List<Operation> drops = operations.stream()
-                .filter(operation -> operation.kind() == Kind.DROP_TABLE || operation.kind() == Kind.DROP_COLUMN)
+    List<String> findUnexplained(List<Operation> operations, RangeSet<Long> exemptMicros) {
+        List<Operation> changes = operations.stream()
+                .filter(operation -> operation.kind().isSchemaChange())
                 .toList();
         return operations.stream()
                 .filter(operation -> operation.outcome() == Operation.Outcome.UNKNOWN
-                        && !overlapsFault(operation, nodeFaultMicros)
-                        && !UNKNOWN_NAME.matcher(getError(operation)).find()
-                        && drops.stream().noneMatch(drop -> removesTarget(drop, operation)))
+                        && !overlapsInterval(operation, exemptMicros)
+                        && changes.stream().noneMatch(change -> explainsFailure(change, operation)))
                 .map(operation -> operation + ": " + getError(operation))
                 .toList();
     }
 
-    static boolean overlapsFault(Operation operation, RangeSet<Long> nodeFaultMicros) {
-        return nodeFaultMicros.intersects(Range.closed(operation.startMicros(), operation.endMicros()));
+    static boolean overlapsInterval(Operation operation, RangeSet<Long> intervalMicros) {
+        return intervalMicros.intersects(Range.closed(operation.startMicros(), operation.endMicros()));
     }
 
     private String getError(Operation operation) {
         return errorsByTimestamp.getOrDefault(operation.startMicros(), "no recorded error");
     }
 
-    private static boolean removesTarget(Operation drop, Operation mutation) {
-        return !mutation.kind().isSchemaChange()
-                && drop.startMicros() < mutation.endMicros()
-                && drop.table().equals(mutation.table())
-                && (drop.kind() == Kind.DROP_TABLE || drop.column().equals(mutation.column()));
+    private boolean explainsFailure(Operation change, Operation mutation) {
+        if (mutation.kind().isSchemaChange()
+                || !change.table().equals(mutation.table())
+                || !(change.column().isEmpty() || change.column().equals(mutation.column()))) {
+            return false;
+        }
+        return switch (change.kind()) {
+            case DROP_TABLE, DROP_COLUMN -> change.startMicros() < mutation.endMicros();
+            default ->
+                mutation.startMicros() - change.endMicros() < MAX_SCHEMA_LAG_MICROS
+                        && UNKNOWN_NAME.matcher(getError(mutation)).find();
+        };
     }
 }

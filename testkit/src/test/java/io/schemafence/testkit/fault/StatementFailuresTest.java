@@ -43,14 +43,20 @@ class StatementFailuresTest {
     }
 
     @Test
-    void onlyATemporaryTableMayBeUnknownToACoordinator() {
-        failures.recordError(10, "InvalidQueryException: table temporary5 does not exist");
-        failures.recordError(20, "InvalidQueryException: table table0 does not exist");
+    void creationExplainsOnlyAnUnknownNameSoonAfterIt() {
+        Operation creation = createOperation(Kind.ADD_COLUMN, "added1", 1, Outcome.ACKNOWLEDGED);
+        failures.recordError(10, "WriteFailureException with the reason codes [3]");
+        failures.recordError(20, "WriteFailureException with the reason codes [0, 3]");
+        failures.recordError(6_000_000, "WriteFailureException with the reason codes [3]");
 
-        assertThat(findUnexplained(createOperation(Kind.INSERT, "", 10, Outcome.UNKNOWN)))
+        assertThat(findUnexplained(creation, createOperation(Kind.INSERT, "added1", 10, Outcome.UNKNOWN)))
                 .isEmpty();
-        assertThat(findUnexplained(createOperation(Kind.INSERT, "", 20, Outcome.UNKNOWN)))
-                .hasSize(1);
+        assertThat(findUnexplained(
+                        creation,
+                        createOperation(Kind.INSERT, "", 10, Outcome.UNKNOWN),
+                        createOperation(Kind.INSERT, "added1", 20, Outcome.UNKNOWN),
+                        createOperation(Kind.INSERT, "added1", 6_000_000, Outcome.UNKNOWN)))
+                .hasSize(3);
     }
 
     private List<String> findUnexplained(Operation... operations) {
