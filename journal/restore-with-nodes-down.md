@@ -41,6 +41,14 @@ may have been empty then. While the restore runs, a node that gains ranges loads
 them again from a filled replica. That can copy rows twice, and compaction removes the copy. The ring that the plugin
 reports holds the present replicas and those after the movements in progress, so a restore does not wait hours for a bootstrap.
 
+## Views
+
+Wrong guess: that Cassandra's own view build works while a node is down. Our tests had three nodes and three replicas, where each
+node is its own paired view replica. The fault campaign, on five nodes, stayed in `building`: a base replica writes each view row
+to one paired replica, the build fails while that one is down, and it starts again after five minutes. A pending base replica
+would also leave its live pair empty. The plugin now derives the view rows itself. One filled replica of each base partition writes
+them to every reachable view replica, and a pending node streams the view like a table. Cassandra's own build still runs beside it.
+
 ## What the simulation found
 
 Wrong guess: that a node which has imported its rows stays filled while it is unreachable. In 4 of 3,000 seeds a row was

@@ -14,6 +14,8 @@ import io.schemafence.protocol.fill.RingDescription;
 import io.schemafence.protocol.fill.StreamRangesRequest;
 import io.schemafence.protocol.fill.StreamRangesResponse;
 import io.schemafence.protocol.fill.UnfinishedRestores;
+import io.schemafence.protocol.fill.WriteViewRowsRequest;
+import io.schemafence.protocol.fill.WriteViewRowsResponse;
 import io.schemafence.protocol.plugin.PluginClient;
 import io.schemafence.protocol.plugin.PluginMethod;
 import java.time.Duration;
@@ -61,6 +63,11 @@ public final class NodeReplicaFillService extends NodeReplicaFillGrpc.NodeReplic
     @Override
     public void drainClientRequests(DrainClientRequestsRequest request, StreamObserver<Empty> observer) {
         forwardCall(FillMethods.DRAIN_CLIENT_REQUESTS, request, observer);
+    }
+
+    @Override
+    public void writeViewRows(WriteViewRowsRequest request, StreamObserver<WriteViewRowsResponse> observer) {
+        forwardCall(FillMethods.WRITE_VIEW_ROWS, request, observer);
     }
 
     private <Q extends MessageLite, R extends MessageLite> void forwardCall(

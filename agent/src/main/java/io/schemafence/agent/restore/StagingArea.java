@@ -5,6 +5,7 @@ import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.TableId;
@@ -57,7 +58,7 @@ final class StagingArea implements Closeable {
     /** Opens the area, and deletes the files of earlier attempts that the journal does not describe. */
     StagingArea(StagingDirectories node, RestoreId restoreId) throws IOException {
         if (node.hasEnded(restoreId)) {
-            throw new IOException(restoreId + " has already ended on this node");
+            throw new AgentException(AgentException.Kind.REFUSED, restoreId + " has already ended on this node");
         }
         Path journalFile = node.getJournal(restoreId);
         MoreFiles.createParentDirectories(journalFile);

@@ -13,7 +13,6 @@ import io.schemafence.protocol.schema.Grants;
 import io.schemafence.protocol.schema.InspectTablesRequest;
 import io.schemafence.protocol.schema.NodeSchemaChangesGrpc;
 import io.schemafence.protocol.schema.ReadGrantsRequest;
-import io.schemafence.protocol.schema.RebuildViewsRequest;
 import io.schemafence.protocol.schema.ReserveTableCapacityRequest;
 import io.schemafence.protocol.schema.SchemaDescription;
 import io.schemafence.protocol.schema.SchemaMethods;
@@ -49,11 +48,6 @@ public final class NodeSchemaService extends NodeSchemaChangesGrpc.NodeSchemaCha
     @Override
     public void inspectTables(InspectTablesRequest request, StreamObserver<TableInspection> observer) {
         forwardCall(SchemaMethods.INSPECT_TABLES, request, observer);
-    }
-
-    @Override
-    public void rebuildViews(RebuildViewsRequest request, StreamObserver<Empty> observer) {
-        forwardCall(SchemaMethods.REBUILD_VIEWS, request, observer);
     }
 
     @Override

@@ -330,9 +330,10 @@ class ImportIT {
                 .contains("not an empty directory");
     }
 
+    /** Any other restore than a read-only one would record the damage, and the next would be refused before it reads. */
     private static void assertRestoreFails(String table, String keyspace, Path pack) {
-        CommandResult result =
-                target.runCli("restore", backupId, "--include", "shop." + table, "--rename", "shop=" + keyspace);
+        CommandResult result = target.runCli(
+                "restore", backupId, "--include", "shop." + table, "--rename", "shop=" + keyspace, "--read-only");
         assertThat(result.exitCode()).isEqualTo(1);
         assertThat(result.stdout() + result.stderr())
                 .contains(keyspace + "." + table, repository.relativize(pack).toString());

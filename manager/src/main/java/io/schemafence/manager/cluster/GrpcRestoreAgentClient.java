@@ -19,6 +19,8 @@ import io.schemafence.protocol.fill.RingDescription;
 import io.schemafence.protocol.fill.StreamRangesRequest;
 import io.schemafence.protocol.fill.StreamRangesResponse;
 import io.schemafence.protocol.fill.UnfinishedRestores;
+import io.schemafence.protocol.fill.WriteViewRowsRequest;
+import io.schemafence.protocol.fill.WriteViewRowsResponse;
 import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
 import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
 import io.schemafence.protocol.schema.DescribeSchemaRequest;
@@ -26,7 +28,6 @@ import io.schemafence.protocol.schema.Grants;
 import io.schemafence.protocol.schema.InspectTablesRequest;
 import io.schemafence.protocol.schema.NodeSchemaChangesGrpc;
 import io.schemafence.protocol.schema.ReadGrantsRequest;
-import io.schemafence.protocol.schema.RebuildViewsRequest;
 import io.schemafence.protocol.schema.ReserveTableCapacityRequest;
 import io.schemafence.protocol.schema.SchemaDescription;
 import io.schemafence.protocol.schema.TableInspection;
@@ -109,8 +110,8 @@ public final class GrpcRestoreAgentClient implements RestoreAgentClient {
     }
 
     @Override
-    public CompletableFuture<Empty> rebuildViews(String endpoint, RebuildViewsRequest request) {
-        return agents.callAgent(endpoint, NodeSchemaChangesGrpc.getRebuildViewsMethod(), request, LONG_CALL_TIMEOUT);
+    public CompletableFuture<WriteViewRowsResponse> writeViewRows(String endpoint, WriteViewRowsRequest request) {
+        return agents.callAgent(endpoint, NodeReplicaFillGrpc.getWriteViewRowsMethod(), request, CALL_TIMEOUT);
     }
 
     @Override

@@ -16,13 +16,14 @@ import io.schemafence.protocol.fill.RingDescription;
 import io.schemafence.protocol.fill.StreamRangesRequest;
 import io.schemafence.protocol.fill.StreamRangesResponse;
 import io.schemafence.protocol.fill.UnfinishedRestores;
+import io.schemafence.protocol.fill.WriteViewRowsRequest;
+import io.schemafence.protocol.fill.WriteViewRowsResponse;
 import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
 import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
 import io.schemafence.protocol.schema.DescribeSchemaRequest;
 import io.schemafence.protocol.schema.Grants;
 import io.schemafence.protocol.schema.InspectTablesRequest;
 import io.schemafence.protocol.schema.ReadGrantsRequest;
-import io.schemafence.protocol.schema.RebuildViewsRequest;
 import io.schemafence.protocol.schema.ReserveTableCapacityRequest;
 import io.schemafence.protocol.schema.SchemaDescription;
 import io.schemafence.protocol.schema.TableInspection;
@@ -54,7 +55,7 @@ public interface RestoreAgentClient {
 
     CompletableFuture<TableInspection> inspectTables(String endpoint, InspectTablesRequest request);
 
-    CompletableFuture<Empty> rebuildViews(String endpoint, RebuildViewsRequest request);
+    CompletableFuture<WriteViewRowsResponse> writeViewRows(String endpoint, WriteViewRowsRequest request);
 
     CompletableFuture<Grants> readGrants(String endpoint, ReadGrantsRequest request);
 

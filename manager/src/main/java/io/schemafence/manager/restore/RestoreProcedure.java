@@ -6,6 +6,7 @@ import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.manager.eventloop.LoopFutures;
 import io.schemafence.manager.restore.data.DataLoader;
 import io.schemafence.manager.restore.data.LoadRequests;
+import io.schemafence.manager.restore.data.ViewLoader;
 import io.schemafence.manager.restore.fill.FillRecordFormat;
 import io.schemafence.manager.restore.fill.PendingNodeFiller;
 import io.schemafence.manager.restore.node.TargetNodes;
@@ -157,15 +158,21 @@ final class RestoreProcedure {
             loop.runUntil(data::isImported);
             progress.enterPhase(RestorePhase.BUILDING, ByteString.EMPTY);
             long importCount = data.getReport().getImportCount();
-            schema.buildIndexesAndViews().forEach(data.getFilledRanges()::markUnfilled);
+            String ringVersion = nodes.getRing().getVersion();
+            List<TablePlan> baseTables = schema.createIndexesAndViews();
+            if (!baseTables.isEmpty() && !plan.getSchemaOnly()) {
+                new ViewLoader(nodes, data, id, plan.getOnlySourcesCount() > 0)
+                        .loadViews(baseTables, schemaClient.readLatestEpoch());
+            }
             Epoch epoch = schema.requireMarkedTables();
             FillRecord.Builder record = writeGrants(epoch);
             nodes.refreshRing(epoch);
             Map<HostId, NodeState> states = nodes.refreshStates();
             states.values().forEach(truncations::requireNoTruncation);
             isFinished = data.isImported()
-                    && storeFillRecord(record, states.keySet())
-                    && data.getReport().getImportCount() == importCount;
+                    && nodes.getRing().getVersion().equals(ringVersion)
+                    && data.getReport().getImportCount() == importCount
+                    && storeFillRecord(record, states.keySet());
         }
         data.stopLoading();
     }

@@ -152,7 +152,7 @@ public final class RestoreService {
         try {
             return prepareRestore(id, request, false);
         } catch (RuntimeException e) {
-            if (!request.hasOption(RestoreOption.READ_ONLY)) {
+            if (!request.hasOption(RestoreOption.READ_ONLY) && catalog.isOriginal(catalog.getCachedState())) {
                 new DamageRecorder(dependencies.store(), catalog).recordCause(actor, e);
             }
             throw e;

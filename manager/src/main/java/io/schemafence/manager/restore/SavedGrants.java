@@ -53,8 +53,12 @@ final class SavedGrants {
                                 .setSourceKeyspace(SystemKeyspaces.AUTH)
                                 .addTableDefinitions(table.get().toByteString())))
                 .build();
-        return nodes.retryCall(() ->
-                        schema.callCoordinator(endpoint -> nodes.getAgents().readSavedGrants(endpoint, request)))
+        return nodes.retryCall(() -> readOnce(request, source, mapping));
+    }
+
+    private CompletableFuture<Grants> readOnce(
+            ReadSavedGrantsRequest request, RestoreSource source, GrantMapping mapping) {
+        return schema.callCoordinator(endpoint -> nodes.getAgents().readSavedGrants(endpoint, request))
                 .thenApply(saved -> {
                     if (lacksQuorum(source.root())) {
                         findings.addWarning(
@@ -64,7 +68,7 @@ final class SavedGrants {
                 })
                 .exceptionallyCompose(failure -> {
                     if (!(failure.getCause() instanceof AgentException e)
-                            || !e.getKind().isPermanent()) {
+                            || e.getKind().isOutage()) {
                         return CompletableFuture.failedFuture(failure);
                     }
                     findings.addWarning(

@@ -109,7 +109,7 @@ final class TargetNetwork {
             case "writeGrants" -> target.table.granted = true;
             case "storeFillRecord" -> storeFillRecord(node, (FillRecord) request);
             case "deleteFillRecord" -> node.fillRecord = null;
-            case "reserveTableCapacity", "rebuildViews", "drainClientRequests" -> {}
+            case "reserveTableCapacity", "drainClientRequests" -> {}
             default -> throw new AssertionError("Unexpected call " + method);
         }
         return Empty.getDefaultInstance();

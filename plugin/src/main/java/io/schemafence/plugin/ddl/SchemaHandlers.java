@@ -32,10 +32,7 @@ public final class SchemaHandlers {
             return Empty.getDefaultInstance();
         });
         methods.register(SchemaMethods.INSPECT_TABLES, TableInspector::inspectTables);
-        methods.register(SchemaMethods.REBUILD_VIEWS, request -> {
-            TableInspector.rebuildViews(request);
-            return Empty.getDefaultInstance();
-        });
+
         methods.register(SchemaMethods.READ_GRANTS, TableGrants::readGrants);
         methods.register(SchemaMethods.WRITE_GRANTS, grants -> {
             TableGrants.writeGrants(grants);

@@ -7,26 +7,21 @@ import io.schemafence.plugin.node.ClusterMembers;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.schema.InspectTablesRequest;
-import io.schemafence.protocol.schema.RebuildViewsRequest;
 import io.schemafence.protocol.schema.TableInspection;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
-import org.apache.cassandra.cql3.QueryProcessor;
 import org.apache.cassandra.db.ColumnFamilyStore;
-import org.apache.cassandra.db.SystemKeyspace;
 import org.apache.cassandra.db.memtable.Memtable;
-import org.apache.cassandra.db.view.View;
 import org.apache.cassandra.index.Index;
 import org.apache.cassandra.index.IndexStatusManager;
 import org.apache.cassandra.schema.IndexMetadata;
 import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.tcm.ClusterMetadataService;
 import org.apache.cassandra.utils.FBUtilities;
-import org.apache.cassandra.utils.TimeUUID;
 
-/** Reports whether this node's tables hold data, and whether their indexes and views are built. */
+/** Reports whether this node's tables hold data, and whether their indexes are built. */
 final class TableInspector {
     private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(10);
     private static final long POLL_INTERVAL_MILLIS = 50;
@@ -47,24 +42,7 @@ final class TableInspector {
             waitUntil(() -> inspectStores(stores).getPendingBuildsCount() == 0
                     && stores.stream().allMatch(TableInspector::isEveryIndexKnownToBeBuilt));
         }
-        TableInspection inspection = inspectStores(stores);
-        if (request.getAwaitBuilds()
-                && stores.stream().anyMatch(store -> !store.viewManager.isEmpty())
-                && inspection.getPendingBuildsCount() == 0
-                && !awaitBatchlog()) {
-            return inspection.toBuilder().addPendingBuilds("system.batches").build();
-        }
-        return inspection;
-    }
-
-    static void rebuildViews(RebuildViewsRequest request) {
-        for (ColumnFamilyStore store : findStores(request.getBaseTableIdsList())) {
-            store.viewManager.stopBuild();
-            for (View view : store.viewManager) {
-                SystemKeyspace.setViewRemoved(store.getKeyspaceName(), view.name);
-                view.build();
-            }
-        }
+        return inspectStores(stores);
     }
 
     private static TableInspection inspectStores(List<ColumnFamilyStore> stores) {
@@ -75,9 +53,6 @@ final class TableInspector {
                 inspection.addNonEmptyTableIds(SchemaConverter.convertId(store.metadata.id));
             }
             store.metadata().indexes.forEach(index -> inspectIndex(store, index, inspection));
-            store.viewManager.stream()
-                    .filter(view -> !SystemKeyspace.isViewBuilt(store.getKeyspaceName(), view.name))
-                    .forEach(view -> inspection.addPendingBuilds(store.getKeyspaceName() + "." + view.name));
         }
         return inspection.build();
     }
@@ -103,17 +78,6 @@ final class TableInspector {
         } else if (index == null || !store.indexManager.isIndexQueryable(index)) {
             inspection.addPendingBuilds(keyspace + "." + definition.name);
         }
-    }
-
-    /**
-     * A view counts as built once its rows are sent. A node that has not yet created the view discards them, and they
-     * stay in the sender's batchlog until it is replayed. Returns whether every batch logged so far has left it.
-     */
-    private static boolean awaitBatchlog() throws InterruptedException {
-        TimeUUID lastBatchId = TimeUUID.Generator.nextTimeUUID();
-        return waitUntil(() -> QueryProcessor.executeInternal(
-                        "SELECT id FROM system.batches WHERE token(id) <= token(?) LIMIT 1", lastBatchId)
-                .isEmpty());
     }
 
     private static List<ColumnFamilyStore> findStores(List<ByteString> tableIds) {

@@ -15,6 +15,7 @@ import org.apache.cassandra.tcm.ClusterMetadata;
 /** Answers the {@link FillMethods}. */
 public final class FillHandlers implements AutoCloseable {
     private final StreamJobs streams = new StreamJobs();
+    private final ViewJobs views = new ViewJobs();
     private final FillRecords records;
 
     public FillHandlers(FillRecords records) {
@@ -36,6 +37,7 @@ public final class FillHandlers implements AutoCloseable {
         });
         methods.register(FillMethods.LIST_UNFINISHED_RESTORES, request -> listUnfinishedRestores());
         methods.register(FillMethods.STREAM_RANGES, streams::streamRanges);
+        methods.register(FillMethods.WRITE_VIEW_ROWS, views::writeViewRows);
         methods.register(FillMethods.DRAIN_CLIENT_REQUESTS, request -> {
             ClientRequests.drainRequests(request.getEpoch());
             return Empty.getDefaultInstance();
@@ -45,6 +47,7 @@ public final class FillHandlers implements AutoCloseable {
     @Override
     public void close() {
         streams.close();
+        views.close();
     }
 
     private UnfinishedRestores listUnfinishedRestores() {

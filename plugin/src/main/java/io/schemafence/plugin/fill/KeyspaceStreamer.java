@@ -112,13 +112,12 @@ final class KeyspaceStreamer {
                 new Murmur3Partitioner.LongToken(range.getStart()), new Murmur3Partitioner.LongToken(range.getEnd()));
     }
 
-    private static InetAddressAndPort findEndpoint(ClusterMetadata metadata, ByteString hostId) {
+    static InetAddressAndPort findEndpoint(ClusterMetadata metadata, ByteString hostId) {
         return metadata.directory.peerIds().stream()
                 .filter(id -> ClusterMembers.getHostId(metadata, id).equals(hostId))
                 .map(metadata.directory::endpoint)
                 .findFirst()
                 .orElseThrow(() -> new PluginException(
-                        CallStatus.Code.UNAVAILABLE,
-                        "Source node " + HostId.fromBytes(hostId) + " has left the cluster"));
+                        CallStatus.Code.UNAVAILABLE, "Node " + HostId.fromBytes(hostId) + " has left the cluster"));
     }
 }

@@ -20,5 +20,8 @@ public final class FillMethods {
     public static final PluginMethod<DrainClientRequestsRequest, Empty> DRAIN_CLIENT_REQUESTS =
             new PluginMethod<>("DrainClientRequests", DrainClientRequestsRequest.parser(), Empty.parser());
 
+    public static final PluginMethod<WriteViewRowsRequest, WriteViewRowsResponse> WRITE_VIEW_ROWS =
+            new PluginMethod<>("WriteViewRows", WriteViewRowsRequest.parser(), WriteViewRowsResponse.parser());
+
     private FillMethods() {}
 }

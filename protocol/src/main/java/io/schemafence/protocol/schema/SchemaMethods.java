@@ -14,8 +14,7 @@ public final class SchemaMethods {
             new PluginMethod<>("ReserveTableCapacity", ReserveTableCapacityRequest.parser(), Empty.parser());
     public static final PluginMethod<InspectTablesRequest, TableInspection> INSPECT_TABLES =
             new PluginMethod<>("InspectTables", InspectTablesRequest.parser(), TableInspection.parser());
-    public static final PluginMethod<RebuildViewsRequest, Empty> REBUILD_VIEWS =
-            new PluginMethod<>("RebuildViews", RebuildViewsRequest.parser(), Empty.parser());
+
     public static final PluginMethod<ReadGrantsRequest, Grants> READ_GRANTS =
             new PluginMethod<>("ReadGrants", ReadGrantsRequest.parser(), Grants.parser());
     public static final PluginMethod<Grants, Empty> WRITE_GRANTS =

@@ -65,6 +65,10 @@ public final class LoadReport {
                 .forEach(skippedReplicas::add);
     }
 
+    void addChange() {
+        changeCount++;
+    }
+
     void addImport() {
         importCount++;
     }

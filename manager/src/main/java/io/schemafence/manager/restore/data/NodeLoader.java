@@ -29,6 +29,9 @@ final class NodeLoader {
     /** This long without a failure ends an outage. Polls succeed between the failures of a store. */
     private static final Duration RECOVERY_PERIOD = Duration.ofMinutes(5);
 
+    /** Limits the failures that are no outage. */
+    private static final int MAX_FAILURE_COUNT = 20;
+
     /** One series of calls, which ends at its first failure. */
     private static final class Attempt {
         boolean planAccepted;
@@ -50,6 +53,7 @@ final class NodeLoader {
     private Duration outageStartTime = Duration.ZERO;
     private @Nullable Duration lastFailureTime;
     private String lastFailure = "";
+    private int failureCount;
     private boolean ended;
 
     NodeLoader(LoadContext context, HostId hostId, RangeAssignment assignment) {
@@ -144,7 +148,7 @@ final class NodeLoader {
             context.report().addReport(hostId, progress);
             if (!progress.getFailure().isEmpty()) {
                 handleFailure(new AgentException(
-                        progress.getRetryable() ? AgentException.Kind.FAILED : AgentException.Kind.REFUSED,
+                        progress.getRetryable() ? AgentException.Kind.NODE_UNAVAILABLE : AgentException.Kind.REFUSED,
                         progress.getFailure()));
             } else if (progress.getMilestoneReached() && awaitsImport) {
                 context.filled().markFilled(hostId, node.getNodeFingerprint(), assignment);
@@ -181,6 +185,7 @@ final class NodeLoader {
         lastFailure = "Node " + node.getAddress() + ": " + failure.getMessage();
         if (!(failure instanceof AgentException e)
                 || e.getKind().isPermanent()
+                || (!e.getKind().isOutage() && ++failureCount > MAX_FAILURE_COUNT)
                 || loop.hasElapsed(OUTAGE_TIMEOUT, outageStartTime)) {
             throw new AgentException(AgentException.Kind.REFUSED, lastFailure, failure);
         }

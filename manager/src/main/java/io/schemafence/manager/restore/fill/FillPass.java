@@ -14,12 +14,12 @@ import io.schemafence.protocol.fill.FillRecord;
 import io.schemafence.protocol.fill.KeyspaceStream;
 import io.schemafence.protocol.fill.KeyspaceTables;
 import io.schemafence.protocol.fill.StreamRangesRequest;
+import io.schemafence.protocol.fill.StreamRangesResponse;
 import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.schema.InspectTablesRequest;
-import io.schemafence.protocol.schema.RebuildViewsRequest;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -116,12 +116,11 @@ final class FillPass {
         });
     }
 
-    /** Each replica of a base table feeds one replica of its views, which therefore lacks the rows too. */
     private CompletableFuture<Boolean> streamRanges(String endpoint, List<FilledRanges.Transfer> transfers) {
         StreamRangesRequest.Builder request = StreamRangesRequest.newBuilder()
                 .setRestoreId(stored.getSummary().getRestoreId())
                 .setMinimumEpoch(stored.getEpoch());
-        RebuildViewsRequest.Builder rebuild = RebuildViewsRequest.newBuilder();
+
         for (FilledRanges.Transfer transfer : transfers) {
             KeyspaceStream.Builder stream = KeyspaceStream.newBuilder();
             transfer.sources()
@@ -130,13 +129,9 @@ final class FillPass {
                             .addAllRanges(TokenRanges.toRanges(ranges))));
             for (String keyspace : transfer.keyspaces()) {
                 request.addStreams(stream.setTables(requireNonNull(tablesByKeyspace.get(keyspace))));
-                rebuild.addAllBaseTableIds(stream.getTables().getTableIdsList());
             }
         }
-        return agents.streamRanges(endpoint, request.build())
-                .thenCompose(response -> response.getFinished()
-                        ? agents.rebuildViews(endpoint, rebuild.build()).thenApply(started -> true)
-                        : CompletableFuture.completedFuture(false));
+        return agents.streamRanges(endpoint, request.build()).thenApply(StreamRangesResponse::getFinished);
     }
 
     private void reinstateGrants() throws InterruptedException {

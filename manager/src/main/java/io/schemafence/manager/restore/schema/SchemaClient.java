@@ -110,7 +110,7 @@ public final class SchemaClient {
         return LoopFutures.awaitResult(loop, awaitEpoch(readLatestEpoch()));
     }
 
-    /** Returns the awaited nodes once they have built the indexes and views that the tables have at {@code epoch}. */
+    /** Returns the awaited nodes once they have built the indexes that the tables have at {@code epoch}. */
     public CompletableFuture<Set<HostId>> awaitBuilds(Collection<TableId> tableIds, Epoch epoch) {
         InspectTablesRequest request =
                 createInspection(tableIds, epoch).setAwaitBuilds(true).build();

@@ -1,7 +1,6 @@
 package io.schemafence.manager.restore.schema;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Sets;
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.manager.eventloop.LoopFutures;
 import io.schemafence.manager.restore.node.TargetNodes;
@@ -16,21 +15,16 @@ import io.schemafence.protocol.format.RestorePlan;
 import io.schemafence.protocol.format.TablePlan;
 import io.schemafence.protocol.format.TablePlan.Action;
 import io.schemafence.protocol.id.Epoch;
-import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.RestoreId;
-import io.schemafence.protocol.schema.RebuildViewsRequest;
 import io.schemafence.protocol.schema.ReserveTableCapacityRequest;
 import io.schemafence.protocol.schema.SchemaChange;
 import io.schemafence.protocol.schema.SchemaDescription;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Takes the target's schema through the steps of one restore plan. Every method can be repeated. */
@@ -122,43 +116,27 @@ public final class TargetSchema {
     }
 
     /**
-     * Creates the indexes and views, and waits until the awaited nodes have built them from their rows.
+     * Creates the indexes and views, and waits until the awaited nodes have built the indexes.
      *
-     * @return the members that have missed the build of a view. A node builds a missed index by itself.
+     * @return the tables that have a view, whoever has created it
      */
-    public Set<HostId> buildIndexesAndViews() throws InterruptedException {
+    public List<TablePlan> createIndexesAndViews() throws InterruptedException {
         SchemaDescription description = describeSchema();
         chooseCommitMode(description);
-        SchemaIndex current = new SchemaIndex(description.getSchema());
-        Predicate<TablePlan> hasView =
-                table -> !current.getViews(TableName.of(table.getTarget())).isEmpty();
-        Set<HostId> builders = new TreeSet<>(LoopFutures.awaitResult(
-                loop, schema.awaitEpoch(new Epoch(description.getSchema().getEpoch()))));
-        // A view that already exists has seen none of the imported rows.
-        RebuildViewsRequest rebuild = RebuildViewsRequest.newBuilder()
-                .addAllBaseTableIds(userTables.stream()
-                        .filter(hasView)
-                        .map(table -> table.getTarget().getId())
-                        .toList())
-                .build();
-        if (rebuild.getBaseTableIdsCount() > 0 && !plan.getSchemaOnly()) {
-            builders.retainAll(LoopFutures.awaitResult(
-                            loop,
-                            nodes.callAwaitedNodes(endpoint -> nodes.getAgents().rebuildViews(endpoint, rebuild)))
-                    .keySet());
-        }
-        List<TablePlan> tables = userTables.stream()
-                .filter(hasView.or(TargetSchema::mayHaveDependents))
-                .toList();
-        for (List<TablePlan> batch : TablePlans.splitIntoBatches(tables)) {
-            builders.retainAll(LoopFutures.awaitResult(
+        LoopFutures.awaitResult(
+                loop, schema.awaitEpoch(new Epoch(description.getSchema().getEpoch())));
+        for (List<TablePlan> batch : TablePlans.splitIntoBatches(
+                userTables.stream().filter(TargetSchema::mayHaveDependents).toList())) {
+            LoopFutures.awaitResult(
                     loop,
                     runTableStep(batch, SchemaSteps::createIndexesAndViews)
-                            .thenCompose(epoch -> schema.awaitBuilds(TablePlans.getTargetIds(batch), epoch))));
+                            .thenCompose(epoch -> schema.awaitBuilds(TablePlans.getTargetIds(batch), epoch)));
         }
-        return tables.stream().anyMatch(hasView.or(table -> table.getViewsCount() > 0))
-                ? Sets.difference(nodes.getMembers(), builders)
-                : Set.of();
+        SchemaIndex before = new SchemaIndex(description.getSchema());
+        return userTables.stream()
+                .filter(table -> table.getViewsCount() > 0
+                        || !before.getViews(TableName.of(table.getTarget())).isEmpty())
+                .toList();
     }
 
     /** Removes the marks, which turns compaction on. */
