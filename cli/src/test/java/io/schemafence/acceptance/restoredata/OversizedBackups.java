@@ -40,6 +40,11 @@ final class OversizedBackups {
         Catalog catalog = new Catalog(store, Clock.systemUTC(), Runnable::run);
         BackupEntry original = catalog.read().getBackup(BackupId.parse(backupId));
         BackupId copyId = BackupId.generate(Instant.now(), new Random(1));
+        // An object of a backup without a start record would look like a rollback of the catalog.
+        catalog.append(
+                ACTOR,
+                state -> new BackupEvents.BackupStarted(
+                        copyId, original.parameters(), state.owner(), ACTOR, state.selectPins(TableSelection.ALL)));
         RootManifest.Builder root = RootManifests.read(
                         store, original.requireResult().rootManifest())
                 .toBuilder()
@@ -54,10 +59,7 @@ final class OversizedBackups {
                 0,
                 0,
                 0);
-        catalog.append(
-                ACTOR,
-                state -> new BackupEvents.BackupStarted(
-                        copyId, original.parameters(), state.owner(), ACTOR, state.selectPins(TableSelection.ALL)));
+
         catalog.append(
                 ACTOR,
                 new BackupEvents.BackupCommitted(
