@@ -28,7 +28,7 @@ class StoredFormatIT {
     private static final String KEY_FILE_NAME = "test-keys.json";
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-1", "format-1-encrypted"})
+    @ValueSource(strings = {"format-1", "format-1-encrypted", "format-2", "format-2-encrypted"})
     void restoresARepositoryOfAnEarlierVersion(String name) throws IOException {
         Path fixture = FIXTURE.createDirectory();
         TableFiles.copyFiles(FIXTURES.resolve(name), fixture);
