@@ -33,7 +33,8 @@
     <maven.compiler.release>17</maven.compiler.release>
     <schemafence.home>${maven.multiModuleProjectDirectory}/target/runtime</schemafence.home>
     <excluded.test.tags>external</excluded.test.tags>
-    <acceptance.fork.count>0.2C</acceptance.fork.count>
+    <unit.fork.count>1</unit.fork.count>
+    <acceptance.fork.count>0.3C</acceptance.fork.count>
     <error.prone.argument>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -XepOpt:NullAway:OnlyNullMarked=true -Xep:StringSplitter:OFF -Xep:AddressSelection:OFF</error.prone.argument>
     <awaitility.version>4.4.0</awaitility.version>
     <aws.version>2.59.7</aws.version>
@@ -137,6 +138,7 @@
           <version>3.6.1</version>
           <configuration>
             <argLine>-Xmx2g</argLine>
+            <forkCount>${unit.fork.count}</forkCount>
             <excludedGroups>${excluded.test.tags}</excludedGroups>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <environmentVariables>

@@ -10,6 +10,11 @@
   <artifactId>schemafence-manager</artifactId>
   <description>Backup and restore procedures, schedule, REST API, metrics and web page</description>
 
+  <properties>
+    <!-- The simulations search for their planted bugs one seed at a time. -->
+    <unit.fork.count>0.2C</unit.fork.count>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.schemafence</groupId>
