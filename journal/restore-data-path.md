@@ -23,8 +23,7 @@ a time and serves it over a Unix socket. The plugin decodes rows with Cassandra'
 merger, which purges nothing, and writes with its SSTable writer. `SstableBuilderTest` checks our part of the decoding
 against files from Cassandra's writer, for each compressor. Memtable images are one more kind of input.
 
-The merge runs inside Cassandra, where the output's format and version are the node's own. `download` runs the same code
-in a child JVM.
+The merge first ran inside Cassandra. It has since moved to a [worker process](restore-worker.md).
 
 ## Departure from the design: staging and import are separate
 
@@ -56,12 +55,7 @@ appear at once on each node.
 
 - An extent is the unit of verification, so a small file is downloaded whole even if a third of it is needed. On a ring
   of 40 nodes with three replicas, a restore downloaded 9.5 GiB to import 1.9 GiB; the minimum for reconciling is 3x.
-- BTI files have no `Summary.db`, and we do not read their trie. They are scanned from the start, and not merged in
-  parallel slices.
 - Each large input holds one extent of 16 MiB until its last range, on disk beyond 56 MiB.
   A table of a few hundred megabytes per node, with
   dozens of large inputs, can therefore exceed 1.5x by that fixed amount.
-- The agent holds the manifest entries of a whole table, about 330 bytes per extent by calculation. Its default heap
-  then allows about 1.5 TB of saved files for one table, over the source nodes that one target reads. A larger table is
-  refused before any change, with the heap size to set. Planning one token range at a time would lift the limit.
 - Indexes are always rebuilt, even if their definition is unchanged.

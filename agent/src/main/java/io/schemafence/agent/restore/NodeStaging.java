@@ -93,7 +93,7 @@ public final class NodeStaging implements Closeable {
         try (NodePlan plan = resolvePlan(request)) {
             RestoreEstimate.Builder estimate = new RestoreEstimator(
                             plan.sources(), resources.getStore(), manifestReaders, resources.getWorker())
-                    .estimateRestore(plan.tables(), Instant.now())
+                    .estimateRestore(plan.tables(), request.getTrialMerge(), Instant.now())
                     .setFreeBytes(plan.computeFreeBytes());
             if (request.getTrialMerge() || estimate.getRestoredBytes() > estimate.getFreeBytes() / 2) {
                 estimate.setRestoredBytes(Math.round((double) estimate.getRestoredBytes() * measureSizeRatio(plan)));

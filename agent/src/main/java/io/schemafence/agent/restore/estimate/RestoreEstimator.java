@@ -38,8 +38,14 @@ public final class RestoreEstimator {
         this.sources = sources;
     }
 
-    /** Returns the estimate without the node's free space. */
-    public RestoreEstimate.Builder estimateRestore(List<PlannedTable> tables, Instant now) throws IOException {
+    /**
+     * Returns the estimate without the node's free space.
+     *
+     * @param thorough whether to look for expired rows in every table. Otherwise, of more than {@link #SAMPLE_SIZE} tables only
+     *     those with a default TTL are examined, because the restore waits for the result
+     */
+    public RestoreEstimate.Builder estimateRestore(List<PlannedTable> tables, boolean thorough, Instant now)
+            throws IOException {
         Map<TableId, Double> weights = drawSample(sources.sumSavedBytes(tables), SAMPLE_SIZE);
         double restoredBytes = 0;
         double downloadBytes = 0;
@@ -59,7 +65,20 @@ public final class RestoreEstimator {
         return RestoreEstimate.newBuilder()
                 .setRestoredBytes(Math.round(restoredBytes))
                 .setDownloadBytes(Math.round(downloadBytes))
-                .addAllExpiredRows(findExpiredRows(tables, now));
+                .addAllExpiredRows(findExpiredRows(
+                        thorough || tables.size() <= SAMPLE_SIZE
+                                ? tables
+                                : tables.stream()
+                                        .filter(RestoreEstimator::hasDefaultTtl)
+                                        .toList(),
+                        now));
+    }
+
+    private static boolean hasDefaultTtl(PlannedTable table) {
+        return !table.parseDefinition()
+                .getOptions()
+                .getLiteralsOrDefault("default_time_to_live", "0")
+                .equals("0");
     }
 
     /** The result only feeds a warning, so a failure does not refuse a restore that would wait for the store. */

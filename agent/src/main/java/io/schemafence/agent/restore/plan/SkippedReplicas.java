@@ -8,7 +8,6 @@ import io.schemafence.protocol.agent.NodeRestoreProgress;
 import io.schemafence.protocol.agent.SkippedReplica;
 import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.HostId;
-import io.schemafence.repository.coverage.SavedCoverage;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -48,10 +47,8 @@ public final class SkippedReplicas {
                 failure.getHostId(),
                 failure.getRanges(),
                 sources.findReplicas(table.sourceKeyspace(), table.targetRanges(), Optional.empty()));
-        ImmutableRangeSet<Long> uncovered = findUncoveredRanges(
-                remaining.skippedRanges(),
-                nodes -> TokenRanges.toRangeSet(
-                        SavedCoverage.findRangesAtRisk(sources.getRoot(), table.sourceKeyspace(), table.id(), nodes)));
+        ImmutableRangeSet<Long> uncovered =
+                findUncoveredRanges(remaining.skippedRanges(), nodes -> sources.findRangesAtRisk(table, nodes));
         if (!uncovered.isEmpty()) {
             throw new IOException(
                     failure.getMessage() + ". Without it, too few saved replicas hold the tokens "

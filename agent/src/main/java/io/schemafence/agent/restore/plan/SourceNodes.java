@@ -12,6 +12,7 @@ import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.math.IntMath;
+import com.google.protobuf.ByteString;
 import io.schemafence.agent.restore.stream.DamagedObjects;
 import io.schemafence.agent.restore.stream.ExtentSpool;
 import io.schemafence.protocol.format.BlobReference;
@@ -74,6 +75,10 @@ public final class SourceNodes implements Closeable {
             .softValues()
             .<HostId, NodeManifestReader>build()
             .asMap();
+
+    private final Map<CoverageQuery, ImmutableRangeSet<Long>> rangesAtRisk = new ConcurrentHashMap<>();
+
+    private record CoverageQuery(String keyspace, Optional<TableId> table, Set<HostId> excludedNodes) {}
 
     /**
      * What the manifests say about a table.
@@ -147,14 +152,25 @@ public final class SourceNodes implements Closeable {
     public PlannedTable skipIncompleteReplicas(PlannedTable table) {
         PlannedTable remaining = table;
         for (HostId hostId : incompleteNodes.get(table.id())) {
-            ImmutableRangeSet<Long> needed = TokenRanges.toRangeSet(
-                    SavedCoverage.findRangesAtRisk(root, table.sourceKeyspace(), table.id(), Set.of(hostId)));
+            ImmutableRangeSet<Long> needed = findRangesAtRisk(table, Set.of(hostId));
             remaining = remaining.skipReplica(
                     hostId,
                     table.targetRanges().difference(needed),
                     findReplicas(table.sourceKeyspace(), table.targetRanges(), Optional.empty()));
         }
         return remaining;
+    }
+
+    /** Returns the tokens of the table that lack coverage without {@code nodes}. Tables without a problem share the answer. */
+    ImmutableRangeSet<Long> findRangesAtRisk(PlannedTable table, Set<HostId> nodes) {
+        ByteString tableId = table.id().toBytes();
+        boolean hasProblem = root.getTableProblemsList().stream()
+                .anyMatch(problem -> problem.getTableId().equals(tableId));
+        return rangesAtRisk.computeIfAbsent(
+                new CoverageQuery(
+                        table.sourceKeyspace(), hasProblem ? Optional.of(table.id()) : Optional.empty(), nodes),
+                query -> TokenRanges.toRangeSet(
+                        SavedCoverage.findRangesAtRisk(root, query.keyspace(), table.id(), nodes)));
     }
 
     /** Returns the bytes of each table on the nodes from which it is read. It reads only the manifests' indexes. */

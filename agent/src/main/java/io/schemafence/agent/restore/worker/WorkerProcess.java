@@ -6,6 +6,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Futures;
 import com.google.protobuf.MessageLite;
+import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.PluginClient;
 import io.schemafence.protocol.plugin.PluginException;
@@ -54,9 +55,12 @@ final class WorkerProcess {
             throws IOException {
         if (!requireNonNull(Futures.getChecked(ready, IOException.class))) {
             WorkerExitException exit = awaitExit();
-            throw exit.wasKilled()
-                    ? exit
-                    : new IOException(exit.getMessage() + " at its start. This user must be able to run "
+            if (exit.wasKilled()) {
+                throw exit;
+            }
+            throw new AgentException(
+                    AgentException.Kind.REFUSED,
+                    exit.getMessage() + " at its start. This user must be able to run "
                             + command.javaExecutable()
                             + " and to read Cassandra's jars; the log has the worker's output");
         }
