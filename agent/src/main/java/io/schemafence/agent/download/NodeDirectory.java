@@ -53,8 +53,8 @@ final class NodeDirectory implements SstableDestination {
 
     /** A download has one directory for each node, so no other replica can stand in. */
     @Override
-    public PlannedTable skipReplica(PlannedTable table, UnreadableReplicaException failure) throws IOException {
-        throw new IOException(failure.getMessage(), failure);
+    public PlannedTable skipReplica(PlannedTable table, UnreadableReplicaException failure) {
+        throw failure;
     }
 
     @Override

@@ -133,7 +133,7 @@ final class RestoreJob implements SstableDestination, Closeable {
     }
 
     @Override
-    public PlannedTable skipReplica(PlannedTable table, UnreadableReplicaException failure) throws IOException {
+    public PlannedTable skipReplica(PlannedTable table, UnreadableReplicaException failure) {
         return skippedReplicas.skipReplica(table, failure);
     }
 

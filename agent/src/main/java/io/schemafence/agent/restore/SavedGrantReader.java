@@ -64,7 +64,7 @@ final class SavedGrantReader implements SstableDestination {
     }
 
     @Override
-    public PlannedTable skipReplica(PlannedTable table, UnreadableReplicaException failure) throws IOException {
+    public PlannedTable skipReplica(PlannedTable table, UnreadableReplicaException failure) {
         return skippedReplicas.skipReplica(table, failure);
     }
 

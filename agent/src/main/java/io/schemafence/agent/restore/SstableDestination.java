@@ -22,9 +22,9 @@ public interface SstableDestination {
     /**
      * Returns what to stage in place of {@code table}.
      *
-     * @throws IOException if the table cannot do without the replica
+     * @throws RuntimeException if the table cannot do without the replica
      */
-    PlannedTable skipReplica(PlannedTable table, UnreadableReplicaException failure) throws IOException;
+    PlannedTable skipReplica(PlannedTable table, UnreadableReplicaException failure);
 
     /** Called once for each table, when all of its SSTables are built. */
     void completeTable(PlannedTable table, List<BuildResult> results);

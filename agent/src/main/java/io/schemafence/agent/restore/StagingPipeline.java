@@ -156,7 +156,7 @@ public final class StagingPipeline implements Closeable {
             for (UnreadableReplicaException failure : entries.failures()) {
                 table = destination.skipReplica(table, failure);
             }
-        } catch (IOException e) {
+        } catch (RuntimeException e) {
             throw new TableRestoreException(table.getQualifiedName(), e);
         }
         return table.sourceRanges()

@@ -81,7 +81,7 @@ final class TaskSequence {
         results.add(result);
     }
 
-    private synchronized void skipReplica(UnreadableReplicaException failure) throws IOException {
+    private synchronized void skipReplica(UnreadableReplicaException failure) {
         replacement = Optional.of(destination.skipReplica(replacement.orElse(work.table()), failure));
     }
 

@@ -115,7 +115,11 @@ class UnreadableReplicaIT {
         }
         CommandResult refusal = restoreCopy(backupId, objectKind, objectKind + "_uncovered");
         assertThat(refusal.exitCode()).isEqualTo(1);
-        assertThat(refusal.stdout()).contains("too few saved replicas");
+        // The plan of a backup with recorded damage reads every manifest. Only staging finds a corrupt pack.
+        assertThat(refusal.stdout())
+                .contains(
+                        "shop." + objectKind,
+                        objectKind.equals("pack") ? "too few saved replicas" : "is damaged in this backup");
         assertThat(cluster.getNodes())
                 .allMatch(node -> TableFiles.listDataFiles(node, "shop", objectKind + "_uncovered")
                         .isEmpty());

@@ -6,9 +6,9 @@ import com.google.common.collect.Sets;
 import io.schemafence.agent.restore.stream.DamagedObjects;
 import io.schemafence.protocol.agent.NodeRestoreProgress;
 import io.schemafence.protocol.agent.SkippedReplica;
+import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.HostId;
-import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -36,10 +36,9 @@ public final class SkippedReplicas {
     /**
      * Returns the table to stage from all other replicas.
      *
-     * @throws IOException unless they still intersect every write quorum in the ranges of the failure
+     * @throws AgentException unless they still intersect every write quorum in the ranges of the failure
      */
-    public synchronized PlannedTable skipReplica(PlannedTable table, UnreadableReplicaException failure)
-            throws IOException {
+    public synchronized PlannedTable skipReplica(PlannedTable table, UnreadableReplicaException failure) {
         DamagedObjects.findKey(failure)
                 .filter(key -> damagedKeys.size() < MAX_REPORT_COUNT)
                 .ifPresent(damagedKeys::add);
@@ -50,7 +49,8 @@ public final class SkippedReplicas {
         ImmutableRangeSet<Long> uncovered =
                 findUncoveredRanges(remaining.skippedRanges(), nodes -> sources.findRangesAtRisk(table, nodes));
         if (!uncovered.isEmpty()) {
-            throw new IOException(
+            throw new AgentException(
+                    AgentException.Kind.REFUSED,
                     failure.getMessage() + ". Without it, too few saved replicas hold the tokens "
                             + Iterables.limit(uncovered.asRanges(), 3),
                     failure);
