@@ -18,14 +18,14 @@ import java.util.UUID;
 import java.util.stream.LongStream;
 
 /** The metadata of a ring with 16 tokens per node and three replicas, as a plugin would describe it. */
-final class GeneratedRing {
+public final class GeneratedRing {
     static final long EPOCH = 100;
     private static final int TOKENS_PER_NODE = 16;
     private static final int TABLES_PER_KEYSPACE = 30;
 
     private GeneratedRing() {}
 
-    static CaptureSchemaResponse generateMetadata(String address, int nodeCount, int tableCount) {
+    public static CaptureSchemaResponse generateMetadata(String address, int nodeCount, int tableCount) {
         CaptureSchemaResponse.Builder metadata =
                 CaptureSchemaResponse.newBuilder().setEpoch(EPOCH).setCaptureId("generated");
         PlacementHistory.Builder history = metadata.getPlacementHistoryBuilder().setComplete(true);

@@ -1,14 +1,12 @@
 package io.schemafence.manager.backup;
 
 import com.google.common.collect.HashMultimap;
-import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import io.schemafence.manager.coverage.CoverageCheck;
 import io.schemafence.manager.coverage.PendingFills;
 import io.schemafence.manager.coverage.SavedReplica;
 import io.schemafence.protocol.format.CoverageLevel;
-import io.schemafence.protocol.format.KeyspaceCoverage;
 import io.schemafence.protocol.format.MissingNode;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.RingNode;
@@ -27,6 +25,7 @@ import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.cql.SystemKeyspaces;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -35,6 +34,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -167,27 +167,37 @@ final class RootManifestAssembler {
                 fenced.metadata().response().getPlacementHistory().getComplete()
                         ? CoverageCheck.getLowestLevel(root.getKeyspaceCoverageList())
                         : CoverageLevel.COVERAGE_LEVEL_INSUFFICIENT);
-        root.getTableProblemsBuilderList().stream()
-                .filter(problem -> TableProblems.REPLICA_KINDS.contains(problem.getKind()))
-                .collect(Collectors.groupingBy(TableProblem.Builder::getTableId))
-                .forEach((tableId, problems) -> {
-                    Map<HostId, SavedReplica> intactNodes = new HashMap<>(saved);
-                    problems.forEach(problem -> intactNodes.remove(HostId.fromBytes(problem.getHostId())));
-                    List<KeyspaceCoverage> coverage = coverageCheck.computeCoverage(
-                            List.of(problems.get(0).getKeyspace()), intactNodes);
-                    problems.forEach(problem -> problem.setPreventsRestore(
-                            coverage.get(0).getLevel() == CoverageLevel.COVERAGE_LEVEL_INSUFFICIENT));
-                    if (!SystemKeyspaces.contains(problems.get(0).getKeyspace())
-                            && liveTables.stream()
-                                    .anyMatch(table -> table.getId().equals(tableId))) {
-                        levels.add(CoverageCheck.getLowestLevel(coverage));
-                    }
-                });
+        Map<ByteString, CoverageLevel> tableLevels = applyReplicaProblems(root, nodes, saved);
+        liveTables.stream()
+                .filter(table -> !SystemKeyspaces.contains(table.getKeyspace()))
+                .map(table -> tableLevels.get(table.getId()))
+                .filter(Objects::nonNull)
+                .forEach(levels::add);
         addDroppedTableProblems(root, nodes, saved);
         root.setCoverage(Collections.min(levels))
                 .addAllKeyspaceCoverage(coverageCheck.computeCoverage(
                         allKeyspaces.subList(keyspaces.size(), allKeyspaces.size()), saved))
                 .addAllOwnership(coverageCheck.computeOwnership(allKeyspaces));
+    }
+
+    /** Decides which problems of single replicas prevent a restore, and returns the coverage of their tables. */
+    private Map<ByteString, CoverageLevel> applyReplicaProblems(
+            RootManifest.Builder root, List<StoredNode> nodes, Map<HostId, SavedReplica> saved) {
+        List<ByteString> hostIds =
+                nodes.stream().map(node -> node.manifest().getHostId()).toList();
+        List<TableProblem.Builder> problems = root.getTableProblemsBuilderList().stream()
+                .filter(problem -> TableProblems.REPLICA_KINDS.contains(problem.getKind()))
+                .toList();
+        TableCoverage coverage = new TableCoverage(coverageCheck, nodes, saved);
+        for (TableProblem.Builder problem : problems) {
+            BitSet nodeIndexes = BitSet.valueOf(problem.getNodeBitmap().toByteArray());
+            nodeIndexes.set(hostIds.indexOf(problem.getHostId()));
+            coverage.excludeNodes(problem.getTableId(), problem.getKeyspace(), nodeIndexes);
+        }
+        Map<ByteString, CoverageLevel> levels = coverage.computeLevels();
+        problems.forEach(problem -> problem.setPreventsRestore(
+                levels.get(problem.getTableId()) == CoverageLevel.COVERAGE_LEVEL_INSUFFICIENT));
+        return levels;
     }
 
     /** A node that had already dropped a table at its snapshot does not count toward that table's coverage. */
@@ -197,15 +207,23 @@ final class RootManifestAssembler {
         nodes.forEach(node -> node.manifest()
                 .getDroppedTablesList()
                 .forEach(dropped -> holders.put(dropped.getTable().getId(), node.getHostId())));
-        for (StandaloneTable dropped : root.getDroppedTablesList()) {
-            TableDefinition table = dropped.getTable();
-            Map<HostId, SavedReplica> replicas = Maps.filterKeys(saved, holders.get(table.getId())::contains);
-            if (replicas.size() < saved.size()
-                    && coverageCheck
-                                    .computeCoverage(List.of(table.getKeyspace()), replicas)
-                                    .get(0)
-                                    .getLevel()
-                            == CoverageLevel.COVERAGE_LEVEL_INSUFFICIENT) {
+        List<TableDefinition> tables = root.getDroppedTablesList().stream()
+                .map(StandaloneTable::getTable)
+                .toList();
+        TableCoverage coverage = new TableCoverage(coverageCheck, nodes, saved);
+        for (TableDefinition table : tables) {
+            BitSet nodeIndexes = new BitSet();
+            for (int index = 0; index < nodes.size(); index++) {
+                HostId hostId = nodes.get(index).getHostId();
+                nodeIndexes.set(index, saved.containsKey(hostId) && !holders.containsEntry(table.getId(), hostId));
+            }
+            if (!nodeIndexes.isEmpty()) {
+                coverage.excludeNodes(table.getId(), table.getKeyspace(), nodeIndexes);
+            }
+        }
+        Map<ByteString, CoverageLevel> levels = coverage.computeLevels();
+        for (TableDefinition table : tables) {
+            if (levels.get(table.getId()) == CoverageLevel.COVERAGE_LEVEL_INSUFFICIENT) {
                 root.addTableProblemsBuilder()
                         .setTableId(table.getId())
                         .setKeyspace(table.getKeyspace())

@@ -6,15 +6,12 @@ import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TableProblem;
 import io.schemafence.protocol.format.TableProblem.Kind;
 import io.schemafence.protocol.id.HostId;
-import io.schemafence.protocol.plugin.FinishTransactionsResponse;
-import io.schemafence.protocol.plugin.NodeState;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Derives the result of every per-table check. Its cost follows the number of tables plus the number of findings. */
 final class TableProblems {
@@ -54,20 +51,10 @@ final class TableProblems {
                         Kind.TRUNCATED_DURING_SNAPSHOT,
                         "the table was truncated during every round of snapshots",
                         ByteString.EMPTY));
-        List<ByteString> accordTableIds = fenced.metadata().response().getAccordTableIdsList().stream()
-                .filter(tablesById::containsKey)
+        return Stream.concat(
+                        found.problems.values().stream(),
+                        new TransactionProblems(tablesById, fenced, nodes).findProblems().stream())
                 .toList();
-        Set<HostId> savedNodes = nodes.stream().map(StoredNode::getHostId).collect(Collectors.toSet());
-        for (NodeSnapshot snapshot : fenced.snapshots()) {
-            HostId hostId = HostId.fromBytes(snapshot.stateBefore().getHostId());
-            if (savedNodes.contains(hostId)) {
-                found.addTransactionProblems(
-                        snapshot.stateBefore(),
-                        Optional.ofNullable(fenced.transactionAnswers().get(hostId)),
-                        accordTableIds);
-            }
-        }
-        return List.copyOf(found.problems.values());
     }
 
     private void addFindings(NodeManifest manifest) {
@@ -82,41 +69,6 @@ final class TableProblems {
                         "on node " + HostId.fromBytes(hostId) + ", " + finding.getDetail(),
                         hostId));
         manifest.getFillingTablesList().forEach(finding -> addFillingTable(finding.getTableId(), finding.getDetail()));
-    }
-
-    private void addTransactionProblems(
-            NodeState node, Optional<FinishTransactionsResponse> answer, List<ByteString> accordTableIds) {
-        FinishTransactionsResponse response = answer.orElse(FinishTransactionsResponse.newBuilder()
-                .setAccordFailure("the agent did not run Accord's sync point")
-                .build());
-        if (!response.getAccordFailure().isEmpty()) {
-            accordTableIds.forEach(
-                    tableId -> addUnfinishedTable(tableId, Kind.ACCORD_TABLE, response.getAccordFailure(), node));
-        }
-        if (answer.isEmpty() && node.hasTransactionUse()) {
-            tablesById
-                    .keySet()
-                    .forEach(tableId -> addUnfinishedTable(
-                            tableId,
-                            Kind.UNFINISHED_TRANSACTIONS,
-                            "the agent did not finish the Paxos proposals",
-                            node));
-        }
-        response.getUnfinishedAccordTablesList()
-                .forEach(table -> addUnfinishedTable(table.getTableId(), Kind.ACCORD_TABLE, table.getReason(), node));
-        response.getUnfinishedPaxosTablesList()
-                .forEach(table ->
-                        addUnfinishedTable(table.getTableId(), Kind.UNFINISHED_TRANSACTIONS, table.getReason(), node));
-    }
-
-    private void addUnfinishedTable(ByteString tableId, Kind kind, String reason, NodeState node) {
-        if (tablesById.containsKey(tableId)) {
-            addProblem(
-                    tableId,
-                    kind,
-                    "node " + HostId.fromBytes(node.getHostId()) + " may lack acknowledged transactions: " + reason,
-                    node.getHostId());
-        }
     }
 
     private void addFillingTable(ByteString tableId, String restoreId) {

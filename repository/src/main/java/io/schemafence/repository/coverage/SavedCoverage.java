@@ -12,6 +12,7 @@ import io.schemafence.protocol.format.TokenRange;
 import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -43,7 +44,12 @@ public final class SavedCoverage {
         root.getTableProblemsList().stream()
                 .filter(problem -> problem.getTableId().equals(table.toBytes())
                         && !problem.getHostId().isEmpty())
-                .forEach(problem -> uncountedNodes.add(HostId.fromBytes(problem.getHostId())));
+                .flatMap(problem -> Stream.concat(
+                        Stream.of(problem.getHostId()),
+                        BitSet.valueOf(problem.getNodeBitmap().toByteArray()).stream()
+                                .mapToObj(
+                                        index -> root.getNodes(index).getNode().getHostId())))
+                .forEach(hostId -> uncountedNodes.add(HostId.fromBytes(hostId)));
         RangeSet<Long> excludedRanges = TreeRangeSet.create();
         excludedNodes.forEach(node -> excludedRanges.addAll(
                 ownership.getOrDefault(node, ownership.isEmpty() ? TokenRanges.WHOLE_RING : ImmutableRangeSet.of())));
