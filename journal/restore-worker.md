@@ -51,3 +51,6 @@ machine with a load of 70 to 115. They show direction only. `7437388` also has a
 **It is slower.** The first restore after two idle minutes waits for a cold JVM, and copies are read twice. With the worker
 counted, the agent's CPU time for the large files was 12.5 s at `b2ae42f`, against 3.9 s. Not tried: a class data archive for the worker,
 and verifying a copy while it downloads. A worker that never exits would take memory from every node all year.
+
+The plan of many tables also waited for the worker to look for TTLs in each. Without that, 1,000 tables took 19.7 s against
+22.3 s at `632743b`, in one run of each, side by side on the same busy machine.
