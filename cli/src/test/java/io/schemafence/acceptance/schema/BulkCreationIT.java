@@ -44,10 +44,6 @@ class BulkCreationIT {
         assertThat(countBulkEntries(cluster)).isZero();
 
         cluster.executeDdl("DROP KEYSPACE many");
-        cluster.runJson("restore", backupId);
-        assertThat(countBulkEntries(cluster)).isPositive();
-
-        cluster.executeDdl("DROP KEYSPACE many");
         CompletableFuture<CommandResult> restore = cluster.getCli().runAsync("restore", backupId);
         List<String> acknowledgedTypes = new ArrayList<>();
         while (!restore.isDone()) {
@@ -57,6 +53,13 @@ class BulkCreationIT {
             cluster.awaitSchemaAgreement();
         }
         restore.join().requireSuccess();
+        assertThat(readContents(cluster, "many")).isEqualTo(expected);
+
+        // A contended restore may use no bulk entry, so the tables that must survive the crash come from this one.
+        cluster.executeDdl("DROP KEYSPACE many");
+        long previousEntryCount = countBulkEntries(cluster);
+        cluster.runJson("restore", backupId);
+        assertThat(countBulkEntries(cluster)).isGreaterThan(previousEntryCount);
 
         cluster.getNodes().forEach(CassandraNode::kill);
         cluster.start();
