@@ -10,6 +10,7 @@ import io.schemafence.testkit.cluster.ServiceProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
@@ -80,6 +81,34 @@ class RetentionIT {
     }
 
     @Test
+    void policyChangeSurvivesARollbackAndItsRepair() throws IOException {
+        String oldestId = operator.takeBackup();
+        List<String> keptIds = List.of(operator.takeBackup(), operator.takeBackup(), operator.takeBackup());
+        List<Path> olderRecords = listCatalogRecords();
+        operator.restartManager(2, Map.of("retention.last", 3));
+        try {
+            awaitPublishedPolicy("last 3");
+            for (Path recordFile : listCatalogRecords()) {
+                if (!olderRecords.contains(recordFile)) {
+                    Files.delete(recordFile);
+                }
+            }
+            waitUntil(
+                    "status names the rollback",
+                    () -> !operator.readProblems("catalog_damaged").isEmpty());
+
+            cluster.runJson("repository", "repair");
+
+            assertThat(applyPolicy()).isSubsetOf(oldestId);
+            awaitPublishedPolicy("last 3");
+            assertThat(applyPolicy()).isSubsetOf(oldestId);
+            assertThat(operator.readStatuses()).containsOnlyKeys(keptIds);
+        } finally {
+            operator.restartManager(2, Map.of("retention.last", 1));
+        }
+    }
+
+    @Test
     void failingCleanupIsAProblemAndAMetricUntilItSucceeds() throws IOException {
         String brokenId = operator.takeBackup();
         cluster.runJson("hold", brokenId);
@@ -103,6 +132,21 @@ class RetentionIT {
                 "the task has succeeded",
                 () -> operator.readProblems("task_failing").isEmpty());
         assertThat(operator.readMetric(series)).isZero();
+    }
+
+    private static List<Path> listCatalogRecords() throws IOException {
+        List<Path> files = new ArrayList<>();
+        for (String prefix : List.of("catalog/mirrors", "catalog/records")) {
+            files.addAll(
+                    ClusterOperator.findFiles(cluster.getRepositoryDirectory().resolve(prefix), ".*\\.json"));
+        }
+        return files;
+    }
+
+    private static void awaitPublishedPolicy(String description) {
+        waitUntil(
+                "status names the policy " + description,
+                () -> operator.readProblems("retention_mismatch").contains(description));
     }
 
     private static List<String> applyPolicy() {

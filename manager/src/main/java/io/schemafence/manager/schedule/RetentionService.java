@@ -130,7 +130,7 @@ public final class RetentionService {
         ManagerPolicy stored = state.managerPolicies().get(managerName);
         // A process replaces a policy only once, so two processes with one name do not append records for ever.
         return state.owner() != null
-                && (stored == null || (!published && !stored.equals(policy)))
+                && (stored == null || !stored.published() || (!published && !stored.equals(policy)))
                 && ownsRepository.test(state);
     }
 

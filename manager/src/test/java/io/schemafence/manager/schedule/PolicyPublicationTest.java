@@ -12,6 +12,7 @@ import io.schemafence.repository.catalog.BackupParameters;
 import io.schemafence.repository.catalog.BackupResult;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.Catalog;
+import io.schemafence.repository.catalog.CatalogRepair;
 import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.Coverage;
 import io.schemafence.repository.catalog.Heartbeats;
@@ -21,6 +22,7 @@ import io.schemafence.repository.catalog.RetentionPolicy;
 import io.schemafence.repository.store.MemoryObjectStore;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.StoredObject;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.ZoneOffset;
@@ -92,6 +94,30 @@ class PolicyPublicationTest {
         assertThat(catalog.read().managerPolicies()).isEmpty();
         first.publishPolicy();
         assertThat(catalog.read().managerPolicies()).containsOnlyKeys("first");
+    }
+
+    @Test
+    void policyFromBeforeARollbackExpiresNothingAfterTheRepair() {
+        RetentionService first = createService("first-0", 1, true);
+        first.publishPolicy();
+        createService("second-0", 1, true).publishPolicy();
+        List<String> olderKeys = listKeys();
+        RetentionService second = createService("second-1", 3, true);
+        second.publishPolicy();
+        store.delete(listKeys().stream().filter(key -> !olderKeys.contains(key)).toList());
+        CatalogRepair repair = new CatalogRepair(store, Clock.systemUTC());
+        assertThat(repair.relinkRecords()).isEmpty();
+        repair.acceptLoss("tester", "rollback");
+
+        assertThat(first.applyPolicies("tester", false)).isEmpty();
+        assertThat(first.findMismatch(catalog.read()).orElseThrow()).contains("second has not published");
+
+        second.publishPolicy();
+        assertThat(first.applyPolicies("tester", false)).hasSize(1);
+    }
+
+    private List<String> listKeys() {
+        return store.list("").map(StoredObject::key).toList();
     }
 
     private RetentionService createService(String managerId, int keptCount, boolean isOwner) {

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The part of one manager's configuration that decides what may expire.
  *
- * @param published false for a manager that is known only by its heartbeat or by its format 1 records
+ * @param published false for a manager that is known only by its heartbeat, or by records of format 1 or from before a repair
  * @param retention null keeps every backup
  */
 public record ManagerPolicy(boolean published, @Nullable RetentionPolicy retention, List<String> scheduleNames) {

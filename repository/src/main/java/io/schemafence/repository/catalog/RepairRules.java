@@ -17,6 +17,8 @@ final class RepairRules {
 
     static void applyRepair(Transition next, RepairEvents.CatalogRepaired event) {
         BackupRules.endAllWriters(next, REPAIRED);
+        // A lost record can have changed a policy, so nothing expires until each manager has published its own again.
+        next.managerPolicies.replaceAll((name, policy) -> ManagerPolicy.UNPUBLISHED);
         // A lost record can have held the pins that connect two backups.
         next.graph =
                 next.graph.connectAll(List.copyOf(Sets.union(next.backups.keySet(), next.expiredBackups.keySet())));
