@@ -16,10 +16,13 @@ import org.apache.cassandra.tcm.ClusterMetadata;
 public final class FillHandlers implements AutoCloseable {
     private final StreamJobs streams = new StreamJobs();
     private final ViewJobs views = new ViewJobs();
+    private final ReplicaWriteBlock writeBlock = new ReplicaWriteBlock();
     private final FillRecords records;
 
     public FillHandlers(FillRecords records) {
         this.records = records;
+        // The node or its plugin may have restarted during a safety backup.
+        writeBlock.rejectBlockedWrites();
     }
 
     public void register(MethodTable methods) {
@@ -40,6 +43,7 @@ public final class FillHandlers implements AutoCloseable {
         methods.register(FillMethods.WRITE_VIEW_ROWS, views::writeViewRows);
         methods.register(FillMethods.DRAIN_CLIENT_REQUESTS, request -> {
             ClientRequests.drainRequests(request.getEpoch());
+            writeBlock.rejectBlockedWrites();
             return Empty.getDefaultInstance();
         });
     }
@@ -47,6 +51,7 @@ public final class FillHandlers implements AutoCloseable {
     @Override
     public void close() {
         streams.close();
+        writeBlock.close();
         views.close();
     }
 
