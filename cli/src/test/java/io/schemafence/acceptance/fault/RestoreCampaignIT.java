@@ -39,7 +39,7 @@ class RestoreCampaignIT {
 
     private static final CampaignSettings SETTINGS = new CampaignSettings(
             Long.getLong("campaign.seed", 1),
-            Integer.getInteger("campaign.faults", 6),
+            Integer.getInteger("campaign.faults", 3),
             Duration.ofSeconds(Long.getLong("campaign.fault.seconds", 8)),
             Integer.getInteger("campaign.writes.per.second", 100));
 

@@ -1,6 +1,7 @@
 package io.schemafence.testkit.fault;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.CqlSession;
@@ -29,7 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 
 /** Reads restored tables through a chosen node. Each check returns a description of every deviation. */
@@ -43,7 +44,7 @@ public final class RestoreAuditor {
 
     private final LocalCluster cluster;
     private final CqlSession session;
-    private final SortedSet<Long> rangeEnds = new TreeSet<>(List.of(Long.MAX_VALUE));
+    private final NavigableSet<Long> rangeEnds = new TreeSet<>(List.of(Long.MAX_VALUE));
     private long rowCount;
 
     /** The nodes of {@code cluster} must be running, with {@code dynamic_snitch: false}. */
@@ -143,15 +144,11 @@ public final class RestoreAuditor {
             String queryPrefix, String partitionKey, CassandraNode node, ConsistencyLevel consistency) {
         Node coordinator = CqlSessions.awaitNode(session, node.getAddress());
         String query = queryPrefix + " token(" + partitionKey + ") > ? AND token(" + partitionKey + ") <= ?";
-        List<Row> rows = new ArrayList<>();
-        long start = Long.MIN_VALUE;
-        for (long end : rangeEnds) {
-            rows.addAll(readRows(SimpleStatement.newInstance(query, start, end)
-                    .setNode(coordinator)
-                    .setConsistencyLevel(consistency)));
-            start = end;
-        }
-        return rows;
+        return List.copyOf(rangeEnds).parallelStream()
+                .map(end -> SimpleStatement.newInstance(
+                        query, requireNonNullElse(rangeEnds.lower(end), Long.MIN_VALUE), end))
+                .flatMap(scan -> readRows(scan.setNode(coordinator).setConsistencyLevel(consistency)).stream())
+                .toList();
     }
 
     private List<Row> readLocalRows(CassandraNode node, String query) {

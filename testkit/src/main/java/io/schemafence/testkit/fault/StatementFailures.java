@@ -18,9 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Records the error of each failed statement of a session, and finds those that have no cause outside schemafence. */
 final class StatementFailures implements RequestTracker {
-    /** The errors of a coordinator, or of replicas (code 3 is INCOMPATIBLE_SCHEMA), that lack a table or column. */
-    private static final Pattern UNKNOWN_NAME = Pattern.compile(
-            "InvalidQueryException: (table \\S+ does not exist|Undefined column name)|reason codes \\[3]");
+    /** The error of a coordinator or of replicas that lack a table. Code 3 is INCOMPATIBLE_SCHEMA. */
+    private static final Pattern UNKNOWN_TABLE = Pattern.compile("table \\S+ does not exist|reason codes \\[3]");
+
+    /** A replica that lacks a column throws a plain RuntimeException, which has code 0, UNKNOWN. */
+    private static final Pattern UNKNOWN_COLUMN = Pattern.compile("Undefined column name|reason codes \\[0]");
 
     /** Cassandra acknowledges a schema change before every node has applied it, and the workload does not wait. */
     private static final long MAX_SCHEMA_LAG_MICROS = 5_000_000;
@@ -85,7 +87,9 @@ final class StatementFailures implements RequestTracker {
             case DROP_TABLE, DROP_COLUMN -> change.startMicros() < mutation.endMicros();
             default ->
                 mutation.startMicros() - change.endMicros() < MAX_SCHEMA_LAG_MICROS
-                        && UNKNOWN_NAME.matcher(getError(mutation)).find();
+                        && (change.column().isEmpty() ? UNKNOWN_TABLE : UNKNOWN_COLUMN)
+                                .matcher(getError(mutation))
+                                .find();
         };
     }
 }

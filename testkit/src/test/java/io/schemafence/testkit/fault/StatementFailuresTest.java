@@ -45,9 +45,9 @@ class StatementFailuresTest {
     @Test
     void creationExplainsOnlyAnUnknownNameSoonAfterIt() {
         Operation creation = createOperation(Kind.ADD_COLUMN, "added1", 1, Outcome.ACKNOWLEDGED);
-        failures.recordError(10, "WriteFailureException with the reason codes [3]");
-        failures.recordError(20, "WriteFailureException with the reason codes [0, 3]");
-        failures.recordError(6_000_000, "WriteFailureException with the reason codes [3]");
+        failures.recordError(10, "WriteFailureException with the reason codes [0]");
+        failures.recordError(20, "WriteFailureException with the reason codes [0, 2]");
+        failures.recordError(6_000_000, "WriteFailureException with the reason codes [0]");
 
         assertThat(findUnexplained(creation, createOperation(Kind.INSERT, "added1", 10, Outcome.UNKNOWN)))
                 .isEmpty();
