@@ -8,6 +8,7 @@ import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.cluster.NodeSettings;
 import io.schemafence.testkit.fault.CampaignLog;
 import io.schemafence.testkit.fault.TopologyCampaign;
+import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Polling;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -60,8 +61,14 @@ class TopologyCampaignIT {
         assertThat(log.getCounts().get("restores checked")).isGreaterThan(changes.size());
     }
 
+    /** Cassandra fails a stream if one of the keyspace's tables is dropped as it starts. An operator then resumes the change. */
     private void runNodetool(int number, String... arguments) {
-        source.getNode(number).runNodetool(arguments).requireSuccess();
+        CassandraNode node = source.getNode(number);
+        CommandResult result = node.runNodetool(arguments);
+        if (result.exitCode() != 0 && (result.stdout() + result.stderr()).contains("Unknown CF")) {
+            result = arguments[0].equals("move") ? node.runNodetool("move", "--resume") : node.runNodetool(arguments);
+        }
+        result.requireSuccess();
     }
 
     private void joinNode(NodeSettings.Builder settings) {
