@@ -105,11 +105,7 @@ public final class Agent implements AutoCloseable {
                         : startAttacher(settings, pluginSocket)::getProblem);
         resources.register(backupService::close);
         NodeStaging staging = new NodeStaging(
-                store,
-                plugin,
-                backupService.getGovernor(),
-                getHomeDirectory(),
-                settings.stateDirectory().resolve("worker"));
+                store, plugin, backupService.getGovernor(), getHomeDirectory(), Path.of(pluginSocket + ".d"));
         resources.register(staging);
 
         List<BindableService> services = List.of(
