@@ -17,9 +17,11 @@ import io.schemafence.protocol.plugin.ReadRolesRequest;
 import io.schemafence.protocol.plugin.ReadRolesResponse;
 import io.schemafence.protocol.plugin.TableImage;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import org.apache.cassandra.db.DataRange;
 import org.apache.cassandra.db.DeletionTime;
 import org.apache.cassandra.db.PartitionRangeReadCommand;
@@ -36,10 +38,13 @@ import org.apache.cassandra.db.rows.UnfilteredRowIterator;
 import org.apache.cassandra.db.rows.UnfilteredSerializer;
 import org.apache.cassandra.dht.Murmur3Partitioner;
 import org.apache.cassandra.dht.Range;
+import org.apache.cassandra.gms.EndpointState;
+import org.apache.cassandra.gms.Gossiper;
 import org.apache.cassandra.io.sstable.format.Version;
 import org.apache.cassandra.io.sstable.format.big.BigFormat;
 import org.apache.cassandra.io.util.DataOutputBuffer;
 import org.apache.cassandra.locator.InetAddressAndPort;
+import org.apache.cassandra.net.Message;
 import org.apache.cassandra.net.MessagingService;
 import org.apache.cassandra.schema.KeyspaceMetadata;
 import org.apache.cassandra.schema.SchemaConstants;
@@ -48,7 +53,9 @@ import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.tcm.ownership.ReplicaGroups;
 import org.apache.cassandra.transport.Dispatcher;
 import org.apache.cassandra.utils.ByteBufferUtil;
+import org.apache.cassandra.utils.Clock;
 import org.apache.cassandra.utils.FBUtilities;
+import org.apache.cassandra.utils.concurrent.Future;
 
 /**
  * Reads another node's replica of system_auth into memtable images. It asks that replica alone, as a coordinator would,
@@ -56,6 +63,8 @@ import org.apache.cassandra.utils.FBUtilities;
  */
 public final class PeerRoleReader {
     private static final Version VERSION = BigFormat.getInstance().getLatestVersion();
+    private static final Duration HEARTBEAT_CHECK_INTERVAL = Duration.ofMillis(500);
+    private static final Duration MAX_HEARTBEAT_AGE = Duration.ofSeconds(5);
 
     private PeerRoleReader() {}
 
@@ -108,12 +117,7 @@ public final class PeerRoleReader {
                         new Murmur3Partitioner.LongToken(range.getStart()),
                         new Murmur3Partitioner.LongToken(range.getEnd()))));
         List<ImmutableBTreePartition> partitions = new ArrayList<>();
-        try (UnfilteredPartitionIterator iterator = MessagingService.instance()
-                .<ReadCommand, ReadResponse>sendWithResult(
-                        command.createMessage(false, Dispatcher.RequestTime.forImmediateExecution()), replica)
-                .get()
-                .payload
-                .makeIterator(command)) {
+        try (UnfilteredPartitionIterator iterator = sendRead(replica, command).makeIterator(command)) {
             while (iterator.hasNext()) {
                 try (UnfilteredRowIterator partition = iterator.next()) {
                     partitions.add(ImmutableBTreePartition.create(partition));
@@ -126,6 +130,26 @@ public final class PeerRoleReader {
                     e);
         }
         return partitions;
+    }
+
+    /**
+     * A paused or killed node counts as alive for about 20 s, and the backup waits for this read. So it fails as soon as
+     * the replica neither answers nor gossips.
+     */
+    private static ReadResponse sendRead(InetAddressAndPort replica, ReadCommand command)
+            throws InterruptedException, ExecutionException {
+        Future<Message<ReadResponse>> response = MessagingService.instance()
+                .sendWithResult(command.createMessage(false, Dispatcher.RequestTime.forImmediateExecution()), replica);
+        while (!response.await(HEARTBEAT_CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
+            EndpointState state = Gossiper.instance.getEndpointStateForEndpoint(replica);
+            if (state == null || Clock.Global.nanoTime() - state.getUpdateTimestamp() > MAX_HEARTBEAT_AGE.toNanos()) {
+                throw new PluginException(
+                        CallStatus.Code.UNAVAILABLE,
+                        "Node " + replica + " does not answer, and has sent no heartbeat for "
+                                + MAX_HEARTBEAT_AGE.toSeconds() + " s");
+            }
+        }
+        return response.get().payload;
     }
 
     private static TableImage createImage(TableMetadata table, List<ImmutableBTreePartition> partitions)
