@@ -98,6 +98,18 @@ class RoleCoverageIT {
         assertThat(cluster.runCli("verify", completeId).exitCode()).isEqualTo(1);
     }
 
+    @Test
+    @Order(4)
+    void readOfAPausedNodesRolesFailsBeforeTheBackupEnds() {
+        cluster.getNode(3).pause();
+        String id = cluster.runJson("backup").path("id").asText();
+        String managerLog = cluster.getManager(1).readLog();
+        cluster.getNode(3).resume();
+
+        assertThat(managerLog).contains("Backup " + id + " lacks some roles");
+        assertThat(cluster.runCli("show", id).stdout()).containsPattern("Roles +incomplete");
+    }
+
     private static ResultSet executeAtOne(String query, Object... values) {
         return cluster.executeOnNode(1, ConsistencyLevel.ONE, query, values);
     }
