@@ -24,7 +24,7 @@ The campaign was written from those promises, independently of the restore code.
 the restore stayed in `building` until the test ended the fault after four minutes. Cassandra's view builder writes each
 row to the one paired view replica, gets `UnavailableException` if that is down, and starts again five minutes later.
 It also waits up to 10 s per token range for schema agreement: with one schema change a second, a fault-free view of 200
-rows took 26 to 30 s.
+rows took 26 to 30 s. Since 586922b the plugin writes the view rows itself, and that round completes.
 
 **`--replace` lost the transactions of an Accord table.** Found by reading the callers of `TriggerExecutor`: neither
 `BEGIN TRANSACTION` nor a conditional statement on Accord runs triggers, so the write block does not stop them. One node
@@ -40,11 +40,20 @@ Such a replacement is now refused, and the message says to stop the clients, bac
 Not tried: a `CHECK` constraint as the block, which lets deletions through, and migrating the table off Accord first,
 which needs a repair.
 
-**Two checks were wrong at first.**
+**`--replace` lost the writes of a lagging coordinator.** Seed 8 lost 18 acknowledged inserts. A node that was partitioned
+before the block ran the triggers of its old schema, caught up, and sent the writes again after the safety backup. Since
+31b7917 replicas reject them too. `LaggingCoordinatorIT` loses 5 of 5 writes before that commit, and none with it.
+
+**Three checks were wrong at first.**
 
 - 30 of 45,861 statements outside node faults failed with `WriteFailureException`. Each wrote to a table or column that the
   workload had created 4 to 265 ms earlier, and the first preceded any restore. For each column, a node had logged
-  `Unknown column`. Such a write is now exempt for 5 s, and only for that error.
+  `Unknown column`. Such a write is now exempt for 5 s, and only for that error's reason code. The first guess was
+  `INCOMPATIBLE_SCHEMA` for both, but an unknown column has the code `UNKNOWN`.
+- A node counted as recovered once it had the newest epoch. After a pause of 77 s, a fifth of all writes (86) timed out for 5 s
+  more. That node's `RequestResponseStage` had 782 pending tasks and completed none, and its fetches of the log timed out.
+  The stall began 10 s before our stream, which took 0.2 s. A node now counts as recovered once it coordinates a `QUORUM` read.
+  No control run without schemafence was made.
 - An agent that is unreachable when a restore ends, but has imported everything, keeps its journal of about 600 bytes. That
   record prevents a second import, and holds no rows. The check now ignores it.
 
@@ -59,6 +68,10 @@ All ran on one machine of 32 cores, shared with other work (load 60 to 120).
 | --- | --- | --- | --- | --- | --- | --- |
 | Before 1eeb15c | 1 | Stopped in round 3 | 3 | 3 | | 1, the view |
 | 1eeb15c | 1 | One table only | 25 | 20 | 266,434 | 31 failed statements: the 30 above, and one of the workload's setup. The two journals were deleted by hand |
+| 0838ead | 1 | | 6 | 6 | 113,509 | 5 writes to new columns |
+| 0838ead | 2 | Faults of up to 40 s | 16 | 11 | 235,005 | 19 writes to new columns, and the 86 timeouts |
+| 87906a8 | 1 | The default, 244 s | 3 | 3 | 47,587 | 0 |
 
 Not covered: topology changes, several datacenters, grants, read-only restores, cancellation and full disks, which have
-their own tests, and faults while a pending node is being filled.
+their own tests, and faults while a pending node is being filled. A fill often ends before its node counts as
+recovered, so its effect on other tables is checked only in the rounds in which an agent was down.

@@ -135,6 +135,13 @@ public final class RestoreAuditor {
                 .toList();
     }
 
+    /** A returning node can have the newest epoch while its response threads still wait for a fetch of the log. */
+    void awaitCoordinator(CassandraNode node) {
+        readRows(SimpleStatement.newInstance("SELECT pk FROM " + FaultCampaign.KEYSPACE + ".table0 WHERE pk = -1")
+                .setNode(CqlSessions.awaitNode(session, node.getAddress()))
+                .setConsistencyLevel(ConsistencyLevel.QUORUM));
+    }
+
     List<Row> readItems(String keyspace, CassandraNode node, ConsistencyLevel consistency) {
         return scanRanges("SELECT * FROM " + keyspace + ".items WHERE", "pk", node, consistency);
     }

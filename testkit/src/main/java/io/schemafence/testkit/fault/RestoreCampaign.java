@@ -307,7 +307,7 @@ public final class RestoreCampaign implements AutoCloseable {
         processes.forEach(ManagedProcess::start);
         cluster.awaitAllNodesLive();
         cluster.awaitSchemaAgreement();
-        cluster.getRunningAddresses().forEach(address -> CqlSessions.awaitNode(session, address));
+        cluster.getNodes().forEach(auditor::awaitCoordinator);
         log.appendEvent("recovered", true);
     }
 
