@@ -18,7 +18,27 @@ lost, and a table of 35 KB with a dictionary became 1.96 MB.
   of 2, so slices end on shard boundaries. The test's 16 files hold the same row counts as a major compaction's.
 - **Repaired state.** Marking everything repaired would split a table that never runs incremental repair into two sets that
   never compact together. Marking nothing makes the next incremental repair a full one. Repaired inputs are therefore merged
-  apart and stay repaired. No repair was run after a restore.
+  apart and stay repaired.
 - **Dictionaries.** Reading them from `CompressionInfo.db` was built first, and failed the case in which no file uses a
   trained dictionary yet. A snapshot now adds a memtable image without partitions that holds it, which needs no new kind of
   entry and works with `--include`. Older dictionaries return only inside copied files.
+
+## A table larger than any one disk
+
+One run at `0927e96`. One BTI SSTable of 644 MiB (40,960 random values of 16 KiB) was restored into another one-node cluster
+with four tmpfs data disks of 620 MiB. `--dry-run` passed, and was within 0.3% of the downloaded and the restored bytes. The
+restore took 8.4 s and wrote one SSTable per disk, of 154, 157, 103 and 231 MiB. Sampled every 20 ms, no disk held more than
+231 MiB. Every key, value and write time matched the source.
+
+## Repair after a restore
+
+One run at `0927e96`, on three nodes with three replicas. The source had a real incremental repair, then overwrites, new rows,
+and 100 deletions of repaired rows that one replica missed. It was restored twice, and each replica was 74.35% repaired.
+
+| `nodetool repair`, in order | Result |
+| --- | --- |
+| First copy: `--validate`, `--full --preview`, `--full`, incremental | Both previews in sync; 74.35% repaired after the full repair, 100% after the incremental one |
+| Second copy: `--preview`, incremental, `--full`, `--validate` | Both previews in sync; 100% repaired |
+
+After each command, a read at `ONE` through each node returned the source's 3,600 rows with their write times. `TableLayoutIT`
+repeats the first sequence. A backup taken during a repair was not tried.

@@ -62,6 +62,22 @@ read-only restore. The manager now waits for the cluster there.
 Seven planted bugs show that the simulation can fail. Each removes one thing that the procedure relies on, such as the
 mark check of an import or the future replicas of the ring.
 
+## Two datacenters
+
+One run at `0927e96`: two nodes in `datacenter1`, two in `remote`, the only CMS member in `datacenter1`, no hints, and tables of
+1,000 rows. The first restore started right after the kill, before Cassandra had marked the node down.
+
+| Killed in `remote` | Replicas in `datacenter1` and `remote` | Restore | Result |
+| --- | --- | --- | --- |
+| One node | 2 and 0 | A dropped table; `--schema-only`; `--replace` | Completed in 4.8, 1.5 and 11.2 s, with no pending node |
+| One node | 2 and 2 | `--schema-only` | Completed in 1.8 s, with no pending node |
+| One node | 2 and 2 | A dropped table | Completed in 2.1 s. The plan and the result name the node, and `remote` as without `LOCAL_QUORUM`. `QUORUM` reads every row |
+| Both nodes | 2 and 0 | Into a new keyspace | Completed in 2.2 s |
+| Both nodes | 2 and 2 | Into a new keyspace | Refused, naming both nodes |
+
+Within about a second of the nodes seeing each other again, `status` listed no pending node. The pending node's own SSTables
+held all 1,000 keys.
+
 ## What remains
 
 - A pending node whose Cassandra is up answers reads at `ONE` without the restored rows, until it is filled.

@@ -139,7 +139,7 @@ class TableLayoutIT {
     }
 
     @Test
-    void keepsRepairedAndUnrepairedRowsApart() {
+    void keepsRepairedAndUnrepairedRowsApartAndRepairsChangeNoRow() {
         createTable("repaired", "'class': 'SizeTieredCompactionStrategy'");
         TableRows.insertBlobs(cluster, "saved.repaired", 0, 300, 1000);
         flushTable("repaired");
@@ -162,6 +162,19 @@ class TableLayoutIT {
                                         "org.apache.cassandra.metrics:type=Table,keyspace=restored,scope=repaired,name=PercentRepaired",
                                         "Value"))
                         .isBetween(74.0, 76.0));
+        assertThat(node.runNodetool("repair", "--validate", "restored", "repaired")
+                        .stdout())
+                .contains("Repaired data is in sync");
+        assertThat(node.runNodetool("repair", "--full", "--preview", "restored", "repaired")
+                        .stdout())
+                .contains("Previewed data was in sync");
+
+        node.runNodetool("repair", "--full", "restored", "repaired").requireSuccess();
+        node.runNodetool("repair", "restored", "repaired").requireSuccess();
+
+        assertThat(readRows(cluster, "SELECT k, v, writetime(v) FROM restored.repaired"))
+                .hasSize(400)
+                .isEqualTo(readRows(cluster, "SELECT k, v, writetime(v) FROM saved.repaired"));
     }
 
     @ParameterizedTest
