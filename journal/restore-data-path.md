@@ -51,6 +51,29 @@ appear at once on each node.
   written, and that cancelled the call that deletes the directory. That call now has its own thread, and is retried
   while a node is down.
 
+## Pacing under client traffic
+
+At `0927e96`: three nodes with three replicas and 1 GB heaps, on one disk of a 32-core machine that other work also loaded. A table of
+302 MB was restored from a directory, so each node downloaded 906 MB. An open-loop client sent 500 reads and 500 writes a second
+at `QUORUM` to another table; none failed. Each row is one run, and "before" is the preceding 20 to 30 s.
+
+| Run | Machine's load | MB/s per node | Read p99 in ms, before and during | Write p99 |
+| --- | --- | --- | --- | --- |
+| No traffic, new worker | Not recorded | 104 to 115 | | |
+| No traffic | Not recorded | 166 to 193 | | |
+| Paced | 75 to 88 | 35 to 36 | 13.2, 17.4 | 11.9, 21.8 |
+| Paced | 86 to 96 | 33 to 35 | 13.7, 17.0 | 11.6, 25.6 |
+| Paced, new worker | 32 | 27 to 28 | 8.1, 9.6 | 8.2, 12.2 |
+| Paced | 29 | 43 to 44 | 11.0, 7.7 | 11.7, 30.2 |
+| `agent.adaptive_rate: false`, new worker | 97 | 85 to 93 | 23.1, 15.0 | 20.2, 40.2 |
+| `agent.adaptive_rate: false` | 88 | 162 to 174 | 12.0, 14.4 | 11.2, 75.1 |
+
+The rate follows latency: with expensive client reads for 18 s of one more restore, it averaged 20 to 24 MB/s.
+
+**The write p99 still rose 1.5 to 2.6 times in the four paced runs**, while no median rose by more than 15%. In the last two, 81 of 122
+and 131 of 151 requests above 20 ms were in the two seconds in which the nodes finished their SSTables. The suspected cause is
+the single `fsync` at the end of each file, which the download rate does not pace.
+
 ## What remains
 
 - An extent is the unit of verification, so a small file is downloaded whole even if a third of it is needed. On a ring
