@@ -8,6 +8,7 @@ import io.schemafence.cli.command.Subcommand;
 import io.schemafence.cli.output.TextTable;
 import io.schemafence.manager.api.ApiJson;
 import io.schemafence.repository.Repository;
+import io.schemafence.repository.catalog.ManagerPolicy;
 import io.schemafence.repository.repair.RepositoryRepair;
 import java.io.IOException;
 import java.time.Clock;
@@ -76,7 +77,8 @@ final class RepairCommand extends Subcommand {
                 .forEach(id -> table.addRow(discardUnlisted && !dryRun ? "Discarded" : "Unlisted, kept", id));
         return table
                 + (report.hasNonNull("fault") && !dryRun
-                        ? "\nBackups, expiry and cleanup resume. Holds and settings in the lost records are not in effect."
+                        ? "\nBackups and cleanup resume. Holds and settings in the lost records are not in effect, so no policy expires a backup until you have set them again and run `schemafence retention forget "
+                                + ManagerPolicy.REPAIR_NAME + "`."
                         : "");
     }
 }

@@ -81,13 +81,14 @@ class RetentionIT {
     }
 
     @Test
-    void policyChangeSurvivesARollbackAndItsRepair() throws IOException {
+    void policyChangeAndHeldBackupSurviveARollbackAndItsRepair() throws IOException {
         String oldestId = operator.takeBackup();
         List<String> keptIds = List.of(operator.takeBackup(), operator.takeBackup(), operator.takeBackup());
         List<Path> olderRecords = listCatalogRecords();
         operator.restartManager(2, Map.of("retention.last", 3));
         try {
             awaitPublishedPolicy("last 3");
+            cluster.runJson("hold", oldestId);
             for (Path recordFile : listCatalogRecords()) {
                 if (!olderRecords.contains(recordFile)) {
                     Files.delete(recordFile);
@@ -99,8 +100,13 @@ class RetentionIT {
 
             cluster.runJson("repository", "repair");
 
-            assertThat(applyPolicy()).isSubsetOf(oldestId);
+            assertThat(applyPolicy()).isEmpty();
             awaitPublishedPolicy("last 3");
+            assertThat(applyPolicy()).isEmpty();
+            assertThat(operator.readStatuses()).containsKey(oldestId);
+            assertThat(operator.readProblems("retention_mismatch")).contains("retention forget catalog-repair");
+
+            cluster.runJson("retention", "forget", "catalog-repair", "--yes");
             assertThat(applyPolicy()).isSubsetOf(oldestId);
             assertThat(operator.readStatuses()).containsOnlyKeys(keptIds);
         } finally {

@@ -94,7 +94,7 @@ public final class RetentionService {
         }
         return Optional.of("Only what every manager's retention policy expires is expired, and they differ: "
                 + policies.entrySet().stream()
-                        .map(entry -> entry.getKey() + describePolicy(entry.getValue()))
+                        .map(entry -> entry.getKey() + describePolicy(entry.getKey(), entry.getValue()))
                         .collect(Collectors.joining("; ")));
     }
 
@@ -143,7 +143,11 @@ public final class RetentionService {
         return policies;
     }
 
-    private static String describePolicy(ManagerPolicy policy) {
+    private static String describePolicy(String name, ManagerPolicy policy) {
+        if (name.equals(ManagerPolicy.REPAIR_NAME)) {
+            return " keeps every backup, because the catalog has lost records (set any lost hold again, then run `schemafence retention forget "
+                    + name + "`)";
+        }
         if (policy.retention() != null) {
             return " keeps " + policy.retention();
         }

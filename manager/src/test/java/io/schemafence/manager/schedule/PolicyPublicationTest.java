@@ -113,6 +113,11 @@ class PolicyPublicationTest {
         assertThat(first.findMismatch(catalog.read()).orElseThrow()).contains("second has not published");
 
         second.publishPolicy();
+        assertThat(first.applyPolicies("tester", false))
+                .as("while a hold may be lost")
+                .isEmpty();
+
+        first.forgetManager("tester", ManagerPolicy.REPAIR_NAME);
         assertThat(first.applyPolicies("tester", false)).hasSize(1);
     }
 

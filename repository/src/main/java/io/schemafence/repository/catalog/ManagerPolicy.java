@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * @param retention null keeps every backup
  */
 public record ManagerPolicy(boolean published, @Nullable RetentionPolicy retention, List<String> scheduleNames) {
+    /** The name of the policy that a repair adds. It keeps every backup until an operator removes it. */
+    public static final String REPAIR_NAME = "catalog-repair";
+
     public static final ManagerPolicy UNPUBLISHED = new ManagerPolicy(false, null, List.of());
 
     public ManagerPolicy {

@@ -19,6 +19,8 @@ final class RepairRules {
         BackupRules.endAllWriters(next, REPAIRED);
         // A lost record can have changed a policy, so nothing expires until each manager has published its own again.
         next.managerPolicies.replaceAll((name, policy) -> ManagerPolicy.UNPUBLISHED);
+        // A lost record can also have been a hold or a pause, which only an operator knows.
+        next.managerPolicies.put(ManagerPolicy.REPAIR_NAME, ManagerPolicy.UNPUBLISHED);
         // A lost record can have held the pins that connect two backups.
         next.graph =
                 next.graph.connectAll(List.copyOf(Sets.union(next.backups.keySet(), next.expiredBackups.keySet())));
