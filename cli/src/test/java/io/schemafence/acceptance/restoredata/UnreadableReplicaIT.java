@@ -183,7 +183,7 @@ class UnreadableReplicaIT {
         return ProcessHandle.of(cluster.getAgent(1).findPid().orElseThrow())
                 .orElseThrow()
                 .descendants()
-                .filter(process -> process.info().commandLine().orElse("").contains("/worker/jvm"))
+                .filter(process -> process.info().commandLine().orElse("").contains(".sock.d/jvm"))
                 .findFirst();
     }
 
