@@ -73,7 +73,7 @@ final class ActiveFaults implements AutoCloseable {
         ManagedProcess agent = cluster.getAgent(number);
         return agent.findPid().flatMap(ProcessHandle::of).stream()
                 .flatMap(ProcessHandle::descendants)
-                .filter(process -> process.info().commandLine().orElse("").contains("/worker/jvm"))
+                .filter(process -> process.info().commandLine().orElse("").contains(".sock.d/jvm"))
                 .toList();
     }
 
