@@ -12,6 +12,7 @@ import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Polling;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -19,6 +20,10 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class TopologyCampaignIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
+
+    private static final int MAX_ATTEMPT_COUNT = 5;
+    private static final Pattern DROP_DURING_STREAM = Pattern.compile("was dropped during streaming|Unknown CF");
+    private static final Pattern FAILED_JOIN = Pattern.compile("Error while waiting on bootstrap to complete");
 
     private TestCluster source;
 
@@ -61,21 +66,60 @@ class TopologyCampaignIT {
         assertThat(log.getCounts().get("restores checked")).isGreaterThan(changes.size());
     }
 
-    /** Cassandra fails a stream if one of the keyspace's tables is dropped as it starts. An operator then resumes the change. */
+    /** Cassandra fails a stream if one of its tables is dropped meanwhile. An operator then resumes the change. */
     private void runNodetool(int number, String... arguments) {
         CassandraNode node = source.getNode(number);
-        CommandResult result = node.runNodetool(arguments);
-        if (result.exitCode() != 0 && (result.stdout() + result.stderr()).contains("Unknown CF")) {
-            result = arguments[0].equals("move") ? node.runNodetool("move", "--resume") : node.runNodetool(arguments);
+        String[] command = arguments;
+        for (int attempt = 1; ; attempt++) {
+            long dropCount = countDropsDuringStreams();
+            CommandResult result = node.runNodetool(command);
+            if (result.exitCode() == 0
+                    || attempt == MAX_ATTEMPT_COUNT
+                    || !((result.stdout() + result.stderr()).contains("Unknown CF")
+                            || countDropsDuringStreams() > dropCount)) {
+                result.requireSuccess();
+                return;
+            }
+            System.out.println("resumed after a dropped table: " + arguments[0]);
+            command = arguments[0].equals("move") ? new String[] {"move", "--resume"} : arguments;
         }
-        result.requireSuccess();
     }
 
+    /** Restarts the node if a dropped table fails its stream. */
     private void joinNode(NodeSettings.Builder settings) {
-        CassandraNode node =
-                source.addNode(settings.putYaml("auto_bootstrap", true).build());
+        CassandraNode node = source.addNode(settings.putYaml("auto_bootstrap", true)
+                .addJvmFlags("-Dcassandra.reset_bootstrap_progress=true")
+                .build());
         source.getAgent(source.getNodes().size()).start();
+        for (int attempt = 1; attempt < MAX_ATTEMPT_COUNT && !tryJoin(node); attempt++) {
+            System.out.println("resumed after a dropped table: join");
+            node.kill();
+        }
         node.start();
+    }
+
+    /** Returns false if the join has failed because of a dropped table. */
+    private boolean tryJoin(CassandraNode node) {
+        long dropCount = countDropsDuringStreams();
+        long failureCount = countMatches(FAILED_JOIN, node);
+        node.launch();
+        Polling.waitUntil(
+                node + " has joined or failed",
+                () -> !node.isRunning()
+                        || countMatches(FAILED_JOIN, node) > failureCount
+                        || Polling.isListening(
+                                node.getAddress(), node.getSettings().ports().cql()));
+        return countMatches(FAILED_JOIN, node) == failureCount || countDropsDuringStreams() == dropCount;
+    }
+
+    private long countDropsDuringStreams() {
+        return source.getNodes().stream()
+                .mapToLong(node -> countMatches(DROP_DURING_STREAM, node))
+                .sum();
+    }
+
+    private static long countMatches(Pattern pattern, CassandraNode node) {
+        return pattern.matcher(node.readLog()).results().count();
     }
 
     private void killNode(int number) {
