@@ -19,10 +19,12 @@ import org.jspecify.annotations.Nullable;
 /** Records the error of each failed statement of a session, and finds those that have no cause outside schemafence. */
 final class StatementFailures implements RequestTracker {
     /** The error of a coordinator or of replicas that lack a table. Code 3 is INCOMPATIBLE_SCHEMA. */
-    private static final Pattern UNKNOWN_TABLE = Pattern.compile("table \\S+ does not exist|reason codes \\[3]");
+    private static final Pattern UNKNOWN_TABLE =
+            Pattern.compile("table \\S+ does not exist|Table \\S+ doesn't exist|reason codes \\[3]");
 
     /** A replica that lacks a column throws a plain RuntimeException, which has code 0, UNKNOWN. */
-    private static final Pattern UNKNOWN_COLUMN = Pattern.compile("Undefined column name|reason codes \\[0]");
+    private static final Pattern UNKNOWN_COLUMN =
+            Pattern.compile("Undefined column name|Column \\S+ was not found|reason codes \\[0]");
 
     /** Cassandra acknowledges a schema change before every node has applied it, and the workload does not wait. */
     private static final long MAX_SCHEMA_LAG_MICROS = 5_000_000;
@@ -78,13 +80,14 @@ final class StatementFailures implements RequestTracker {
     }
 
     private boolean explainsFailure(Operation change, Operation mutation) {
-        if (mutation.kind().isSchemaChange()
+        if (change.equals(mutation)
                 || !change.table().equals(mutation.table())
                 || !(change.column().isEmpty() || change.column().equals(mutation.column()))) {
             return false;
         }
         return switch (change.kind()) {
-            case DROP_TABLE, DROP_COLUMN -> change.startMicros() < mutation.endMicros();
+            case DROP_TABLE, DROP_COLUMN ->
+                !mutation.kind().isSchemaChange() && change.startMicros() < mutation.endMicros();
             default ->
                 mutation.startMicros() - change.endMicros() < MAX_SCHEMA_LAG_MICROS
                         && (change.column().isEmpty() ? UNKNOWN_TABLE : UNKNOWN_COLUMN)
