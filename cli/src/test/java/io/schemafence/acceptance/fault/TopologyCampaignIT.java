@@ -22,7 +22,12 @@ class TopologyCampaignIT {
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
 
     private static final int MAX_ATTEMPT_COUNT = 5;
-    private static final Pattern DROP_DURING_STREAM = Pattern.compile("was dropped during streaming|Unknown CF");
+    private static final Pattern SCHEMA_CONFLICT = Pattern.compile(
+            "(Streaming error occurred|Stream failed).*(\\n.*){1,3}(Unknown(Column|Table)Exception|Unknown CF|was dropped during streaming)");
+    /** JMX cannot serialize the table ID in an UnknownTableException. */
+    private static final Pattern DROPPED_TABLE_OUTPUT =
+            Pattern.compile("Unknown CF|NotSerializableException: \\S+TableId");
+
     private static final Pattern FAILED_JOIN = Pattern.compile("Error while waiting on bootstrap to complete");
 
     private TestCluster source;
@@ -39,7 +44,7 @@ class TopologyCampaignIT {
                 .configureNodes(node -> node.skipSchemaFlushes().putYaml("auto_snapshot", false)));
         Map<String, Runnable> changes = new LinkedHashMap<>();
         changes.put("bootstrap", () -> joinNode(source.describeNode(4)));
-        changes.put("move", () -> runNodetool(2, "move", "0"));
+        changes.put("move", () -> moveRanges(2, "move", "0"));
         changes.put(
                 "cleanup",
                 () -> source.getRunningNodes()
@@ -55,7 +60,7 @@ class TopologyCampaignIT {
                             + source.getNode(4).getAddress()));
         });
         changes.put("decommission", () -> {
-            runNodetool(3, "decommission", "--force");
+            moveRanges(3, "decommission", "--force");
             killNode(3);
         });
 
@@ -66,41 +71,47 @@ class TopologyCampaignIT {
         assertThat(log.getCounts().get("restores checked")).isGreaterThan(changes.size());
     }
 
-    /** Cassandra fails a stream if one of its tables is dropped meanwhile. An operator then resumes the change. */
     private void runNodetool(int number, String... arguments) {
+        source.getNode(number).runNodetool(arguments).requireSuccess();
+    }
+
+    /** Cassandra can fail a stream if one of its tables changes meanwhile. An operator then resumes the movement. */
+    private void moveRanges(int number, String... arguments) {
         CassandraNode node = source.getNode(number);
         String[] command = arguments;
         for (int attempt = 1; ; attempt++) {
-            long dropCount = countDropsDuringStreams();
+            long conflictCount = countSchemaConflicts();
             CommandResult result = node.runNodetool(command);
             if (result.exitCode() == 0
                     || attempt == MAX_ATTEMPT_COUNT
-                    || !((result.stdout() + result.stderr()).contains("Unknown CF")
-                            || countDropsDuringStreams() > dropCount)) {
+                    || !(DROPPED_TABLE_OUTPUT
+                                    .matcher(result.stdout() + result.stderr())
+                                    .find()
+                            || countSchemaConflicts() > conflictCount)) {
                 result.requireSuccess();
                 return;
             }
-            System.out.println("resumed after a dropped table: " + arguments[0]);
+            System.out.println("resumed after a schema change: " + arguments[0]);
             command = arguments[0].equals("move") ? new String[] {"move", "--resume"} : arguments;
         }
     }
 
-    /** Restarts the node if a dropped table fails its stream. */
+    /** Restarts the node if a schema change fails its stream. */
     private void joinNode(NodeSettings.Builder settings) {
         CassandraNode node = source.addNode(settings.putYaml("auto_bootstrap", true)
                 .addJvmFlags("-Dcassandra.reset_bootstrap_progress=true")
                 .build());
         source.getAgent(source.getNodes().size()).start();
         for (int attempt = 1; attempt < MAX_ATTEMPT_COUNT && !tryJoin(node); attempt++) {
-            System.out.println("resumed after a dropped table: join");
+            System.out.println("resumed after a schema change: join");
             node.kill();
         }
         node.start();
     }
 
-    /** Returns false if the join has failed because of a dropped table. */
+    /** Returns false if the join has failed because of a schema change. */
     private boolean tryJoin(CassandraNode node) {
-        long dropCount = countDropsDuringStreams();
+        long conflictCount = countSchemaConflicts();
         long failureCount = countMatches(FAILED_JOIN, node);
         node.launch();
         Polling.waitUntil(
@@ -109,12 +120,12 @@ class TopologyCampaignIT {
                         || countMatches(FAILED_JOIN, node) > failureCount
                         || Polling.isListening(
                                 node.getAddress(), node.getSettings().ports().cql()));
-        return countMatches(FAILED_JOIN, node) == failureCount || countDropsDuringStreams() == dropCount;
+        return countMatches(FAILED_JOIN, node) == failureCount || countSchemaConflicts() == conflictCount;
     }
 
-    private long countDropsDuringStreams() {
+    private long countSchemaConflicts() {
         return source.getNodes().stream()
-                .mapToLong(node -> countMatches(DROP_DURING_STREAM, node))
+                .mapToLong(node -> countMatches(SCHEMA_CONFLICT, node))
                 .sum();
     }
 
