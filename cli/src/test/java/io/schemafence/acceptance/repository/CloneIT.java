@@ -74,8 +74,11 @@ class CloneIT {
             Orders.checkRows(clone, "shop.copy", 40);
 
             clone.runJson("repository", "adopt");
-            clone.runJson("verify", Orders.takeBackup(clone), "--read-data");
-            assertRefused(production, "clone", first);
+            // The new owner's retention must not expire the backup that the former owner tries to expire.
+            clone.runJson("schedule", "pause");
+            String adopted = Orders.takeBackup(clone);
+            clone.runJson("verify", adopted, "--read-data");
+            assertRefused(production, "clone", adopted);
         }
     }
 
