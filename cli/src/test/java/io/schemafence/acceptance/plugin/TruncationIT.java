@@ -54,9 +54,10 @@ class TruncationIT {
 
     @Test
     void truncationThatHasDiscardedOnlyTheMemtablesGivesNoMix() {
+        // A read between the two nodes' discards would otherwise repair the rows into a new memtable.
         cluster.executeDdl(
                 RestoredKeys.describeKeyspace("volatile_rows", 2) + " AND durable_writes = false",
-                "CREATE TABLE volatile_rows.items (id int PRIMARY KEY) WITH allow_auto_snapshot = false");
+                "CREATE TABLE volatile_rows.items (id int PRIMARY KEY) WITH allow_auto_snapshot = false AND read_repair = 'NONE'");
         insertRows("volatile_rows.items", 0);
         cluster.getNodes().forEach(node -> node.flushTables("volatile_rows"));
         insertRows("volatile_rows.items", ROW_COUNT);
