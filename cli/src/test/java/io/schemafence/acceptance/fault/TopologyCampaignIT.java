@@ -96,31 +96,35 @@ class TopologyCampaignIT {
         }
     }
 
-    /** Restarts the node if a schema change fails its stream. */
+    /** Resumes the join while schema changes fail its streams. */
     private void joinNode(NodeSettings.Builder settings) {
         CassandraNode node = source.addNode(settings.putYaml("auto_bootstrap", true)
                 .addJvmFlags("-Dcassandra.reset_bootstrap_progress=true")
                 .build());
         source.getAgent(source.getNodes().size()).start();
-        for (int attempt = 1; attempt < MAX_ATTEMPT_COUNT && !tryJoin(node); attempt++) {
+        long conflictCount = countSchemaConflicts();
+        node.launch();
+        for (int attempt = 1; attempt < MAX_ATTEMPT_COUNT && awaitJoinFailure(node, attempt); attempt++) {
+            assertThat(countSchemaConflicts())
+                    .as("schema conflicts that explain the failed join")
+                    .isGreaterThan(conflictCount);
+            conflictCount = countSchemaConflicts();
             System.out.println("resumed after a schema change: join");
-            node.kill();
+            var unused = node.runNodetool("bootstrap", "resume", "--force");
         }
-        node.start();
+        node.awaitReady();
     }
 
-    /** Returns false if the join has failed because of a schema change. */
-    private boolean tryJoin(CassandraNode node) {
-        long conflictCount = countSchemaConflicts();
-        long failureCount = countMatches(FAILED_JOIN, node);
-        node.launch();
+    /** Returns true once the join has failed {@code failureCount} times, and false if the node serves clients or exits. */
+    private static boolean awaitJoinFailure(CassandraNode node, int failureCount) {
         Polling.waitUntil(
                 node + " has joined or failed",
                 () -> !node.isRunning()
-                        || countMatches(FAILED_JOIN, node) > failureCount
+                        || (countMatches(FAILED_JOIN, node) >= failureCount
+                                && node.readLog().contains("Startup complete"))
                         || Polling.isListening(
                                 node.getAddress(), node.getSettings().ports().cql()));
-        return countMatches(FAILED_JOIN, node) == failureCount || countSchemaConflicts() == conflictCount;
+        return countMatches(FAILED_JOIN, node) >= failureCount;
     }
 
     private long countSchemaConflicts() {
