@@ -62,3 +62,9 @@ store could not be removed. Its expiry now releases them.
 
 A replica holds the same bytes, heartbeats included, so only its address differs. The owner's records carry the URI and the
 endpoint. The error is on the safe side: another path to the original is taken for a copy, and `verify` says so.
+
+## A hold in the lost records
+
+After a repair, retention resumed within seconds, and could expire a backup whose hold had been rolled back. Holding every
+backup would need one `release` each, and pausing the schedules would stop backups too. The repair instead adds a policy that
+keeps everything, which the rule for several managers already obeys, `status` reports, and `retention forget` removes.

@@ -149,3 +149,29 @@ Repacking had begun to parse a backup's ID as a time, but an API client may choo
 `00000000T000000Z-000001` and a drop that made its pack sparse, a later backup failed with `DateTimeParseException`. The
 same steps pass on a24f136. The reading also found that a restore parsed statements on Cassandra's common thread pool,
 outside the plugin's bound on threads, which b299794 reverted.
+
+## The runs of 0.1.0
+
+| Commit | Seed | Variant | Faults | Backups: restorable, data-only, failed | Restores checked | Rows checked | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| bd7790b | 12 | Trie, 200 writes/s | 54 | 28, 0, 0 | 36 | 678,441 | 0 |
+| bd7790b | 13 | Directory | 65 | 35, 1, 0 | 46 | 613,550 | 0 |
+| bd7790b | 14 | 5 nodes | 36 | 17, 1, 0 | 24 | 238,909 | 0 |
+| a24f136 | 11 | S3Proxy | 54 | 22, 1, 1 | 28 | 406,330 | 0 |
+| a24f136 | 12 | Trie, 200 writes/s | 54 | 28, 0, 0 | 36 | 805,484 | 0 |
+| a24f136 | 13 | Directory | 65 | 34, 2, 0 | 45 | 741,259 | 0 |
+| a24f136 | 14 | 5 nodes | 36 | 16, 2, 0 | 22 | 286,053 | 0 |
+| a24f136 | 15 | S3Proxy | 54 | 30, 0, 0 | 41 | 645,536 | 0 |
+| 9ec3dc5 | | Topology | 8 changes | 75, 0, 0 | 75 | 427,153 | 0 |
+
+`fault.seconds` was 20, or 30 with seed 14. `barrier.seconds` was 10, or 60 with seed 12. On a24f136, the
+[random schema histories](schema-histories.md) of seeds 1 to 100 all restored with the source's schema and rows.
+
+## The topology campaign in every build
+
+Run some twenty times, it failed in about one run of four, always in Cassandra's own command and never in a check of a
+backup. A schema change that meets a stream fails it: "CF was dropped during streaming", `UnknownColumnException` or "Unknown CF".
+Pausing the schema changes would have weakened the test. It now resumes the join, move or decommission as an operator
+would, up to five times, and only if the error or a log shows such a conflict. With a schema change every 300 ms, about half of
+the runs need that. Restarting a node whose join had failed did not work ("Can't proceed from the state BOOTSTRAPPING");
+`nodetool bootstrap resume` does. The resumption of a decommission has not been seen to run.

@@ -72,6 +72,23 @@ All ran on one machine of 32 cores, shared with other work (load 60 to 120).
 | 0838ead | 2 | Faults of up to 40 s | 16 | 11 | 235,005 | 19 writes to new columns, and the 86 timeouts |
 | 87906a8 | 1 | The default, 244 s | 3 | 3 | 47,587 | 0 |
 
+These ran on separate machines of 8 cores, one for each seed, with 30 faults of up to 45 s:
+
+| Commit | Seeds | Faults | Restores | Rows checked | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 9895dda | 3 to 8 | 183 | 135 | 2,468,905 | The lost writes of seed 8, and 267 failed statements, many of them writes to new columns |
+| 87f2d8b | 2, 3, 4, 8, 9 | 169 | 142 | 2,537,699 | 970 failed statements. No wrong row, lost write or exit |
+
+The second row has no faults of workers: the campaign looked for them under a path that had changed, which also stopped seeds 6
+and 7. It also lacks the rule that a recovered node must coordinate a read.
+
+Open findings:
+
+- In the two seeds that were examined, 221 of 223 failed statements were client timeouts, in one burst each. They resemble the stall of a
+  returning node above, but that is not shown. The next step is a run with that rule, and a control run without schemafence.
+- In seed 2 of 9895dda, which was stopped early, a node was killed in the middle of a `DROP TABLE`. It then listed the
+  dropped table's write block among its triggers in every later round. Whether only `system_schema` kept the row was not checked.
+
 Not covered: topology changes, several datacenters, grants, read-only restores, cancellation and full disks, which have
 their own tests, and faults while a pending node is being filled. A fill often ends before its node counts as
 recovered, so its effect on other tables is checked only in the rounds in which an agent was down.
