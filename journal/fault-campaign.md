@@ -170,7 +170,8 @@ outside the plugin's bound on threads, which b299794 reverted.
 ## The topology campaign in every build
 
 Run some twenty times, it failed in about one run of four, always in Cassandra's own command and never in a check of a
-backup. A schema change that meets a stream fails it: "CF was dropped during streaming", `UnknownColumnException` or "Unknown CF".
+backup. A schema change that meets a stream fails it: "CF was dropped during streaming", `UnknownColumnException`, "Unknown CF", or a
+null from `getIfExists`.
 Pausing the schema changes would have weakened the test. It now resumes the join, move or decommission as an operator
 would, up to five times, and only if the error or a log shows such a conflict. With a schema change every 300 ms, about half of
 the runs need that. Restarting a node whose join had failed did not work ("Can't proceed from the state BOOTSTRAPPING");
