@@ -79,8 +79,8 @@ These ran on separate machines of 8 cores, one for each seed, with 30 faults of 
 | 9895dda | 3 to 8 | 183 | 135 | 2,468,905 | The lost writes of seed 8, and 267 failed statements, many of them writes to new columns |
 | 87f2d8b | 2, 3, 4, 8, 9 | 169 | 142 | 2,537,699 | 970 failed statements. No wrong row, lost write or exit |
 
-The second row has no faults of workers: the campaign looked for them under a path that had changed, which also stopped seeds 6
-and 7. It also lacks the rule that a recovered node must coordinate a read.
+The second row has no faults of workers: the campaign looked for them under a path that had changed, which also stopped seeds 5
+to 7. It also lacks the rule that a recovered node must coordinate a read.
 
 Open findings:
 
