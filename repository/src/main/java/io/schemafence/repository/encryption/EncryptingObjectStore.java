@@ -117,9 +117,7 @@ public final class EncryptingObjectStore extends ForwardingObjectStore {
 
     @Override
     public Stream<StoredObject> list(String prefix) {
-        return super.list(prefix)
-                .map(object -> new StoredObject(
-                        object.key(), SegmentCipher.getPlaintextLength(object.size()), object.writtenAt()));
+        return super.list(prefix).map(object -> object.withSize(SegmentCipher.getPlaintextLength(object.size())));
     }
 
     private InputStream encryptStream(String key, InputStream plaintext) {

@@ -19,6 +19,7 @@ import java.net.URI;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -38,6 +39,7 @@ import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.ObjectStorageClass;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -45,6 +47,8 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 /** A store under a prefix of an S3 bucket. It never starts a multipart upload. */
 public final class S3ObjectStore implements ObjectStore {
     private static final int MAX_KEYS_PER_DELETE = 1_000;
+    private static final Set<ObjectStorageClass> ARCHIVE_CLASSES =
+            EnumSet.of(ObjectStorageClass.GLACIER, ObjectStorageClass.DEEP_ARCHIVE);
 
     private final UploadLimiter uploadLimiter = new UploadLimiter(Ticker.systemTicker());
     private final S3Client client;
@@ -124,7 +128,8 @@ public final class S3ObjectStore implements ObjectStore {
                 .map(object -> new StoredObject(
                         object.key().substring(rootPrefix.length()),
                         object.size(),
-                        Objects.requireNonNullElse(object.lastModified(), Instant.EPOCH)))
+                        Objects.requireNonNullElse(object.lastModified(), Instant.EPOCH),
+                        ARCHIVE_CLASSES.contains(object.storageClass())))
                 .filter(object -> ObjectKeys.isValidKey(object.key()));
     }
 

@@ -6,5 +6,14 @@ import java.time.Instant;
  * One entry of a listing.
  *
  * @param writtenAt by the store's clock, or {@link Instant#EPOCH} if it keeps none. Use it only for estimates
+ * @param archived whether the object is in a storage class from which it must be restored before a read
  */
-public record StoredObject(String key, long size, Instant writtenAt) {}
+public record StoredObject(String key, long size, Instant writtenAt, boolean archived) {
+    public StoredObject(String key, long size, Instant writtenAt) {
+        this(key, size, writtenAt, false);
+    }
+
+    public StoredObject withSize(long newSize) {
+        return new StoredObject(key, newSize, writtenAt, archived);
+    }
+}
