@@ -45,7 +45,7 @@ table's, and a difference between the two would be permanent.
 Wrong guess: that a view is complete when every node lists it in `system.built_views`. On two nodes, one of three rows was
 missing. The first node's build had sent it 0.1 s before the second node created the view, and it was left in the sender's
 batchlog. Waiting for the view write counters, with a timeout, did not help. Waiting until each node's
-batchlog held nothing older than the end of its build did. The plugin now [writes the view rows itself](restore-with-nodes-down.md#views).
+batchlog held nothing older than the end of its build did. The plugin now [writes the view rows itself](restore-views.md).
 
 ## Grants
 

@@ -43,11 +43,7 @@ reports holds the present replicas and those after the movements in progress, so
 
 ## Views
 
-Wrong guess: that Cassandra's own view build works while a node is down. Our tests had three nodes and three replicas, where each
-node is its own paired view replica. The fault campaign, on five nodes, stayed in `building`: a base replica writes each view row
-to one paired replica, the build fails while that one is down, and it starts again after five minutes. A pending base replica
-would also leave its live pair empty. The plugin now derives the view rows itself. One filled replica of each base partition writes
-them to every reachable view replica, and a pending node streams the view like a table. Cassandra's own build still runs beside it.
+A table with a view needs all its replicas; see [restore-views.md](restore-views.md).
 
 ## What the simulation found
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Test nodes start without assertions, open more JDK packages than Cassandra's distribution does, and change nine settings. On a
+Test nodes started without assertions, opened more JDK packages than Cassandra's distribution does, and changed nine settings. On a
 node with the distribution's options, `--replace` of a table with 800 added columns dropped the table and then retried its
 `CREATE` for ever. No test could see that: the limit is an `assert`.
 
@@ -12,6 +12,10 @@ node with the distribution's options, `--replace` of a table with 800 added colu
 settings. It keeps only what shortens the forming of the ring. `InstallIT` and `StockNodeRestoreIT` use it, each with both
 SSTable formats. Making it the default was rejected: such a node needs twice the heap, and the fault campaigns would find
 Cassandra's own defects instead of ours.
+
+Wrong guess: that two such test classes are enough. Neither restored a view on several nodes, which always
+[failed an assertion](restore-views.md). Assertions need no further heap, so every node outside benchmarks now has them, and
+so have the tests' agents, managers and workers. A benchmark keeps `-da`, so that its figures stay comparable.
 
 ## What such nodes showed
 

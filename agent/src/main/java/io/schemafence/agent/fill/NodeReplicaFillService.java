@@ -11,6 +11,7 @@ import io.schemafence.protocol.fill.FillRecord;
 import io.schemafence.protocol.fill.FillRecordKey;
 import io.schemafence.protocol.fill.NodeReplicaFillGrpc;
 import io.schemafence.protocol.fill.RingDescription;
+import io.schemafence.protocol.fill.StopViewBuildsRequest;
 import io.schemafence.protocol.fill.StreamRangesRequest;
 import io.schemafence.protocol.fill.StreamRangesResponse;
 import io.schemafence.protocol.fill.UnfinishedRestores;
@@ -63,6 +64,11 @@ public final class NodeReplicaFillService extends NodeReplicaFillGrpc.NodeReplic
     @Override
     public void drainClientRequests(DrainClientRequestsRequest request, StreamObserver<Empty> observer) {
         forwardCall(FillMethods.DRAIN_CLIENT_REQUESTS, request, observer);
+    }
+
+    @Override
+    public void stopViewBuilds(StopViewBuildsRequest request, StreamObserver<Empty> observer) {
+        forwardCall(FillMethods.STOP_VIEW_BUILDS, request, observer);
     }
 
     @Override

@@ -90,6 +90,7 @@ class RestoreCampaignIT {
                 .isEmpty();
         assertThat(auditor.checkValues("planted", saved.valuesByKey(), node, ONE))
                 .isEmpty();
+        assertThat(auditor.checkView("planted", saved.valuesByKey(), node, ONE)).isEmpty();
 
         node.blockVerbs("MUTATION_REQ");
         TableWriter writer = new TableWriter(cluster.getSession(), "planted.items");
@@ -114,8 +115,11 @@ class RestoreCampaignIT {
         Polling.waitUntil(
                 "the counters, the table, its index and its view differ",
                 () -> auditor.checkValues("planted", saved.valuesByKey(), node, QUORUM)
-                                .size()
-                        == 4);
+                                        .size()
+                                == 3
+                        && auditor.checkView("planted", saved.valuesByKey(), node, QUORUM)
+                                        .size()
+                                == 1);
 
         cluster.executeDdl(
                 "ALTER TABLE planted.items WITH comment = '[incomplete: planted]'",

@@ -2,12 +2,12 @@ package io.schemafence.acceptance.restoredata;
 
 import static io.schemafence.acceptance.restoredata.Restores.assertCompleted;
 import static io.schemafence.acceptance.restoredata.Restores.awaitEnd;
-import static io.schemafence.acceptance.restoredata.Restores.awaitRestore;
 import static io.schemafence.acceptance.restoredata.Restores.blockDownloads;
 import static io.schemafence.acceptance.restoredata.Restores.createAndBackUpItems;
 import static io.schemafence.acceptance.restoredata.Restores.readLocalKeys;
 import static io.schemafence.acceptance.restoredata.Restores.readProblems;
 import static io.schemafence.acceptance.restoredata.Restores.startRestore;
+import static io.schemafence.acceptance.restoredata.Restores.startRestoreWithFault;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
@@ -188,16 +188,7 @@ class RacingRestoreIT {
     void truncationBetweenTheImportsOfTwoNodesFailsTheRestore() throws IOException {
         String backupId = createAndBackUpItems(cluster, "emptied", 2);
         cluster.executeCql("TRUNCATE emptied.items");
-        String restoreId;
-        try (Closeable outage = blockDownloads(FIXTURE, cluster)) {
-            restoreId = startRestore(cluster, backupId);
-            awaitRestore(
-                    cluster,
-                    restoreId,
-                    "is importing",
-                    restore -> restore.get("phase").asText().equals("importing"));
-            cluster.getAgent(2).pause();
-        }
+        String restoreId = startRestoreWithFault(FIXTURE, cluster, cluster.getAgent(2)::pause, backupId);
         Polling.waitUntil(
                 "node 1 has imported",
                 () -> !readLocalKeys(cluster, 1, "SELECT k FROM emptied.items").isEmpty());
@@ -211,16 +202,14 @@ class RacingRestoreIT {
     @Test
     void turningCompactionOnBeforeTheImportFailsTheRestore() throws IOException {
         String backupId = createAndBackUpItems(cluster, "compacted", 2);
-        String restoreId;
-        try (Closeable outage = blockDownloads(FIXTURE, cluster)) {
-            restoreId = startRestore(cluster, backupId, "--rename", "compacted.items=compacted.copy");
-            awaitRestore(
-                    cluster,
-                    restoreId,
-                    "is importing",
-                    restore -> restore.get("phase").asText().equals("importing"));
-            cluster.executeDdl("ALTER TABLE compacted.copy WITH compaction = {'class': 'LeveledCompactionStrategy'}");
-        }
+        String restoreId = startRestoreWithFault(
+                FIXTURE,
+                cluster,
+                () -> cluster.executeDdl(
+                        "ALTER TABLE compacted.copy WITH compaction = {'class': 'LeveledCompactionStrategy'}"),
+                backupId,
+                "--rename",
+                "compacted.items=compacted.copy");
 
         assertThat(awaitEnd(cluster, restoreId).get("reason").asText())
                 .contains("turned on the compaction of table compacted.copy");

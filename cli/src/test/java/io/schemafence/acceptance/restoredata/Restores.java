@@ -33,8 +33,14 @@ final class Restores {
         node.skipSchemaFlushes().putYaml("dynamic_snitch", false).putYaml("hinted_handoff_enabled", false);
     }
 
-    /** Creates {@code keyspace.items} with the keys 0 to 99, and returns the ID of a backup of the keyspace. */
+    /** Calls {@link #createItems}, and returns the ID of a backup of the keyspace. */
     static String createAndBackUpItems(TestCluster cluster, String keyspace, int replicationFactor) {
+        createItems(cluster, keyspace, replicationFactor);
+        return backUpKeyspace(cluster, keyspace);
+    }
+
+    /** Creates {@code keyspace.items} with the keys 0 to 99. */
+    static void createItems(TestCluster cluster, String keyspace, int replicationFactor) {
         cluster.executeDdl(
                 "CREATE KEYSPACE " + keyspace + " WITH replication = {'class': 'SimpleStrategy', 'replication_factor': "
                         + replicationFactor + "}",
@@ -42,6 +48,9 @@ final class Restores {
                         + ".items (k int PRIMARY KEY, v blob) WITH compression = {'enabled': false} AND gc_grace_seconds = 0 AND read_repair = 'NONE'");
         TableRows.insertBlobs(cluster, keyspace + ".items", 0, 100, 2000);
         cluster.getRunningNodes().forEach(node -> node.flushTables(keyspace));
+    }
+
+    static String backUpKeyspace(TestCluster cluster, String keyspace) {
         return cluster.runJson("backup", "--include", keyspace + ".*").get("id").asText();
     }
 
@@ -51,6 +60,27 @@ final class Restores {
                         .toArray(String[]::new))
                 .get("id")
                 .asText();
+    }
+
+    /** Starts {@code restore arguments}, runs {@code fault} between the creation of the tables and their import, and returns the ID. */
+    static String startRestoreWithFault(
+            AcceptanceFixture fixture, TestCluster cluster, Runnable fault, String... arguments) throws IOException {
+        try (Closeable outage = blockDownloads(fixture, cluster)) {
+            String restoreId = startRestore(cluster, arguments);
+            awaitRestore(
+                    cluster,
+                    restoreId,
+                    "is importing",
+                    restore -> restore.get("phase").asText().equals("importing"));
+            fault.run();
+            return restoreId;
+        }
+    }
+
+    static void awaitNoPendingNodes(TestCluster cluster) {
+        Polling.waitUntil(
+                "no node is pending",
+                () -> readProblems(cluster, "restore_pending_nodes").isEmpty());
     }
 
     static JsonNode awaitRestore(

@@ -2,12 +2,12 @@ package io.schemafence.acceptance.restoredata;
 
 import static io.schemafence.acceptance.restoredata.Restores.assertCompleted;
 import static io.schemafence.acceptance.restoredata.Restores.awaitEnd;
+import static io.schemafence.acceptance.restoredata.Restores.awaitNoPendingNodes;
 import static io.schemafence.acceptance.restoredata.Restores.awaitRestore;
-import static io.schemafence.acceptance.restoredata.Restores.blockDownloads;
 import static io.schemafence.acceptance.restoredata.Restores.createAndBackUpItems;
 import static io.schemafence.acceptance.restoredata.Restores.readLocalKeys;
 import static io.schemafence.acceptance.restoredata.Restores.readProblems;
-import static io.schemafence.acceptance.restoredata.Restores.startRestore;
+import static io.schemafence.acceptance.restoredata.Restores.startRestoreWithFault;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,7 +16,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.process.Polling;
-import java.io.Closeable;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Set;
@@ -56,8 +55,7 @@ class UnreachableNodeRestoreIT {
         createAndBackUpItems(cluster, "saved", 3);
         cluster.executeDdl(
                 "CREATE TABLE saved.people (k int PRIMARY KEY, city int)",
-                "CREATE INDEX ON saved.people (city) USING 'sai'",
-                "CREATE MATERIALIZED VIEW saved.by_city AS SELECT * FROM saved.people WHERE city IS NOT NULL AND k IS NOT NULL PRIMARY KEY (city, k)");
+                "CREATE INDEX ON saved.people (city) USING 'sai'");
         IntStream.range(0, 20)
                 .forEach(key -> cluster.executeCql("INSERT INTO saved.people (k, city) VALUES (?, ?)", key, key % 2));
         String backupId =
@@ -103,7 +101,7 @@ class UnreachableNodeRestoreIT {
         cluster.start();
         cluster.awaitConnectivity();
 
-        awaitNoPendingNodes();
+        awaitNoPendingNodes(cluster);
         awaitRestore(
                 cluster,
                 restore.get("id").asText(),
@@ -113,7 +111,6 @@ class UnreachableNodeRestoreIT {
         assertThat(readLocalKeys(cluster, 3, "SELECT k FROM unrecorded.items")).isEqualTo(UNDELETED_KEYS);
         assertThat(readLocalKeys(cluster, 3, "SELECT k FROM recorded.people WHERE city = 1"))
                 .hasSize(10);
-        assertThat(readLocalKeys(cluster, 3, "SELECT k FROM recorded.by_city")).hasSize(20);
         Polling.waitUntil(
                 "the fill records are deleted",
                 () -> cluster.getNodes().stream()
@@ -125,22 +122,13 @@ class UnreachableNodeRestoreIT {
     void agentThatWasPausedDuringTheImportBringsBackNoDeletedRow() throws IOException {
         String backupId = createAndBackUpItems(cluster, "paused", 3);
         cluster.executeDdl("DROP TABLE paused.items");
-        String restoreId;
-        try (Closeable outage = blockDownloads(FIXTURE, cluster)) {
-            restoreId = startRestore(cluster, backupId);
-            awaitRestore(
-                    cluster,
-                    restoreId,
-                    "is importing",
-                    restore -> restore.get("phase").asText().equals("importing"));
-            cluster.getAgent(3).pause();
-        }
+        String restoreId = startRestoreWithFault(FIXTURE, cluster, cluster.getAgent(3)::pause, backupId);
         assertCompleted(awaitEnd(cluster, restoreId));
         deleteAndPurgeRows("paused");
 
         cluster.getAgent(3).resume();
 
-        awaitNoPendingNodes();
+        awaitNoPendingNodes(cluster);
         assertThat(readLocalKeys(cluster, 3, "SELECT k FROM paused.items")).isEqualTo(UNDELETED_KEYS);
         assertThat(TableFiles.listStagedFiles(cluster.getNode(3))).isEmpty();
     }
@@ -159,7 +147,7 @@ class UnreachableNodeRestoreIT {
         JsonNode withPendingNode =
                 cluster.runCli("backup", "--include", "counted.*", "--json").parseJson();
         cluster.getNode(3).runNodetool("settimeout", "truncate", "1").requireSuccess();
-        awaitNoPendingNodes();
+        awaitNoPendingNodes(cluster);
 
         assertThat(withPendingNode.get("status").asText())
                 .as(withPendingNode.toString())
@@ -171,12 +159,6 @@ class UnreachableNodeRestoreIT {
                         .get("coverage")
                         .asText())
                 .isEqualTo("quorum");
-    }
-
-    private static void awaitNoPendingNodes() {
-        Polling.waitUntil(
-                "no node is pending",
-                () -> readProblems(cluster, "restore_pending_nodes").isEmpty());
     }
 
     /** Deletes the keys below 50, and leaves no tombstone of them. */

@@ -180,11 +180,7 @@ class UnreadableReplicaIT {
     }
 
     private static Optional<ProcessHandle> findWorker() {
-        return ProcessHandle.of(cluster.getAgent(1).findPid().orElseThrow())
-                .orElseThrow()
-                .descendants()
-                .filter(process -> process.info().commandLine().orElse("").contains(".sock.d/jvm"))
-                .findFirst();
+        return cluster.getAgent(1).findWorkers().stream().findFirst();
     }
 
     /** Returns 0 if the process has just ended. */

@@ -16,6 +16,7 @@ import io.schemafence.protocol.fill.FillRecord;
 import io.schemafence.protocol.fill.FillRecordKey;
 import io.schemafence.protocol.fill.NodeReplicaFillGrpc;
 import io.schemafence.protocol.fill.RingDescription;
+import io.schemafence.protocol.fill.StopViewBuildsRequest;
 import io.schemafence.protocol.fill.StreamRangesRequest;
 import io.schemafence.protocol.fill.StreamRangesResponse;
 import io.schemafence.protocol.fill.UnfinishedRestores;
@@ -107,6 +108,11 @@ public final class GrpcRestoreAgentClient implements RestoreAgentClient {
     @Override
     public CompletableFuture<TableInspection> inspectTables(String endpoint, InspectTablesRequest request) {
         return agents.callAgent(endpoint, NodeSchemaChangesGrpc.getInspectTablesMethod(), request, CALL_TIMEOUT);
+    }
+
+    @Override
+    public CompletableFuture<Empty> stopViewBuilds(String endpoint, StopViewBuildsRequest request) {
+        return agents.callAgent(endpoint, NodeReplicaFillGrpc.getStopViewBuildsMethod(), request, CALL_TIMEOUT);
     }
 
     @Override

@@ -13,6 +13,7 @@ import io.schemafence.protocol.fill.DrainClientRequestsRequest;
 import io.schemafence.protocol.fill.FillRecord;
 import io.schemafence.protocol.fill.FillRecordKey;
 import io.schemafence.protocol.fill.RingDescription;
+import io.schemafence.protocol.fill.StopViewBuildsRequest;
 import io.schemafence.protocol.fill.StreamRangesRequest;
 import io.schemafence.protocol.fill.StreamRangesResponse;
 import io.schemafence.protocol.fill.UnfinishedRestores;
@@ -54,6 +55,8 @@ public interface RestoreAgentClient {
     CompletableFuture<Empty> reserveTableCapacity(String endpoint, ReserveTableCapacityRequest request);
 
     CompletableFuture<TableInspection> inspectTables(String endpoint, InspectTablesRequest request);
+
+    CompletableFuture<Empty> stopViewBuilds(String endpoint, StopViewBuildsRequest request);
 
     CompletableFuture<WriteViewRowsResponse> writeViewRows(String endpoint, WriteViewRowsRequest request);
 

@@ -52,6 +52,7 @@ final class RestoreProcedure {
     private final TargetSchema schema;
     private final GrantClient grants;
     private final DataLoader data;
+    private final ViewLoader views;
     private final TruncationBaseline truncations;
     private final ProgressTracker progress;
 
@@ -71,6 +72,7 @@ final class RestoreProcedure {
         LoadRequests requests = new LoadRequests(id, plan);
         nodes.watchKeyspaces(requests.listKeyspaces(), new Epoch(plan.getEpoch()));
         data = new DataLoader(nodes, requests, dependencies::getRateLimit);
+        views = new ViewLoader(nodes, data, id);
         truncations = new TruncationBaseline(plan, log.getEntry().progress().nodes());
         progress = new ProgressTracker(log, plan, nodes, schemaClient, data, truncations, listener);
     }
@@ -90,6 +92,10 @@ final class RestoreProcedure {
                 data.permitImport(plan.getTablesList(), schema.requireMarkedTables());
             }
             fillReachableReplicas();
+            if (!views.getFailedTables().isEmpty()) {
+                schema.unmarkTablesExcept(views.getFailedTables());
+                throw views.createFailure();
+            }
             progress.enterPhase(RestorePhase.FINISHING, ByteString.EMPTY);
         }
         schema.unmarkTables();
@@ -143,6 +149,7 @@ final class RestoreProcedure {
     }
 
     private void createTables() throws InterruptedException {
+        views.stopBuilds(TablePlans.filterByAction(plan, TablePlan.Action.REPLACE));
         schema.createTables(data::permitImport);
         Grants replacedGrants = ResumptionCodec.decodeGrants(log.getEntry());
         if (replacedGrants.getGrantsCount() > 0) {
@@ -161,8 +168,7 @@ final class RestoreProcedure {
             String ringVersion = nodes.getRing().getVersion();
             List<TablePlan> baseTables = schema.createIndexesAndViews();
             if (!baseTables.isEmpty() && !plan.getSchemaOnly()) {
-                new ViewLoader(nodes, data, id, plan.getOnlySourcesCount() > 0)
-                        .loadViews(baseTables, schemaClient.readLatestEpoch());
+                views.loadViews(baseTables, schemaClient.readLatestEpoch());
             }
             Epoch epoch = schema.requireMarkedTables();
             FillRecord.Builder record = writeGrants(epoch);

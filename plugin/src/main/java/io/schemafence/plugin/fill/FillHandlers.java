@@ -40,6 +40,10 @@ public final class FillHandlers implements AutoCloseable {
         });
         methods.register(FillMethods.LIST_UNFINISHED_RESTORES, request -> listUnfinishedRestores());
         methods.register(FillMethods.STREAM_RANGES, streams::streamRanges);
+        methods.register(FillMethods.STOP_VIEW_BUILDS, request -> {
+            ViewWriter.findStores(request.getBaseTableIdsList()).forEach(ViewBuilds::stopBuilds);
+            return Empty.getDefaultInstance();
+        });
         methods.register(FillMethods.WRITE_VIEW_ROWS, views::writeViewRows);
         methods.register(FillMethods.DRAIN_CLIENT_REQUESTS, request -> {
             ClientRequests.drainRequests(request.getEpoch());

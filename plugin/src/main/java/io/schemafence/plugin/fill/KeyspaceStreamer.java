@@ -70,6 +70,8 @@ final class KeyspaceStreamer {
                                 + " failed; the nodes' logs give the cause under Stream #" + plan.planId());
             }
         }
+        // For a view that a client created while this node was pending, the paired replicas lack the streamed rows.
+        stores.forEach(ViewBuilds::restartBuilds);
     }
 
     private static List<ColumnFamilyStore> findStores(ClusterMetadata metadata, KeyspaceTables tables) {

@@ -23,7 +23,7 @@ final class ViewJobs implements AutoCloseable {
     private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(10);
     private static final long WAIT_MILLIS = 2_000;
 
-    private record Job(WriteViewRowsRequest request, ViewWriter writer, Future<?> result) {}
+    private record Job(WriteViewRowsRequest request, ViewWriter writer, Future<WriteViewRowsResponse> result) {}
 
     private final ExecutorService executor = new ThreadPoolExecutor(
             0, 1, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), PluginThreads.createFactory("views"));
@@ -33,9 +33,9 @@ final class ViewJobs implements AutoCloseable {
         ClusterMetadata metadata = LogCatchUp.awaitEpoch(request.getMinimumEpoch(), CATCH_UP_TIMEOUT);
         Job job = obtainJob(request, metadata);
         try {
-            job.result().get(WAIT_MILLIS, TimeUnit.MILLISECONDS);
+            WriteViewRowsResponse response = job.result().get(WAIT_MILLIS, TimeUnit.MILLISECONDS);
             jobs.remove(request.getRestoreId(), job);
-            return WriteViewRowsResponse.newBuilder().setFinished(true).build();
+            return response;
         } catch (TimeoutException e) {
             return WriteViewRowsResponse.getDefaultInstance();
         } catch (ExecutionException e) {

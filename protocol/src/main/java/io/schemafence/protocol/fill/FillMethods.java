@@ -23,5 +23,8 @@ public final class FillMethods {
     public static final PluginMethod<WriteViewRowsRequest, WriteViewRowsResponse> WRITE_VIEW_ROWS =
             new PluginMethod<>("WriteViewRows", WriteViewRowsRequest.parser(), WriteViewRowsResponse.parser());
 
+    public static final PluginMethod<StopViewBuildsRequest, Empty> STOP_VIEW_BUILDS =
+            new PluginMethod<>("StopViewBuilds", StopViewBuildsRequest.parser(), Empty.parser());
+
     private FillMethods() {}
 }

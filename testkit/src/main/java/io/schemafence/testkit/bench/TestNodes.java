@@ -26,6 +26,7 @@ public final class TestNodes {
         // Each thread that updates table metrics allocates 12 MB of counters at 9,000 tables.
         return node.addClasspath(Installation.getCurrent().getClasspath("testnode"))
                 .addJvmFlags(
+                        "-da",
                         "-Dorg.apache.cassandra.mbean_registration_class=io.schemafence.testnode.TestNodeMBeanWrapper",
                         "-Dcassandra.dehr_stripe_count=1",
                         "-Dcassandra.size_recorder_interval=0")

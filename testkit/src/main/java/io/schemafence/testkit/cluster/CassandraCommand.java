@@ -42,6 +42,8 @@ final class CassandraCommand {
     List<String> buildDaemonCommand(Path pluginSocket) throws IOException {
         List<String> flags = new ArrayList<>(settings.profile().getFlags());
         flags.addAll(List.of(
+                "-ea",
+                "-da:net.openhft...",
                 "-Xmx" + settings.heap(),
                 "-XX:+ExitOnOutOfMemoryError",
                 "-javaagent:" + findJammJar(),

@@ -45,8 +45,6 @@ record NodeDefaults(List<String> moduleFlags, List<String> daemonFlags, Map<Stri
                             STOCK_OPENED_PACKAGES.stream().map(NodeDefaults::toOpensFlag))
                     .toList(),
             List.of(
-                    "-ea",
-                    "-da:net.openhft...",
                     "-Xss256k",
                     "-XX:+UseG1GC",
                     "-XX:G1HeapRegionSize=16m",

@@ -72,6 +72,14 @@ public final class ServiceProcess extends ManagedProcess {
         return getDirectory().resolve("state");
     }
 
+    /** Returns the running SSTable workers of an agent. */
+    public List<ProcessHandle> findWorkers() {
+        return findPid().flatMap(ProcessHandle::of).stream()
+                .flatMap(ProcessHandle::descendants)
+                .filter(process -> process.info().commandLine().orElse("").contains(".sock.d/jvm"))
+                .toList();
+    }
+
     @Override
     protected List<String> prepareCommand() {
         ConfigFile configFile = cli.configFile().writeCopy(getDirectory().resolve("schemafence.yaml"), overrides);

@@ -2,7 +2,6 @@ package io.schemafence.testkit.fault;
 
 import io.schemafence.testkit.cluster.LocalCluster;
 import io.schemafence.testkit.process.CommandResult;
-import io.schemafence.testkit.process.ManagedProcess;
 import io.schemafence.testkit.process.Polling;
 import java.time.Instant;
 import java.util.HashMap;
@@ -32,8 +31,9 @@ final class ActiveFaults implements AutoCloseable {
             int number = fault.fault().number();
             Polling.waitUntil(
                     "agent " + number + " has a worker",
-                    () -> restore.isDone() || !findWorkers(number).isEmpty());
-            List<ProcessHandle> workers = findWorkers(number);
+                    () -> restore.isDone()
+                            || !cluster.getAgent(number).findWorkers().isEmpty());
+            List<ProcessHandle> workers = cluster.getAgent(number).findWorkers();
             if (workers.isEmpty()) {
                 return;
             }
@@ -67,14 +67,6 @@ final class ActiveFaults implements AutoCloseable {
     @Override
     public void close() {
         endFaults(fault -> true);
-    }
-
-    private List<ProcessHandle> findWorkers(int number) {
-        ManagedProcess agent = cluster.getAgent(number);
-        return agent.findPid().flatMap(ProcessHandle::of).stream()
-                .flatMap(ProcessHandle::descendants)
-                .filter(process -> process.info().commandLine().orElse("").contains(".sock.d/jvm"))
-                .toList();
     }
 
     /** Ignores the exit code, because an idle worker may exit at any time. */

@@ -72,13 +72,31 @@ public final class RestoreAuditor {
         return report.violations().isEmpty() ? List.of() : List.of(node + " at " + consistency + ": " + report);
     }
 
-    /** Checks the counter table, the indexed table, its index and its view. */
+    /** Checks the counter table, the indexed table and its index. */
     public List<String> checkValues(
             String keyspace, Map<Integer, Long> valuesByKey, CassandraNode node, ConsistencyLevel consistency) {
+        return checkSources(
+                List.of("counters WHERE", "indexed WHERE", "indexed WHERE value > 0 AND"),
+                keyspace,
+                valuesByKey,
+                node,
+                consistency);
+    }
+
+    public List<String> checkView(
+            String keyspace, Map<Integer, Long> valuesByKey, CassandraNode node, ConsistencyLevel consistency) {
+        return checkSources(List.of("by_value WHERE"), keyspace, valuesByKey, node, consistency);
+    }
+
+    private List<String> checkSources(
+            List<String> sources,
+            String keyspace,
+            Map<Integer, Long> valuesByKey,
+            CassandraNode node,
+            ConsistencyLevel consistency) {
         Multiset<Map.Entry<Integer, Long>> expected = HashMultiset.create(valuesByKey.entrySet());
         List<String> deviations = new ArrayList<>();
-        for (String source :
-                List.of("counters WHERE", "indexed WHERE", "indexed WHERE value > 0 AND", "by_value WHERE")) {
+        for (String source : sources) {
             String query = "SELECT pk, value FROM " + keyspace + "." + source;
             Multiset<Map.Entry<Integer, Long>> actual = HashMultiset.create();
             scanRanges(query, source.startsWith("by_value") ? "value" : "pk", node, consistency)

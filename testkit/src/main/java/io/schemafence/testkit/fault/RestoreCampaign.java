@@ -214,7 +214,8 @@ public final class RestoreCampaign implements AutoCloseable {
         round.faults().stream()
                 .filter(fault -> fault.scope() == Scope.WHOLE_RESTORE)
                 .forEach(fault -> faults.startFault(fault, restore));
-        CommandRecord start = startRestore(saved.backupId(), round.restoresAllTables(), keyspace, isReplace);
+        CommandRecord start =
+                startRestore(saved.backupId(), round.restoresAllTables(), round.restoresView(), keyspace, isReplace);
         if (start.exitCode() != 0) {
             restore.complete(start.output());
             return;
@@ -244,9 +245,13 @@ public final class RestoreCampaign implements AutoCloseable {
         }
     }
 
-    private CommandRecord startRestore(String backupId, boolean restoresAllTables, String keyspace, boolean isReplace) {
+    private CommandRecord startRestore(
+            String backupId, boolean restoresAllTables, boolean restoresView, String keyspace, boolean isReplace) {
         List<String> arguments = new ArrayList<>(
                 List.of("restore", backupId, "--detach", "--include", restoresAllTables ? "saved.*" : "saved.items"));
+        if (restoresAllTables && !restoresView) {
+            arguments.addAll(List.of("--exclude", "saved.by_value"));
+        }
         if (isReplace) {
             arguments.addAll(List.of("--replace", "--yes"));
         }
@@ -273,7 +278,7 @@ public final class RestoreCampaign implements AutoCloseable {
     }
 
     private void restoreWithoutFaults(String backupId, boolean restoresAllTables, String keyspace) {
-        CommandRecord start = startRestore(backupId, restoresAllTables, keyspace, false);
+        CommandRecord start = startRestore(backupId, restoresAllTables, restoresAllTables, keyspace, false);
         JsonNode result = start.exitCode() == 0
                 ? CompletableFuture.supplyAsync(() -> awaitEnd(start, false, !restoresAllTables), clientExecutor)
                         .orTimeout(PROGRESS_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
@@ -377,6 +382,9 @@ public final class RestoreCampaign implements AutoCloseable {
         ConsistencyLevel consistency = kind == Kind.WRONG_ROW_ON_REPLICA ? ONE : QUORUM;
         if (round.restoresAllTables()) {
             addViolations(kind, auditor.checkValues(keyspace, saved.valuesByKey(), node, consistency));
+        }
+        if (round.restoresView()) {
+            addViolations(kind, auditor.checkView(keyspace, saved.valuesByKey(), node, consistency));
         }
         addViolations(
                 kind,

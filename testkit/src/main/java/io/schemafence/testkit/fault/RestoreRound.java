@@ -13,7 +13,7 @@ import java.util.Random;
 /**
  * One restore, and the faults that hit it together.
  *
- * @param restoresAllTables whether the index, the view and the counter table are restored too
+ * @param restoresAllTables whether the indexed table and the counter table are restored too
  * @param progress when the faults start, as a fraction of the messages of a fault-free restore of one table
  */
 record RestoreRound(
@@ -60,6 +60,11 @@ record RestoreRound(
 
     RestoreRound withEarlierFaults() {
         return new RestoreRound(mode, restoresAllTables, faults, progress / 2, faultDuration);
+    }
+
+    /** A view needs all its replicas, so it is excluded if a node or an agent stays unreachable until completion. */
+    boolean restoresView() {
+        return restoresAllTables && faults.stream().noneMatch(fault -> fault.affectsHost() && fault.outlastsRestore());
     }
 
     List<RestoreFault> getNodeFaults() {

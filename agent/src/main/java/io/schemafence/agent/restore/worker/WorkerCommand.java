@@ -74,6 +74,8 @@ public record WorkerCommand(String javaExecutable, List<String> classpath, List<
                 "-Dcassandra.skip_sync=true",
                 "-Djava.io.tmpdir=" + temporaryDirectory,
                 "-Djna.tmpdir=" + temporaryDirectory));
+        // The worker has assertions if this process has them.
+        command.add(WorkerCommand.class.desiredAssertionStatus() ? "-ea" : "-da");
         command.addAll(jvmFlags);
         command.addAll(
                 List.of("-cp", String.join(java.io.File.pathSeparator, classpath), MAIN_CLASS, socketPath.toString()));

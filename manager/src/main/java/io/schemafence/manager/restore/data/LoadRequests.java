@@ -53,13 +53,14 @@ public final class LoadRequests {
 
     /** Returns the target keyspaces that get rows. */
     public List<DescribeRingRequest.Keyspace> listKeyspaces() {
-        Set<String> transactional = Set.copyOf(TablePlans.getKeyspaceNames(TablePlans.filterTransactional(plan)));
+        Set<String> needingAllReplicas =
+                Set.copyOf(TablePlans.getKeyspaceNames(TablePlans.filterNeedingAllReplicas(plan)));
         return keyspacePlans.keySet().stream()
                 .map(KeyspacePair::target)
                 .distinct()
                 .map(name -> DescribeRingRequest.Keyspace.newBuilder()
                         .setName(name)
-                        .setNeedsAllReplicas(transactional.contains(name))
+                        .setNeedsAllReplicas(needingAllReplicas.contains(name))
                         .putAllPlannedReplication(getReplication(name))
                         .build())
                 .toList();

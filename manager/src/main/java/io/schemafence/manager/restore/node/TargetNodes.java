@@ -181,7 +181,8 @@ public final class TargetNodes {
         return keyspaces.isEmpty()
                 ? Optional.empty()
                 : Optional.of(
-                        "Fewer than a quorum of replicas (with Accord, all) are reachable for some rows of the keyspaces "
+                        "Fewer than a quorum of replicas (all, with Accord or a materialized view; --exclude omits a view)"
+                                + " are reachable for some rows of the keyspaces "
                                 + Iterables.limit(keyspaces, MAX_DESCRIBED_NODE_COUNT) + describeErrors());
     }
 

@@ -116,6 +116,7 @@ public final class RestorePlanner {
                 .setTarget(assignTargetId(saved));
         selected.views().forEach(view -> plan.addViews(assignTargetId(view)));
         targetSchema.findTable(TableName.of(saved)).ifPresent(existing -> {
+            plan.setHadViews(!targetSchema.getViews(TableName.of(existing)).isEmpty());
             plan.setPreviousRestoreId(existing.getFillingRestoreId());
             Optional<String> owner = SchemaSteps.listOwners(existing)
                     .filter(target.runningRestoreIds()::contains)

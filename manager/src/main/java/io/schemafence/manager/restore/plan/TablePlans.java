@@ -76,8 +76,20 @@ public final class TablePlans {
         return batches;
     }
 
+    /**
+     * Returns the tables that may have no pending replica. One without a base row cannot derive the deletion of its view
+     * row when a client changes it, and nothing repairs that later.
+     */
+    public static List<TablePlan> filterNeedingAllReplicas(RestorePlan plan) {
+        return plan.getTablesList().stream()
+                .filter(table -> isTransactional(table.getTarget())
+                        || table.getViewsCount() > 0
+                        || (table.getAction() == TablePlan.Action.FILL && table.getHadViews()))
+                .toList();
+    }
+
     /** Returns the tables on which an Accord transaction may read a single replica, so that all replicas must be equal. */
-    public static List<TablePlan> filterTransactional(RestorePlan plan) {
+    static List<TablePlan> filterTransactional(RestorePlan plan) {
         return plan.getTablesList().stream()
                 .filter(table -> isTransactional(table.getTarget()))
                 .toList();

@@ -141,10 +141,17 @@ public final class TargetSchema {
 
     /** Removes the marks, which turns compaction on. */
     public void unmarkTables() throws InterruptedException {
+        unmarkTablesExcept(List.of());
+    }
+
+    /** Like {@link #unmarkTables}, but {@code incompleteTables} keep their marks. */
+    public void unmarkTablesExcept(List<TablePlan> incompleteTables) throws InterruptedException {
         chooseCommitMode(describeSchema());
         LoopFutures.runForEach(
                 loop,
-                TablePlans.splitIntoLargestBatches(userTables),
+                TablePlans.splitIntoLargestBatches(userTables.stream()
+                        .filter(table -> !incompleteTables.contains(table))
+                        .toList()),
                 CONCURRENT_BATCH_COUNT,
                 batch -> runTableStep(batch, SchemaSteps::unmarkTable));
         schema.awaitAgreement();

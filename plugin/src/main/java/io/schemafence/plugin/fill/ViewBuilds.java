@@ -1,0 +1,44 @@
+package io.schemafence.plugin.fill;
+
+import org.apache.cassandra.db.ColumnFamilyStore;
+import org.apache.cassandra.db.SystemKeyspace;
+import org.apache.cassandra.db.view.View;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Controls Cassandra's own builds of a table's materialized views on this node. */
+final class ViewBuilds {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ViewBuilds.class);
+
+    private ViewBuilds() {}
+
+    /**
+     * A failed build throws its exception from the first call that stops it. If that is the drop of the view, the node
+     * does not apply the metadata log entry.
+     */
+    static void stopBuilds(ColumnFamilyStore base) {
+        for (int remainingCount = base.viewManager.size(); remainingCount > 0; remainingCount--) {
+            try {
+                base.viewManager.stopBuild();
+                return;
+            } catch (RuntimeException | AssertionError e) {
+                LOGGER.debug("Cassandra's build of a view of {} had failed", base.metadata, e);
+            }
+        }
+    }
+
+    /** Keeps Cassandra from building {@code view} again, and has it publish the build status. */
+    static void markBuilt(View view) {
+        SystemKeyspace.finishViewBuildStatus(view.getDefinition().keyspace(), view.name);
+        view.build();
+    }
+
+    /** Starts the builds from the first token, for base rows that have bypassed the write path. */
+    static void restartBuilds(ColumnFamilyStore base) {
+        stopBuilds(base);
+        for (View view : base.viewManager) {
+            SystemKeyspace.setViewRemoved(base.getKeyspaceName(), view.name);
+            view.build();
+        }
+    }
+}
