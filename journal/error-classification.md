@@ -20,3 +20,12 @@ locale it counts as transient, which costs retries.
 
 I had assumed that `DeleteObjects` lacked the retry of per-key errors. It had it. What it did not retry was an `<Error>`
 document as the whole body of a 200 response, because it went by the status. The error code now decides first.
+
+## Truncated responses
+
+Classifying by the causal chain made a listing whose connection broke `MISCONFIGURED`, which cost the node its backup;
+0.1.0 had retried it. The XML parser's exception does not have the `IOException` as its cause. Treating that exception as
+transient fixes only listings and deletions: for an error response, the SDK discards the failure and reports a status
+without a code, so a truncated `NoSuchKey` read as a missing bucket. `ResponseBuffering` therefore reads every XML body
+before the SDK parses it. Malformed XML is transient as well, because a proxy can forward a truncated body as a complete
+response. The cost is that a server that always answers with malformed XML is reported after the retries.

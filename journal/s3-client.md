@@ -76,6 +76,7 @@ A request that takes four times the recent average of its class is sent again, a
 concurrent duplicates is bounded (one for large transfers), so a store that is slow for everyone gets little extra load.
 A large PUT is hedged only when none is sending: see [saturated-store.md](saturated-store.md).
 Hedging a PUT has a trap: the loser still holds the caller's buffer after `put` returns, and the agent refills that buffer,
-so the loser could store *other bytes* under the same key. Its stream therefore fails as soon as the call has returned.
+so the loser could store *other bytes*. Its stream therefore fails as soon as the call has returned. Equal bytes under the
+same key proved unsafe too, so a retry or hedge takes a new key: see [write-once-keys.md](write-once-keys.md).
 Tests show that a stalled request is bypassed. [worst-case.md](worst-case.md) has the effect on whole backups
 under injected stalls. Streamed reads are not hedged; they resume at the next byte after a failure.

@@ -11,6 +11,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaPackage;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.schemafence.repository.store.ObjectStore;
 import java.util.Arrays;
 import java.util.Set;
 import org.jspecify.annotations.NullMarked;
@@ -64,6 +65,20 @@ class ModuleRulesTest {
                 .dependOnClassesThat()
                 .resideInAPackage("io.grpc..")
                 .check(CLASSES);
+    }
+
+    /** The repacker writes a reserved key, which it cannot replace. The last two classes write to memory. */
+    @Test
+    void writesObjectsThroughObjectWrites() {
+        assertThat(CLASSES.stream()
+                        .filter(caller -> !caller.isAssignableTo(ObjectStore.class)
+                                && !caller.getPackageName().startsWith("io.schemafence.testkit"))
+                        .filter(caller -> caller.getCodeUnitAccessesFromSelf().stream()
+                                .anyMatch(access -> access.getName().equals("put")
+                                        && access.getTargetOwner().isAssignableTo(ObjectStore.class)))
+                        .map(JavaClass::getSimpleName))
+                .containsExactlyInAnyOrder(
+                        "ObjectWrites", "MetadataCopies", "Repacker", "ManifestRepair", "RepositoryDescriptor");
     }
 
     @Test

@@ -6,6 +6,7 @@ import io.schemafence.repository.store.ForwardingObjectStore;
 import io.schemafence.repository.store.ObjectContent;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.ObjectWrites;
 import io.schemafence.repository.store.StoreException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 
 /**
  * Checks the repository's descriptor before the first read, and that the repository exists before the first write.
@@ -60,7 +62,7 @@ final class ValidatingObjectStore extends ForwardingObjectStore {
     Set<String> repairDescriptor(boolean dryRun) {
         Map<String, byte[]> repairs = descriptor.findRepairsOrRecreate(getDelegate());
         if (!dryRun) {
-            repairs.forEach(rawStore::put);
+            repairs.forEach((key, content) -> ObjectWrites.overwriteDamagedObject(rawStore, key, content));
         }
         return repairs.keySet();
     }
@@ -89,6 +91,13 @@ final class ValidatingObjectStore extends ForwardingObjectStore {
         }
         checkWritable();
         super.put(key, content);
+    }
+
+    /** Checks first, so that the requests of the check, which have their own retries, are not repeated with the write. */
+    @Override
+    public String hedgeWrite(String firstKey, long byteCount, Supplier<String> write) {
+        checkWritable();
+        return super.hedgeWrite(firstKey, byteCount, write);
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.schemafence.agent.backup;
 
 import io.schemafence.agent.reuse.ReuseScope;
 import io.schemafence.agent.upload.KeySeries;
+import io.schemafence.agent.upload.ReplacedKeys;
 import io.schemafence.protocol.format.Extent;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.NodeSchema;
@@ -13,6 +14,7 @@ import io.schemafence.repository.pack.Blobs;
 import io.schemafence.repository.pack.Extents;
 import io.schemafence.repository.store.ObjectContent;
 import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.ObjectWrites;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -29,6 +31,7 @@ final class NodeSchemaWriter {
     private final KeySeries keys;
     private final NodeManifest.Builder manifest;
     private final ReferencedObjects objects = new ReferencedObjects();
+    private final ReplacedKeys replacedKeys = new ReplacedKeys();
     private final List<ByteBuffer> frames = new ArrayList<>();
     private String key;
     private long length;
@@ -52,7 +55,15 @@ final class NodeSchemaWriter {
             }
         }
         flushObject();
+        relocateExtents(schema.getSchemaBuilder());
+        schema.getRawFilesBuilderList().forEach(this::relocateExtents);
         manifest.setNodeSchema(schema).addAllObjects(objects.toSeries());
+    }
+
+    private void relocateExtents(StoredFile.Builder file) {
+        for (int index = 0; index < file.getExtentsCount(); index++) {
+            file.setExtents(index, replacedKeys.relocateExtent(file.getExtents(index)));
+        }
     }
 
     private StoredFile appendFile(String name, InputStream input) throws IOException {
@@ -76,8 +87,10 @@ final class NodeSchemaWriter {
 
     private void flushObject() {
         if (length > 0) {
-            store.put(key, ObjectContent.of(List.copyOf(frames)));
-            objects.add(key);
+            String acknowledgedKey =
+                    ObjectWrites.writeObject(store, key, keys::createKey, ObjectContent.of(List.copyOf(frames)));
+            replacedKeys.recordWrite(key, acknowledgedKey);
+            objects.add(acknowledgedKey);
             manifest.setUploadedBytes(manifest.getUploadedBytes() + length);
             frames.clear();
             length = 0;

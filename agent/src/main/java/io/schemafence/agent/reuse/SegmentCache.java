@@ -7,6 +7,7 @@ import io.schemafence.repository.manifest.SegmentWriter;
 import io.schemafence.repository.store.ForwardingObjectStore;
 import io.schemafence.repository.store.MetadataCopies;
 import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.ObjectWrites;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /** Reads and writes this node's segments, keeping their summaries in memory and their bytes on disk. Thread-safe. */
 public final class SegmentCache {
@@ -30,11 +32,13 @@ public final class SegmentCache {
     }
 
     /** Stores the segment that {@code writer} holds. {@code entries} are the summaries of its entries, in order. */
-    public Segment writeSegment(SegmentWriter writer, List<EntrySummary> entries) {
-        SegmentWriter.EncodedSegment encoded = writer.encode();
-        byte[] bytes = encoded.bytes().toByteArray();
-        MetadataCopies.putWithCopy(store, encoded.index().getKey(), bytes);
-        localCache.putValue(encoded.index().getKey(), bytes);
+    public Segment writeSegment(SegmentWriter writer, Supplier<String> keyFactory, List<EntrySummary> entries) {
+        String key = ObjectWrites.writeWithCopy(
+                store,
+                keyFactory,
+                attemptKey -> writer.encode(attemptKey).bytes().toByteArray());
+        SegmentWriter.EncodedSegment encoded = writer.encode(key);
+        localCache.putValue(key, encoded.bytes().toByteArray());
         Segment segment = new Segment(encoded.index(), entries);
         segments.put(encoded.index(), segment);
         return segment;

@@ -100,6 +100,11 @@ final class EntryUploader {
         releasePins(List.of());
     }
 
+    /** Returns the corrections that the accepted entries need. Call it after {@link #flushPacks}. */
+    ReplacedKeys getReplacedKeys() {
+        return packWriter.getReplacedKeys();
+    }
+
     private void dispatchRange(FileRange range) throws IOException, InterruptedException {
         range.entry().startRead();
         if (range.fillsPack()) {

@@ -7,6 +7,7 @@ import io.schemafence.protocol.format.Extent;
 import io.schemafence.repository.pack.Blobs;
 import io.schemafence.repository.pack.Extents;
 import io.schemafence.repository.store.ObjectContent;
+import io.schemafence.repository.store.ObjectWrites;
 import io.schemafence.repository.store.ObservedContent;
 import io.schemafence.repository.store.StoreException;
 import java.io.IOException;
@@ -33,6 +34,7 @@ final class PackWriter {
     private final Consumer<List<PendingEntry.Pin>> storedListener;
     private final Semaphore sequentialRead = new Semaphore(1, true);
 
+    private final ReplacedKeys replacedKeys = new ReplacedKeys();
     private @Nullable PackBuffer sharedPack;
     private int sharedPackCount;
 
@@ -85,11 +87,15 @@ final class PackWriter {
         }
     }
 
+    /** Returns the corrections for the extents of buffered packs, which are complete after {@link #flush}. */
+    ReplacedKeys getReplacedKeys() {
+        return replacedKeys;
+    }
+
     private void streamDedicatedPack(FileRange range, SourceReader reader) throws IOException, InterruptedException {
         throttle.acquireRead(range.length());
-        String key = keys.createKey();
         try (StreamedPack pack = new StreamedPack(range, reader)) {
-            putPack(key, pack);
+            String key = writePack(keys.createKey(), pack);
             resources
                     .reuseIndexLoader()
                     .cachePackIndex(key, Blobs.compress(range.serializeIndexEntry(pack.getExtent())));
@@ -150,17 +156,24 @@ final class PackWriter {
     private void storePack(PackBuffer pack) {
         byte[] indexFrame = pack.encodeIndex();
         ObjectContent content = pack.createContent(indexFrame);
-        resources.reuseIndexLoader().cachePackIndex(pack.getKey(), indexFrame);
-        putPack(pack.getKey(), throttle.paceContent(content));
+        String key = writePack(pack.getKey(), throttle.paceContent(content));
+        replacedKeys.recordWrite(pack.getKey(), key);
+        resources.reuseIndexLoader().cachePackIndex(key, indexFrame);
         pack.releasePages();
         counters.uploadedBytes().addAndGet(content.getLength());
         storedListener.accept(pack.getPins());
     }
 
-    private void putPack(String key, ObjectContent content) {
+    /** Returns the key whose write was acknowledged. */
+    private String writePack(String firstKey, ObjectContent content) {
         Stopwatch stopwatch = Stopwatch.createStarted();
-        resources.store().put(key, new ObservedContent(content, counters.sentBytes()::addAndGet));
+        String key = ObjectWrites.writeObject(
+                resources.store(),
+                firstKey,
+                keys::createKey,
+                new ObservedContent(content, counters.sentBytes()::addAndGet));
         counters.slowestPutMillis().accumulateAndGet(stopwatch.elapsed().toMillis(), Math::max);
+        return key;
     }
 
     private record FullPack(PackBuffer pack, PagePool.Reservation reservation) {}

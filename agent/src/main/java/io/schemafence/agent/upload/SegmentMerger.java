@@ -14,6 +14,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** Rewrites the unchanged entries of segments that are sparse, too many, or not in the repository twice, and the entries whose packs were copied. */
@@ -30,15 +32,28 @@ final class SegmentMerger {
             CopyAdoption adoption,
             SegmentSink sink) {
         Set<Segment> rewritten = selectSegments(entries, listing);
-        Map<Boolean, List<StoredEntry>> byRewritten = entries.stream()
-                .collect(Collectors.partitioningBy(
-                        entry -> rewritten.contains(entry.segment()) || adoption.affectsEntry(entry)));
+        return rewriteEntries(
+                entries,
+                entry -> rewritten.contains(entry.segment()) || adoption.affectsEntry(entry),
+                adoption::relocateEntry,
+                segmentCache,
+                sink);
+    }
+
+    /** Writes the result of {@code relocation} for each entry that passes {@code filter}, and returns all entries' positions. */
+    static List<StoredEntry> rewriteEntries(
+            List<StoredEntry> entries,
+            Predicate<StoredEntry> filter,
+            UnaryOperator<DataEntry> relocation,
+            SegmentCache segmentCache,
+            SegmentSink sink) {
+        Map<Boolean, List<StoredEntry>> byRewritten = entries.stream().collect(Collectors.partitioningBy(filter));
         List<StoredEntry> moved = new ArrayList<>(requireNonNull(byRewritten.get(true)));
         moved.sort(
                 Comparator.comparing(entry -> entry.getSummary().tableHeader().tableId()));
         for (List<StoredEntry> batch : Lists.partition(moved, BATCH_SIZE)) {
             Map<StoredEntry, DataEntry> wholeEntries = segmentCache.readEntries(batch);
-            batch.forEach(entry -> sink.addEntry(adoption.relocateEntry(requireNonNull(wholeEntries.get(entry)))));
+            batch.forEach(entry -> sink.addEntry(relocation.apply(requireNonNull(wholeEntries.get(entry)))));
         }
         sink.flush();
         List<StoredEntry> positions = new ArrayList<>(requireNonNull(byRewritten.get(false)));

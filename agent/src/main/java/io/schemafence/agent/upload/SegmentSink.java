@@ -31,7 +31,7 @@ final class SegmentSink {
 
     synchronized void addEntry(DataEntry entry) {
         if (writer == null) {
-            writer = new SegmentWriter(keys.createKey());
+            writer = new SegmentWriter();
         }
         writer.addEntry(entry);
         summaries.add(EntrySummary.of(entry));
@@ -42,7 +42,7 @@ final class SegmentSink {
 
     synchronized void flush() {
         if (writer != null) {
-            Segment segment = segmentCache.writeSegment(writer, summaries);
+            Segment segment = segmentCache.writeSegment(writer, keys::createKey, summaries);
             // The segment and its copy.
             writtenBytes.addAndGet(2 * segment.getSize());
             IntStream.range(0, summaries.size()).forEach(index -> storedEntries.add(new StoredEntry(segment, index)));

@@ -74,7 +74,8 @@ final class SnapshotUpload implements EntryUploader.Listener {
                     adoption,
                     new SegmentSink(resources.segmentCache(), segmentKeys, counters.repackedBytes())));
             workers.awaitTasks();
-            entries.addAll(newEntries.getStoredEntries());
+            List<StoredEntry> changedEntries = correctNewEntries(uploader.getReplacedKeys());
+            entries.addAll(changedEntries);
             checkState(
                     entries.size() + corruptSstables.size()
                             == snapshot.listHandles().size(),
@@ -86,9 +87,19 @@ final class SnapshotUpload implements EntryUploader.Listener {
                     List.copyOf(corruptSstables),
                     counters.uploadedBytes().get(),
                     counters.repackedBytes().get() + adoption.getAdoptedBytes(),
-                    RepackPlan.planCopies(scope, reuseIndex, changes.liveBytesByPack(), newEntries.getStoredEntries()),
+                    RepackPlan.planCopies(scope, reuseIndex, changes.liveBytesByPack(), changedEntries),
                     reuseIndex.findUnusableObjects(scope.damagedKeys()));
         }
+    }
+
+    /** Returns the new entries, of which those that name an unacknowledged pack key are written again. */
+    private List<StoredEntry> correctNewEntries(ReplacedKeys replacedKeys) {
+        return SegmentMerger.rewriteEntries(
+                newEntries.getStoredEntries(),
+                replacedKeys::affectsEntry,
+                replacedKeys::relocateEntry,
+                resources.segmentCache(),
+                new SegmentSink(resources.segmentCache(), segmentKeys, counters.uploadedBytes()));
     }
 
     private void readChangedEntries(EntryUploader uploader) throws IOException, InterruptedException {

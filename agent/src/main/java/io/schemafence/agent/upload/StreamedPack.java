@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * A pack of one extent that is read from its file while the store sends it, so it needs no pack buffer.
  *
  * <p>A retried or hedged request reads the file again. A stream fails before its trailer unless its bytes equal those of
- * the first stream that got that far, so the key is never written with two contents.
+ * the first stream that got that far, so {@link #getExtent} describes whichever request is acknowledged.
  */
 final class StreamedPack implements ObjectContent, AutoCloseable {
     /** The request needs the length before the index is known, so the trailer is preceded by zeros up to this size. */

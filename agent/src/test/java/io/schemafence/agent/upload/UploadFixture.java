@@ -92,6 +92,11 @@ final class UploadFixture implements AutoCloseable {
         uploader = new Uploader(store, getCacheDirectory(), executor);
     }
 
+    /** Restarts the agent with a store that needs two attempts for each write. */
+    void failFirstWriteAttempts() {
+        uploader = new Uploader(new FirstAttemptLosingStore(store), getCacheDirectory(), executor);
+    }
+
     Path getCacheDirectory() {
         return directory.resolve("cache-" + cacheNumber);
     }

@@ -16,7 +16,10 @@ import io.schemafence.protocol.tls.TlsFiles;
 import io.schemafence.repository.RepositorySettings;
 import io.schemafence.repository.s3.S3ObjectStore;
 import io.schemafence.repository.store.HedgingObjectStore;
+import io.schemafence.repository.store.ObjectContent;
+import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.ObjectWrites;
 import io.schemafence.repository.store.S3Settings;
 import io.schemafence.testkit.bench.Report;
 import io.schemafence.testkit.density.RepositoryBenchmark;
@@ -120,9 +123,9 @@ public final class TrainingRun {
         URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
         S3Settings settings = S3Settings.forEndpoint(endpoint, "a", "training");
         try (ObjectStore store = new HedgingObjectStore(new S3ObjectStore(URI.create("s3://bucket"), settings))) {
-            store.put("pack", new byte[2 << 20]);
+            String key = ObjectWrites.writeObject(store, ObjectKeys::createToken, ObjectContent.of(new byte[2 << 20]));
             store.createIfAbsent("record", new byte[1]);
-            store.delete(List.of("pack", "record"));
+            store.delete(List.of(key, "record"));
             UploadWarmUp.runWarmUp(
                     new Uploader(store, directory, Runnable::run), directory.resolve("warm-up"), Runnable::run);
         } finally {

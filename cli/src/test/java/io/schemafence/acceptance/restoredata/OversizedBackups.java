@@ -74,7 +74,7 @@ final class OversizedBackups {
     private static BlobReference writeNodeManifest(ObjectStore store, RootManifest root, long tableBytes) {
         HostId hostId = HostId.fromBytes(root.getNodes(0).getNode().getHostId());
         String key = ObjectKeys.createNodeKey(hostId, BackupId.parse(root.getBackupId()), "segment");
-        SegmentWriter writer = new SegmentWriter(key);
+        SegmentWriter writer = new SegmentWriter();
         new SchemaStore(store)
                 .read(root.getSchema())
                 .getTablesList()
@@ -86,7 +86,7 @@ final class OversizedBackups {
                                 .setName("oa-1-big-Data.db")
                                 .setSize(tableBytes))
                         .build()));
-        SegmentWriter.EncodedSegment segment = writer.encode();
+        SegmentWriter.EncodedSegment segment = writer.encode(key);
         store.put(key, segment.bytes().toByteArray());
         return NodeManifests.write(
                 store,

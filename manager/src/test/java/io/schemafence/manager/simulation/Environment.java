@@ -2,8 +2,10 @@ package io.schemafence.manager.simulation;
 
 import io.schemafence.repository.store.ObjectStore;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 
@@ -17,6 +19,11 @@ public final class Environment implements AutoCloseable {
 
     final SplittableRandom random;
     final PlantedBug bug;
+    /** The keys for which any process has sent an unconditional write. */
+    final Set<String> sentKeys = new HashSet<>();
+    /** The keys of the objects that an aborted write has left unreadable. */
+    final Set<String> partiallyWrittenKeys = new HashSet<>();
+
     private final Map<String, Long> counts = new TreeMap<>();
     private double faultRate;
 

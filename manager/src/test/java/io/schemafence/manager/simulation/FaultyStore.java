@@ -1,7 +1,10 @@
 package io.schemafence.manager.simulation;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.repository.store.ForwardingObjectStore;
+import io.schemafence.repository.store.MemoryObjectStore;
 import io.schemafence.repository.store.ObjectContent;
+import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoreErrorKind;
 import io.schemafence.repository.store.StoreException;
 import io.schemafence.repository.store.StoredObject;
@@ -18,7 +21,11 @@ import java.util.OptionalLong;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** One process's view of the store. Any request may fail, lose its reply or land late, or crash or pause the process. */
+/**
+ * One process's view of the store. Any request may fail, lose its reply or land late, or crash or pause the process. As on
+ * a distributed MinIO, a second unconditional write of a key destroys the object at a later time, and an unacknowledged
+ * one may leave an object that is listed with its full size and is not intact.
+ */
 final class FaultyStore extends ForwardingObjectStore {
     static final int MAX_DELAY_MILLIS = 15_000;
 
@@ -37,10 +44,38 @@ final class FaultyStore extends ForwardingObjectStore {
         if (environment.bug == PlantedBug.MANIFEST_STORED_ONCE && key.endsWith(".copy")) {
             return;
         }
-        executeWrite(key, () -> {
-            super.put(key, content);
-            return true;
-        });
+        if (environment.bug == PlantedBug.RETRY_KEEPS_KEY) {
+            retryWrite(() -> sendPut(key, content));
+            return;
+        }
+        try {
+            sendPut(key, content);
+        } catch (UnknownOutcomeException e) {
+            if (environment.bug != PlantedBug.LISTED_OBJECT_TRUSTED
+                    || findSize(key).isEmpty()) {
+                throw e;
+            }
+        }
+    }
+
+    @Override
+    public String retryWrite(Supplier<String> attempt) {
+        try {
+            return attempt.get();
+        } catch (StoreException e) {
+            // The other half of the failures stand for exhausted retries.
+            if (environment.random.nextBoolean()) {
+                environment.incrementCount("retried write");
+                return retryWrite(attempt);
+            }
+            throw e;
+        }
+    }
+
+    @Override
+    public String hedgeWrite(String firstKey, long byteCount, Supplier<String> write) {
+        String key = write.get();
+        return environment.drawFault("hedged write") ? write.get() : key;
     }
 
     @Override
@@ -95,6 +130,26 @@ final class FaultyStore extends ForwardingObjectStore {
             super.delete(List.of(key));
             return true;
         }));
+    }
+
+    @CanIgnoreReturnValue
+    private String sendPut(String key, ObjectContent content) {
+        if (!environment.sentKeys.add(key)) {
+            environment.scheduler.schedule(
+                    environment.random.nextInt(MAX_DELAY_MILLIS), () -> super.delete(List.of(key)));
+        } else if (environment.drawFault("partial write")) {
+            beginRequest();
+            super.put(key, ObjectContent.of(new byte[Math.toIntExact(content.getLength())]));
+            environment.partiallyWrittenKeys.add(key);
+            throw new UnknownOutcomeException(key, new IOException("Simulated abort"));
+        }
+        // A late write has sent its body, although the caller may revoke the content.
+        ObjectStore sent = new MemoryObjectStore();
+        sent.put(key, content);
+        return executeWrite(key, () -> {
+            super.put(key, ObjectContent.of(sent.get(key)));
+            return key;
+        });
     }
 
     private void cacheRecord(String key, byte[] content) {

@@ -9,6 +9,10 @@ public enum PlantedBug {
     CLEANUP_IGNORES_PINS,
     /** An agent numbers the packs of each attempt from 0 under the same prefix. */
     KEY_USED_TWICE,
+    /** The store client sends a failed write again under the same key. */
+    RETRY_KEEPS_KEY,
+    /** A write with an unknown outcome counts as acknowledged if its object exists. */
+    LISTED_OBJECT_TRUSTED,
     /** A record that loses its position is written to the next free one unchanged. */
     RETRY_WITHOUT_VALIDATION,
     /** A process takes each catalog record that it has read or written from memory. */

@@ -185,6 +185,11 @@ public final class PromiseChecker extends ForwardingObjectStore {
         verify(runningBackups.remove(commit.id()), "invalid record: %s ended twice", commit.id());
         neededKeys.put(commit.id(), backupChecker.checkBackup(commit.id(), commit.result()));
         committedKeys.put(commit.id(), neededKeys.get(commit.id()));
+        environment.partiallyWrittenKeys.forEach(key -> verify(
+                !getCommittedKeys(commit.id()).contains(MetadataCopies.getOriginalKey(key)),
+                "promise 1: %s references the unacknowledged object %s",
+                commit.id(),
+                key));
         environment.incrementCount(
                 commit.result().status() + " with coverage " + commit.result().coverage());
         if (commit.result().status() == BackupStatus.RESTORABLE) {

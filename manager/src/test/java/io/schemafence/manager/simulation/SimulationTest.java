@@ -28,6 +28,9 @@ class SimulationTest {
                 .containsKeys(
                         "manager crash",
                         "late write",
+                        "partial write",
+                        "retried write",
+                        "hedged write",
                         "lost store reply",
                         "lease_acquired",
                         "incremental cleanup",
@@ -51,6 +54,8 @@ class SimulationTest {
         "CLEANUP_IGNORES_PINS, promise 5",
         "CLEANUP_IGNORES_PINS, promise 1",
         "KEY_USED_TWICE, was used again",
+        "RETRY_KEEPS_KEY, was deleted",
+        "LISTED_OBJECT_TRUSTED, unacknowledged object",
         "RETRY_WITHOUT_VALIDATION, invalid record",
         "BARRIER_BEFORE_SNAPSHOT, promise 2",
         "COVERAGE_FROM_ONE_PLACEMENT, lacks row"

@@ -9,6 +9,7 @@ import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoreException;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Reads and writes root manifests. */
@@ -19,10 +20,10 @@ public final class RootManifests {
 
     /** Writes {@code manifest} under a new key. Every object that it references must be stored already. */
     public static BlobReference write(ObjectStore store, RootManifest manifest) {
-        String key = ObjectKeys.createBackupKey(BackupId.parse(manifest.getBackupId()), "root");
+        Supplier<String> keyFactory = () -> ObjectKeys.createBackupKey(BackupId.parse(manifest.getBackupId()), "root");
         return Blobs.writeMessage(
                 store,
-                key,
+                keyFactory,
                 manifest.toBuilder().setFormatVersion(FORMAT_VERSION).build());
     }
 

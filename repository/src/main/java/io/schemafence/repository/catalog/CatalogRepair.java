@@ -3,8 +3,10 @@ package io.schemafence.repository.catalog;
 import com.google.common.collect.Sets;
 import io.schemafence.protocol.id.WriterId;
 import io.schemafence.repository.store.MetadataCopies;
+import io.schemafence.repository.store.ObjectContent;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.ObjectWrites;
 import io.schemafence.repository.store.StoreException;
 import io.schemafence.repository.store.StoreTasks;
 import java.time.Clock;
@@ -71,7 +73,7 @@ public final class CatalogRepair {
             CatalogCodec.EncodedRecord encoded = relinkRecord(state, position);
             for (String key : List.of(RecordLog.getKey(position), RecordLog.getMirrorKey(position))) {
                 saveObject(key);
-                store.put(key, encoded.bytes().toByteArray());
+                ObjectWrites.overwriteDamagedObject(store, key, encoded.bytes().toByteArray());
             }
             state = state.applyRecord(encoded.record());
             if (encoded.record().event() instanceof RepairEvents.RecordLost) {
@@ -99,7 +101,10 @@ public final class CatalogRepair {
     /** Skips an object that is absent or cannot be decrypted. */
     private void saveObject(String key) {
         try {
-            store.put(key.replaceFirst("/", "/replaced/") + "." + ObjectKeys.createToken(), store.get(key));
+            ObjectWrites.writeObject(
+                    store,
+                    () -> key.replaceFirst("/", "/replaced/") + "." + ObjectKeys.createToken(),
+                    ObjectContent.of(store.get(key)));
         } catch (StoreException e) {
             if (!MetadataCopies.isDamage(e)) {
                 throw e;

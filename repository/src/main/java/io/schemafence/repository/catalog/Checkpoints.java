@@ -2,8 +2,10 @@ package io.schemafence.repository.catalog;
 
 import io.schemafence.repository.store.CorruptObjectException;
 import io.schemafence.repository.store.MetadataCopies;
+import io.schemafence.repository.store.ObjectContent;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.ObjectWrites;
 import io.schemafence.repository.store.StoreException;
 import io.schemafence.repository.store.StoredObject;
 import java.io.ByteArrayInputStream;
@@ -71,10 +73,11 @@ final class Checkpoints {
             CatalogLoader.LoadedCatalog stored = new CatalogLoader(store).loadCatalog(false);
             CatalogState state = stored.state();
             if (stored.fault() == null && state.log().minWriterVersion() == CatalogCodec.FORMAT_VERSION) {
-                store.put(
-                        PREFIX + RecordLog.formatPosition(state.position()) + "-" + ObjectKeys.createToken()
+                ObjectWrites.writeObject(
+                        store,
+                        () -> PREFIX + RecordLog.formatPosition(state.position()) + "-" + ObjectKeys.createToken()
                                 + ".json.gz",
-                        compress(CatalogCodec.encodeState(state)));
+                        ObjectContent.of(compress(CatalogCodec.encodeState(state))));
                 store.delete(listNewestFirst().stream().skip(RETAINED_COUNT).toList());
             }
         } catch (StoreException e) {

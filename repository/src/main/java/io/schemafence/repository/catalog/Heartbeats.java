@@ -1,12 +1,16 @@
 package io.schemafence.repository.catalog;
 
+import io.schemafence.repository.store.ObjectContent;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.ObjectWrites;
 import io.schemafence.repository.store.StoredObject;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -19,7 +23,7 @@ public final class Heartbeats {
     private static final char VERSION_SEPARATOR = '.';
 
     private final ObjectStore store;
-    private final Map<String, String> lastKeys = new ConcurrentHashMap<>();
+    private final Map<String, Set<String>> sentKeysBySender = new ConcurrentHashMap<>();
 
     public Heartbeats(ObjectStore store) {
         this.store = store;
@@ -27,12 +31,17 @@ public final class Heartbeats {
 
     /** Changes the version of {@code sender}, which must be a valid key segment. */
     public void sendHeartbeat(String sender) {
-        String key = PREFIX + sender + VERSION_SEPARATOR + ObjectKeys.createToken();
-        store.put(key, new byte[0]);
-        String previousKey = lastKeys.put(sender, key);
-        if (previousKey != null) {
-            store.delete(List.of(previousKey));
-        }
+        Set<String> sentKeys = sentKeysBySender.computeIfAbsent(sender, unused -> ConcurrentHashMap.newKeySet());
+        Supplier<String> keyFactory = () -> {
+            String key = PREFIX + sender + VERSION_SEPARATOR + ObjectKeys.createToken();
+            sentKeys.add(key);
+            return key;
+        };
+        String currentKey = ObjectWrites.writeObject(store, keyFactory, ObjectContent.of(new byte[0]));
+        List<String> obsoleteKeys =
+                sentKeys.stream().filter(key -> !key.equals(currentKey)).toList();
+        store.delete(obsoleteKeys);
+        obsoleteKeys.forEach(sentKeys::remove);
     }
 
     /** Returns an opaque version for each sender, with one request. */
@@ -44,7 +53,7 @@ public final class Heartbeats {
 
     /** Deletes the heartbeats of a sender that has stopped or is considered dead. */
     public void removeSender(String sender) {
-        lastKeys.remove(sender);
+        sentKeysBySender.remove(sender);
         store.delete(store.list(PREFIX)
                 .map(StoredObject::key)
                 .filter(key -> parseSender(key).equals(sender))

@@ -1,7 +1,9 @@
 package io.schemafence.repository.catalog;
 
+import io.schemafence.repository.store.ObjectContent;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.ObjectWrites;
 import io.schemafence.repository.store.StoreErrorKind;
 import io.schemafence.repository.store.StoreException;
 import io.schemafence.repository.store.StoredObject;
@@ -28,12 +30,13 @@ public final class SpaceReserve {
     public void fillReserve() {
         List<String> keys = listKeys();
         if (!keys.contains(MARKER_KEY)) {
-            store.put(MARKER_KEY, new byte[0]);
+            store.createIfAbsent(MARKER_KEY, new byte[0]);
         }
         for (long count = keys.stream().filter(key -> !key.equals(MARKER_KEY)).count(); count < PIECE_COUNT; count++) {
             byte[] content = new byte[PIECE_BYTES];
             ThreadLocalRandom.current().nextBytes(content);
-            store.put(PREFIX + "piece-" + ObjectKeys.createToken(), content);
+            ObjectWrites.writeObject(
+                    store, () -> PREFIX + "piece-" + ObjectKeys.createToken(), ObjectContent.of(content));
         }
     }
 

@@ -1,7 +1,9 @@
 package io.schemafence.repository.catalog;
 
+import io.schemafence.repository.store.ObjectContent;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.ObjectWrites;
 import java.util.List;
 
 /**
@@ -28,7 +30,7 @@ final class Witnesses {
 
     /** States that {@code stored} lacks a record. The next repair after {@code stored} dismisses the witness. */
     void writeWitness(long position, String sha256, CatalogState stored) {
-        store.put(
+        store.createIfAbsent(
                 formatKey(position, sha256)
                         + REPAIR_COUNT_SEPARATOR
                         + stored.repairs().recordHashes().size(),
@@ -37,7 +39,10 @@ final class Witnesses {
 
     /** Writes a witness that only a repair that has listed it dismisses. */
     void writeUniqueWitness(long position, String sha256) {
-        store.put(formatKey(position, sha256) + "-" + ObjectKeys.createToken(), new byte[0]);
+        ObjectWrites.writeObject(
+                store,
+                () -> formatKey(position, sha256) + "-" + ObjectKeys.createToken(),
+                ObjectContent.of(new byte[0]));
     }
 
     List<String> listNames() {

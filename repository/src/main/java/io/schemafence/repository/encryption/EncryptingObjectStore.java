@@ -36,7 +36,6 @@ public final class EncryptingObjectStore extends ForwardingObjectStore {
         keys = new KeyFile(keyFile);
     }
 
-    /** Each attempt encrypts anew. That is safe, because the segments of any two attempts are interchangeable. */
     @Override
     public void put(String key, ObjectContent content) {
         super.put(key, new ObjectContent() {

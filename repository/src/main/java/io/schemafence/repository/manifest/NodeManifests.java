@@ -8,6 +8,7 @@ import io.schemafence.repository.pack.Blobs;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoreException;
+import java.util.function.Supplier;
 
 /** Writes and reads the top level of node manifests. {@link NodeManifestReader} reads their entries. */
 public final class NodeManifests {
@@ -17,11 +18,11 @@ public final class NodeManifests {
 
     /** Stores {@code manifest} under a new key. Everything that it references must already be stored. */
     public static BlobReference write(ObjectStore store, NodeManifest manifest) {
-        String key = ObjectKeys.createNodeKey(
+        Supplier<String> keyFactory = () -> ObjectKeys.createNodeKey(
                 HostId.fromBytes(manifest.getHostId()), BackupId.parse(manifest.getBackupId()), "manifest");
         return Blobs.writeMessage(
                 store,
-                key,
+                keyFactory,
                 manifest.toBuilder().setFormatVersion(FORMAT_VERSION).build());
     }
 

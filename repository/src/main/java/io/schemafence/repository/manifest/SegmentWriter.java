@@ -1,7 +1,6 @@
 package io.schemafence.repository.manifest;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.BlockReference;
@@ -21,17 +20,12 @@ public final class SegmentWriter {
     /** Reading one table reads at least one block of this many uncompressed bytes. */
     private static final int BLOCK_BYTES = 256 << 10;
 
-    private final String key;
     private final SegmentIndex.Builder index = SegmentIndex.newBuilder();
     private final EntryBlock.Builder block = EntryBlock.newBuilder();
     private final TableRun.Builder run = TableRun.newBuilder();
     private final List<ByteString> frames = new ArrayList<>();
     private int blockBytes;
     private long length;
-
-    public SegmentWriter(String key) {
-        this.key = key;
-    }
 
     public void addEntry(DataEntry entry) {
         if (!entry.getTableId().equals(run.getTableId())) {
@@ -54,12 +48,18 @@ public final class SegmentWriter {
     /** The object of a segment, and the reference to the index that ends it. */
     public record EncodedSegment(BlobReference index, ByteString bytes) {}
 
-    /** Ends the segment. The caller stores the bytes under the writer's key. */
-    public EncodedSegment encode() {
+    /** Ends the segment, and returns its object for {@code key}, which the index contains. Several threads may call it. */
+    public synchronized EncodedSegment encode(String key) {
         finishRun();
         finishBlock();
-        BlobReference reference = appendFrame(index.build());
-        return new EncodedSegment(reference, ByteString.copyFrom(frames));
+        SegmentIndex.Builder keyedIndex = index.clone();
+        keyedIndex
+                .getBlocksBuilderList()
+                .forEach(reference -> reference.getBlobBuilder().setKey(key));
+        byte[] indexFrame = Blobs.compress(keyedIndex.build().toByteArray());
+        return new EncodedSegment(
+                Blobs.createReference(key, length, indexFrame),
+                ByteString.copyFrom(frames).concat(UnsafeByteOperations.unsafeWrap(indexFrame)));
     }
 
     private void finishRun() {
@@ -79,9 +79,9 @@ public final class SegmentWriter {
         }
     }
 
-    private BlobReference appendFrame(MessageLite message) {
+    private BlobReference appendFrame(EntryBlock message) {
         byte[] frame = Blobs.compress(message.toByteArray());
-        BlobReference reference = Blobs.createReference(key, length, frame);
+        BlobReference reference = Blobs.createReference("", length, frame);
         frames.add(UnsafeByteOperations.unsafeWrap(frame));
         length += frame.length;
         return reference;

@@ -14,9 +14,11 @@ import io.schemafence.repository.store.CorruptObjectException;
 import io.schemafence.repository.store.MetadataCopies;
 import io.schemafence.repository.store.ObjectNotFoundException;
 import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.ObjectWrites;
 import io.schemafence.repository.store.StoreException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Writes and reads the byte ranges that a {@link BlobReference} names. Every read checks the SHA-256. */
 public final class Blobs {
@@ -33,15 +35,14 @@ public final class Blobs {
 
     private Blobs() {}
 
-    /** Stores {@code bytes} as the whole metadata object {@code key}, and as its copy. */
-    public static BlobReference write(ObjectStore store, String key, byte[] bytes) {
-        MetadataCopies.putWithCopy(store, key, bytes);
-        return createReference(key, 0, bytes);
+    /** Stores {@code bytes} as a whole metadata object and its copy, as {@link ObjectWrites#writeWithCopy} does. */
+    public static BlobReference write(ObjectStore store, Supplier<String> keyFactory, byte[] bytes) {
+        return createReference(ObjectWrites.writeWithCopy(store, keyFactory, key -> bytes), 0, bytes);
     }
 
     /** Stores {@code message} as one zstd frame. */
-    public static BlobReference writeMessage(ObjectStore store, String key, MessageLite message) {
-        return write(store, key, compress(message.toByteArray()));
+    public static BlobReference writeMessage(ObjectStore store, Supplier<String> keyFactory, MessageLite message) {
+        return write(store, keyFactory, compress(message.toByteArray()));
     }
 
     /** Returns the reference that {@code bytes} have at {@code offset} of the object {@code key}. */

@@ -12,6 +12,7 @@ import io.schemafence.repository.catalog.Damage;
 import io.schemafence.repository.catalog.DamageEvents;
 import io.schemafence.repository.catalog.RepairEvents;
 import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.ObjectWrites;
 import io.schemafence.repository.store.StoreTasks;
 import io.schemafence.repository.verify.DamageRecorder;
 import java.time.Clock;
@@ -51,7 +52,7 @@ public final class RepositoryRepair {
         Set<String> rewrittenKeys = new ConcurrentSkipListSet<>();
         BiConsumer<String, byte[]> rewriter = (key, content) -> {
             if (!dryRun) {
-                store.put(key, content);
+                ObjectWrites.overwriteDamagedObject(store, key, content);
             }
             rewrittenKeys.add(key);
         };

@@ -10,6 +10,7 @@ import java.security.cert.CertificateException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import javax.xml.stream.XMLStreamException;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.exception.AbortedException;
 import software.amazon.awssdk.core.exception.ApiCallAttemptTimeoutException;
@@ -101,6 +102,8 @@ final class S3Errors {
 
     private static boolean isTransportFailure(Throwable cause) {
         return cause instanceof IOException
+                // A proxy can forward a truncated body as a complete HTTP response.
+                || cause instanceof XMLStreamException
                 || cause instanceof ApiCallAttemptTimeoutException
                 || cause instanceof AbortedException
                 || cause instanceof InterruptedException;

@@ -15,6 +15,7 @@ import io.schemafence.repository.store.StoredObject;
 import io.schemafence.repository.store.UnknownOutcomeException;
 import io.schemafence.repository.store.UploadLimiter;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Instant;
 import java.util.Arrays;
@@ -27,6 +28,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,11 +68,22 @@ public final class S3ObjectStore implements ObjectStore {
 
     @Override
     public void put(String key, ObjectContent content) {
-        writeObject(
-                key,
-                PutRequests.createRequest(bucket, resolveKey(key), key, content, settings)
-                        .build(),
-                content);
+        PutObjectRequest request = PutRequests.createRequest(bucket, resolveKey(key), key, content, settings)
+                .build();
+        try {
+            sendPut(request, content);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw createException("write", key, e);
+        } catch (SdkException | UncheckedIOException e) {
+            StoreException failure = S3Retries.findStoreException(e).orElseGet(() -> createException("write", key, e));
+            throw S3Errors.isRejection(e) ? failure : new UnknownOutcomeException(key, failure);
+        }
+    }
+
+    @Override
+    public String retryWrite(Supplier<String> attempt) {
+        return S3Retries.executeWrite(attempt);
     }
 
     @Override
@@ -79,7 +92,7 @@ public final class S3ObjectStore implements ObjectStore {
         PutObjectRequest request = PutRequests.createRequest(bucket, resolveKey(key), key, content, settings)
                 .ifNoneMatch("*")
                 .build();
-        if (writeObject(key, request, content)) {
+        if (writeConditionally(key, request, content)) {
             return true;
         }
         // A retry can get 412 because of its own first attempt.
@@ -166,16 +179,18 @@ public final class S3ObjectStore implements ObjectStore {
     }
 
     /** Returns false if the request's precondition failed. */
-    private boolean writeObject(String key, PutObjectRequest request, ObjectContent content) {
-        RequestBody body =
-                RequestBody.fromContentProvider(content::openStream, content.getLength(), "application/octet-stream");
+    private boolean writeConditionally(String key, PutObjectRequest request, ObjectContent content) {
         AtomicBoolean mayBeWritten = new AtomicBoolean();
         try {
             return execute("write", key, () -> {
                 boolean wasUnknown = mayBeWritten.getAndSet(true);
                 try {
-                    return sendPut(request, body, content.getLength());
+                    sendPut(request, content);
+                    return true;
                 } catch (RuntimeException e) {
+                    if (e instanceof S3Exception response && response.statusCode() == 412) {
+                        return false;
+                    }
                     mayBeWritten.set(wasUnknown || !S3Errors.isRejection(e));
                     throw e;
                 }
@@ -185,18 +200,16 @@ public final class S3ObjectStore implements ObjectStore {
         }
     }
 
-    /** Makes one attempt within the concurrency limit, and returns false if its precondition failed. */
-    private boolean sendPut(PutObjectRequest request, RequestBody body, long length) throws InterruptedException {
-        UploadLimiter.Permit permit = uploadLimiter.acquirePermit(length);
+    /** Sends one request within the concurrency limit. */
+    private void sendPut(PutObjectRequest request, ObjectContent content) throws InterruptedException {
+        RequestBody body =
+                RequestBody.fromContentProvider(content::openStream, content.getLength(), "application/octet-stream");
+        UploadLimiter.Permit permit = uploadLimiter.acquirePermit(content.getLength());
         UploadLimiter.Outcome outcome = UploadLimiter.Outcome.ABORTED;
         try {
             client.putObject(request, body);
             outcome = UploadLimiter.Outcome.STORED;
-            return true;
         } catch (SdkException e) {
-            if (e instanceof S3Exception response && response.statusCode() == 412) {
-                return false;
-            }
             if (S3Retries.shouldRetry(e)) {
                 outcome = UploadLimiter.Outcome.OVERLOADED;
             }

@@ -16,6 +16,7 @@ import io.schemafence.repository.store.MetadataCopies;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectNotFoundException;
 import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.ObjectWrites;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -139,17 +140,15 @@ public final class SchemaStore {
         byte[] cql = Blobs.compress(renderCql(layer.getSchema(), schema).getBytes(StandardCharsets.UTF_8));
         byte[] definitions = Blobs.compress(layer.toByteArray());
         int definitionsOffset = cql.length + 2 * Integer.BYTES;
-        String key = ObjectKeys.createBackupKey(backupId, "schema");
-        MetadataCopies.putWithCopy(
-                store,
-                key,
-                ByteBuffer.allocate(definitionsOffset + definitions.length)
-                        .order(ByteOrder.LITTLE_ENDIAN)
-                        .put(cql)
-                        .putInt(ZSTD_SKIPPABLE_FRAME_MAGIC)
-                        .putInt(definitions.length)
-                        .put(definitions)
-                        .array());
+        byte[] content = ByteBuffer.allocate(definitionsOffset + definitions.length)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .put(cql)
+                .putInt(ZSTD_SKIPPABLE_FRAME_MAGIC)
+                .putInt(definitions.length)
+                .put(definitions)
+                .array();
+        String key = ObjectWrites.writeWithCopy(
+                store, () -> ObjectKeys.createBackupKey(backupId, "schema"), unused -> content);
         SchemaLayerReference reference = SchemaLayerReference.newBuilder()
                 .setCql(Blobs.createReference(key, 0, cql))
                 .setDefinitions(Blobs.createReference(key, definitionsOffset, definitions))

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** A base for stores that change some operations of another store. */
@@ -23,6 +24,16 @@ public abstract class ForwardingObjectStore implements ObjectStore {
     @Override
     public void put(String key, ObjectContent content) {
         delegate.put(key, content);
+    }
+
+    @Override
+    public String retryWrite(Supplier<String> attempt) {
+        return delegate.retryWrite(attempt);
+    }
+
+    @Override
+    public String hedgeWrite(String firstKey, long byteCount, Supplier<String> write) {
+        return delegate.hedgeWrite(firstKey, byteCount, write);
     }
 
     @Override

@@ -6,12 +6,12 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Sends a second copy of a request that is much slower than usual, and uses the first answer. Every hedged operation is
- * idempotent: both copies of a write carry the same content.
+ * Sends a second copy of a request that is much slower than usual, and uses the first answer. Both copies of a
+ * conditional write carry the same content. Those of any other write have different keys: see {@link ObjectWrites}.
  */
 public final class HedgingObjectStore extends ForwardingObjectStore {
     private static final int LARGE_READ_BYTES = 1 << 20;
@@ -33,26 +33,20 @@ public final class HedgingObjectStore extends ForwardingObjectStore {
 
     @Override
     public void put(String key, ObjectContent content) {
-        try (RevocableContent shared = new RevocableContent(content)) {
-            if (content.getLength() < UploadLimiter.LARGE_WRITE_BYTES) {
-                smallWrites.executeWrite(key, Executors.callable(() -> super.put(key, shared)));
-            } else {
-                putLargeObject(key, shared);
-            }
-        }
+        boolean isLarge = content.getLength() >= UploadLimiter.LARGE_WRITE_BYTES;
+        super.put(
+                key,
+                isLarge ? new ObservedContent(content, byteCount -> lastLargeSendNanos = System.nanoTime()) : content);
     }
 
-    /** Hedges only after a time in which no large write has sent a byte. A second copy of a slow write only adds load. */
-    private void putLargeObject(String key, ObjectContent content) {
-        AtomicBoolean started = new AtomicBoolean();
-        ObjectContent observed = new ObservedContent(content, byteCount -> {
-            lastLargeSendNanos = System.nanoTime();
-            started.set(true);
-        });
-        largeWrites.executeWrite(
-                key,
-                Executors.callable(() -> super.put(key, observed)),
-                () -> started.get() ? lastLargeSendNanos : System.nanoTime());
+    /** Hedges a large write only after a time in which none has sent a byte. A second copy of a slow write only adds load. */
+    @Override
+    public String hedgeWrite(String firstKey, long byteCount, Supplier<String> write) {
+        if (byteCount < UploadLimiter.LARGE_WRITE_BYTES) {
+            return smallWrites.executeWrite(firstKey, write::get);
+        }
+        lastLargeSendNanos = System.nanoTime();
+        return largeWrites.executeWrite(firstKey, write::get, () -> lastLargeSendNanos);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.schemafence.repository.store;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -17,14 +19,16 @@ import java.util.stream.Stream;
  * consists of segments of {@code [A-Za-z0-9._-]} that do not start with a dot, separated by slashes. A prefix is empty
  * or ends with a slash.
  *
- * <p>Transient failures are retried for a bounded time. Every remaining failure is a {@link StoreException}.
+ * <p>Transient failures are retried for a bounded time, except by {@link #put}. Every remaining failure is
+ * a {@link StoreException}.
  */
 public interface ObjectStore extends AutoCloseable {
     /** Objects are written with one request each, so a larger file is split into several objects. */
     long MAX_OBJECT_SIZE = 1L << 30;
 
     /**
-     * Writes an object. The caller must never pass the same key with other content, not even after a failure.
+     * Writes an object with exactly one request. The caller must never pass a key again, not even after a failure.
+     * Call it through {@link ObjectWrites}, which retries and hedges under new keys.
      *
      * @throws UnknownOutcomeException if the object may have been written, or may still be written later
      */
@@ -33,6 +37,17 @@ public interface ObjectStore extends AutoCloseable {
     /** Writes an object from a byte array, with the contract of {@link #put(String, ObjectContent)}. */
     default void put(String key, byte[] content) {
         put(key, ObjectContent.of(content));
+    }
+
+    /** For {@link ObjectWrites}: repeats {@code attempt} by this store's retry policy, and returns the key that it wrote. */
+    @CanIgnoreReturnValue
+    default String retryWrite(Supplier<String> attempt) {
+        return attempt.get();
+    }
+
+    /** For {@link ObjectWrites}: may run a stalled {@code write} twice at once, and returns the first key that it wrote. */
+    default String hedgeWrite(String firstKey, long byteCount, Supplier<String> write) {
+        return write.get();
     }
 
     /**

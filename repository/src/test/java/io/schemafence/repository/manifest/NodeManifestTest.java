@@ -113,15 +113,17 @@ class NodeManifestTest {
     void refusesAnUnknownFormatVersion() {
         ObjectStore store = new MemoryObjectStore();
         BlobReference reference = Blobs.writeMessage(
-                store, "manifest", NodeManifest.newBuilder().setFormatVersion(2).build());
+                store,
+                () -> "manifest",
+                NodeManifest.newBuilder().setFormatVersion(2).build());
 
         assertThatThrownBy(() -> NodeManifests.read(store, reference)).hasMessageContaining("has format version 2");
     }
 
     private static NodeManifestReader writeManifest(ObjectStore store, List<DataEntry> entries, byte[] deadEntries) {
-        SegmentWriter writer = new SegmentWriter("segment-0");
+        SegmentWriter writer = new SegmentWriter();
         entries.forEach(writer::addEntry);
-        SegmentWriter.EncodedSegment segment = writer.encode();
+        SegmentWriter.EncodedSegment segment = writer.encode("segment-0");
         store.put("segment-0", segment.bytes().toByteArray());
         NodeManifest manifest = NodeManifest.newBuilder()
                 .setHostId(new HostId(new UUID(0, 1)).toBytes())

@@ -5,16 +5,23 @@ import static io.schemafence.repository.s3.ScriptedS3Server.createResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpHandler;
+import io.schemafence.protocol.format.RootManifest;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.store.HedgingObjectStore;
 import io.schemafence.repository.store.MeteredObjectStore;
 import io.schemafence.repository.store.ObjectContent;
+import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.ObjectWrites;
 import io.schemafence.repository.store.ObservedContent;
 import io.schemafence.repository.store.S3Settings;
 import io.schemafence.repository.store.StoreErrorKind;
 import io.schemafence.repository.store.StoreException;
+import io.schemafence.repository.store.StoredObject;
 import io.schemafence.repository.store.UnknownOutcomeException;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -96,16 +103,78 @@ class S3FailureTest {
     }
 
     @Test
-    void throttledWriteIsRepeatedWithTheSameBytes() {
+    void throttledWriteIsRepeatedWithTheSameBytesUnderNewKeys() {
         server.addResponses(
                 createError(503, "SlowDown"),
                 createError(503, "SlowDown"),
                 createError(500, "InternalError"),
                 createResponse(200, ""));
-        store.put("object", TOKEN);
+        String key = writeObject(store, ObjectContent.of(TOKEN));
         assertThat(server.getRequests())
                 .hasSize(4)
-                .allMatch(request -> request.body().contains("own-token"));
+                .allMatch(request -> request.body().contains("own-token"))
+                .extracting(ScriptedS3Server.Request::path)
+                .doesNotHaveDuplicates()
+                .endsWith("/bucket/prefix/" + key);
+    }
+
+    @Test
+    void writeWithALostReplyIsNotSentAgain() {
+        server.addResponses(LOST_REPLY, createResponse(200, ""));
+        assertThatThrownBy(() -> store.put("object", TOKEN)).isInstanceOf(UnknownOutcomeException.class);
+        assertThat(server.getRequests()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"lost", "stalled", "throttled"})
+    void manifestAndCopyTakeNewKeysIfOneIsNotAcknowledged(String fault) {
+        HttpHandler success = createResponse(200, "");
+        HttpHandler failure = switch (fault) {
+            case "lost" -> LOST_REPLY;
+            case "stalled" -> exchange -> {};
+            default -> createError(503, "SlowDown");
+        };
+        server.addResponses(success, failure, success, success);
+        try (ObjectStore hedging = new HedgingObjectStore(store)) {
+            RootManifest manifest = RootManifest.newBuilder()
+                    .setBackupId(BackupId.generate().value())
+                    .build();
+            String path =
+                    "/bucket/prefix/" + RootManifests.write(hedging, manifest).getKey();
+            assertThat(server.getRequests())
+                    .extracting(ScriptedS3Server.Request::path)
+                    .doesNotHaveDuplicates()
+                    .endsWith(path + ".copy", path);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 20, 35})
+    void responseThatIsCutOffIsRetried(int receivedLength) {
+        addTruncatedAndCompleteResponse(
+                200,
+                "<ListBucketResult><Contents><Key>prefix/nodes/a</Key><Size>1</Size></Contents></ListBucketResult>",
+                receivedLength);
+        assertThat(store.list("nodes/")).extracting(StoredObject::key).containsExactly("nodes/a");
+        addTruncatedAndCompleteResponse(
+                200, "<DeleteResult><Deleted><Key>prefix/nodes/a</Key></Deleted></DeleteResult>", receivedLength);
+        store.delete(List.of("nodes/a"));
+        assertThat(server.getRequests()).hasSize(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 20, 35})
+    void errorResponseThatIsCutOffIsRetried(int receivedLength) {
+        addTruncatedAndCompleteResponse(404, "<Error><Code>NoSuchKey</Code></Error>", receivedLength);
+        assertThat(store.find("object")).isEmpty();
+        assertThat(server.getRequests()).hasSize(2);
+    }
+
+    @Test
+    void incompleteListingInACompleteHttpResponseIsRetried() {
+        server.addResponses(createResponse(200, "<ListBucketResult><Cont"), createResponse(200, "<ListBucketResult/>"));
+        assertThat(store.listDirectories("nodes/")).isEmpty();
+        assertThat(server.getRequests()).hasSize(2);
     }
 
     @Test
@@ -142,7 +211,7 @@ class S3FailureTest {
     void permanentFailureHasItsKindAndIsNotRetried(int statusCode, String code, StoreErrorKind expectedKind) {
         server.addResponses(createError(statusCode, code));
 
-        assertThatThrownBy(() -> store.put("object", TOKEN))
+        assertThatThrownBy(() -> writeObject(store, ObjectContent.of(TOKEN)))
                 .hasMessageContaining(code)
                 .isInstanceOfSatisfying(
                         StoreException.class, e -> assertThat(e.getKind()).isEqualTo(expectedKind));
@@ -158,7 +227,8 @@ class S3FailureTest {
                                 URI.create("http://127.0.0.1:" + listener.getLocalPort()), "key", "secret"))) {
             CompletableFuture<Void> refusal = CompletableFuture.runAsync(() -> refuseAfterHeaders(listener));
 
-            assertThatThrownBy(() -> refused.put("pack", new byte[16 << 20]))
+            assertThatThrownBy(() -> ObjectWrites.writeObject(
+                            refused, "pack", ObjectKeys::createToken, ObjectContent.of(new byte[16 << 20])))
                     .isExactlyInstanceOf(StoreException.class)
                     .hasMessageContaining("AccessDenied");
             refusal.get();
@@ -170,12 +240,12 @@ class S3FailureTest {
         server.addResponses(createResponse(200, ""));
         ObjectContent content = ObjectContent.of(new byte[2 << 20]);
         AtomicLong readBytes = new AtomicLong();
-        store.put("first", new ObservedContent(content, readBytes::addAndGet));
+        writeObject(store, new ObservedContent(content, readBytes::addAndGet));
         assertThat(readBytes).hasValue(content.getLength());
 
         AtomicLong failureCount = new AtomicLong();
         StoreException failure = new StoreException(StoreErrorKind.LOCAL_IO, "Cannot read Data.db", new IOException());
-        assertThatThrownBy(() -> store.put("second", new ObservedContent(content, byteCount -> {
+        assertThatThrownBy(() -> writeObject(store, new ObservedContent(content, byteCount -> {
                     if (byteCount > 0) {
                         failureCount.incrementAndGet();
                         throw failure;
@@ -238,6 +308,17 @@ class S3FailureTest {
                 .extracting(header -> header.getFirst("x-amz-server-side-encryption-aws-kms-key-id"))
                 .containsOnly("kms-key");
         assertThat(headers).allMatch(header -> header.containsKey("x-amz-checksum-crc32c"));
+    }
+
+    @CanIgnoreReturnValue
+    private static String writeObject(ObjectStore target, ObjectContent content) {
+        return ObjectWrites.writeObject(target, ObjectKeys::createToken, content);
+    }
+
+    private void addTruncatedAndCompleteResponse(int statusCode, String body, int receivedLength) {
+        server.addResponses(
+                createResponse(statusCode, body.substring(0, receivedLength), body.length()),
+                createResponse(statusCode, body));
     }
 
     /** Answers one request, and closes {@code listener} so that a retry fails. */

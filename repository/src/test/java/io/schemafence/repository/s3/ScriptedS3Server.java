@@ -18,7 +18,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /** An HTTP server that gives the responses that a healthy S3 server cannot be made to give, in a fixed order. */
 final class ScriptedS3Server implements AutoCloseable {
-    record Request(String method, Headers headers, String body) {}
+    record Request(String method, String path, Headers headers, String body) {}
 
     private final Queue<HttpHandler> responses = new ConcurrentLinkedQueue<>();
     private final List<Request> requests = new CopyOnWriteArrayList<>();
@@ -71,6 +71,7 @@ final class ScriptedS3Server implements AutoCloseable {
     private void handleRequest(HttpExchange exchange) throws IOException {
         requests.add(new Request(
                 exchange.getRequestMethod(),
+                exchange.getRequestURI().getPath(),
                 exchange.getRequestHeaders(),
                 new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8)));
         Objects.requireNonNullElse(responses.poll(), createError(400, "UnexpectedRequest"))

@@ -35,11 +35,12 @@ class HedgingObjectStoreTest {
         };
         try (ObjectStore store = new HedgingObjectStore(stalling)) {
             byte[] buffer = {1, 2, 3};
-            store.put("object", buffer);
+            String key = ObjectWrites.writeObject(store, "first", () -> "second", ObjectContent.of(buffer));
             Arrays.fill(buffer, (byte) 9);
             bufferReused.countDown();
             attemptsEnded.await();
-            assertThat(store.get("object")).containsExactly(1, 2, 3);
+            assertThat(store.list("")).extracting(StoredObject::key).containsExactly("second");
+            assertThat(store.get(key)).containsExactly(1, 2, 3);
         }
     }
 

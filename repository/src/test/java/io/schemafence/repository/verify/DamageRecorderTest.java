@@ -46,7 +46,7 @@ class DamageRecorderTest {
     void commitFirstBackup() {
         store.put(packKey, new byte[] {0, 1});
         ClusterSchema.Builder tables = ClusterSchema.newBuilder();
-        SegmentWriter writer = new SegmentWriter(ObjectKeys.createNodeKey(HOST, first, "segment") + "-0");
+        SegmentWriter writer = new SegmentWriter();
         for (byte index = 0; index < 2; index++) {
             tables.addTablesBuilder()
                     .setId(createTableId(index).toBytes())
@@ -60,7 +60,7 @@ class DamageRecorderTest {
                     .setBlob(Blobs.createReference(packKey, index, new byte[] {index}));
             writer.addEntry(entry.build());
         }
-        SegmentWriter.EncodedSegment segment = writer.encode();
+        SegmentWriter.EncodedSegment segment = writer.encode(ObjectKeys.createNodeKey(HOST, first, "segment") + "-0");
         segmentIndex = segment.index();
         store.put(segmentIndex.getKey(), segment.bytes().toByteArray());
         schema = new SchemaStore(store).write(first, tables.build(), null);

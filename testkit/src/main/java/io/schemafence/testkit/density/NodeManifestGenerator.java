@@ -88,7 +88,7 @@ final class NodeManifestGenerator {
             store.addPlaceholders(keyPrefix, 1);
             return BlobReference.newBuilder().setKey(keyPrefix + 0).build();
         }
-        SegmentWriter writer = new SegmentWriter(keyPrefix + 0);
+        SegmentWriter writer = new SegmentWriter();
         int entryCount = shape.fileCount() / GeneratedSstables.COMPONENTS.size() / LIVE_UPLOAD_COUNT;
         for (long index = 0; index < entryCount; index++) {
             writer.addEntry(createEntry(
@@ -96,7 +96,7 @@ final class NodeManifestGenerator {
                     index + (long) upload * entryCount,
                     getKeyPrefix(upload, "pack") + (index * packsPerUpload / entryCount)));
         }
-        SegmentWriter.EncodedSegment segment = writer.encode();
+        SegmentWriter.EncodedSegment segment = writer.encode(keyPrefix + 0);
         MetadataCopies.putWithCopy(store, keyPrefix + 0, segment.bytes().toByteArray());
         return segment.index();
     }

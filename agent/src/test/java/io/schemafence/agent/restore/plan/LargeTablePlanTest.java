@@ -103,11 +103,11 @@ class LargeTablePlanTest {
         int sequence = 0;
         for (List<ImmutableRangeSet<Long>> segmentBounds : Lists.partition(bounds, fileCount / 4)) {
             String key = "segment-" + hostId + "-" + sequence;
-            SegmentWriter writer = new SegmentWriter(key);
+            SegmentWriter writer = new SegmentWriter();
             for (ImmutableRangeSet<Long> tokens : segmentBounds) {
                 writer.addEntry(createEntry("oa-" + ++sequence + "-big", tokens.span(), EXTENTS_PER_NODE / fileCount));
             }
-            SegmentWriter.EncodedSegment segment = writer.encode();
+            SegmentWriter.EncodedSegment segment = writer.encode(key);
             store.put(key, segment.bytes().toByteArray());
             manifest.addSegmentsBuilder().setIndex(segment.index());
         }

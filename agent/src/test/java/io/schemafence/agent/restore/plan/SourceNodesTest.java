@@ -118,7 +118,7 @@ class SourceNodesTest {
 
     private BlobReference writeNodeManifest(HostId hostId) {
         String key = "segment-" + hostId;
-        SegmentWriter writer = new SegmentWriter(key);
+        SegmentWriter writer = new SegmentWriter();
         writer.addEntry(DataEntry.newBuilder()
                 .setTableId(TABLE_ID.toBytes())
                 .setKind(DataEntry.Kind.SSTABLE)
@@ -126,7 +126,7 @@ class SourceNodesTest {
                 .setLastToken(Long.MAX_VALUE)
                 .addFiles(StoredFile.newBuilder().setName("oa-1-big-Data.db").setSize(TABLE_BYTES_PER_NODE))
                 .build());
-        SegmentWriter.EncodedSegment segment = writer.encode();
+        SegmentWriter.EncodedSegment segment = writer.encode(key);
         store.put(key, segment.bytes().toByteArray());
         return NodeManifests.write(
                 store,
