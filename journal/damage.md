@@ -23,3 +23,18 @@ only hints, so a wrong one from an agent cannot mark a backup.
 
 The scan reads every entry of the affected nodes. If all nodes lose objects, a manager's work does grow with nodes times
 tables for that one scan. It has not been measured on a large repository.
+
+## Archived objects
+
+Behind a proxy that imitated a lifecycle transition to `GLACIER`, 883ab03 reused an archived pack. The backup was
+`restorable`, passed `verify` and did not restore: reuse and `verify` took a listed object for a readable one, and the
+read's 403 `InvalidObjectState` was classified as missing permissions.
+
+- That error is now a missing object with its own message, so the existing paths record it and read another replica. A new
+  status would have needed a format change, for the same remedy: bring the object back, and verify.
+- Catalog keys are excepted. A repair could otherwise continue the log without records that can be recovered.
+- A temporarily restored object keeps its class in listings. So reuse, including that of schema layers, goes by the class
+  alone, while `verify` and `repository repair` read one byte of each archived object. With the class alone they could never
+  clear the damage.
+- The archive tiers of Intelligent-Tiering do not appear in listings. Finding them would take a HEAD for each pack in each
+  backup, about 200,000 for a node of 3.3 TB, so only reads find them. Nothing here was run against AWS.

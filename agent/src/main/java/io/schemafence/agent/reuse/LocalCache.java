@@ -9,6 +9,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -18,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies of immutable repository metadata on the local disk. They save requests and never decide anything: a missing,
- * torn or unwritable file only causes a read from the repository. Thread-safe.
+ * Checksummed copies of immutable repository metadata on the local disk. A torn or unwritable file reads as absent.
+ * Thread-safe.
  */
 public final class LocalCache {
     private static final Logger LOG = LoggerFactory.getLogger(LocalCache.class);
@@ -67,7 +68,11 @@ public final class LocalCache {
         }
     }
 
-    private Optional<byte[]> findValue(String key) {
+    boolean isWrittenAfter(String key, Instant time) {
+        return getPath(key).toFile().lastModified() > time.toEpochMilli();
+    }
+
+    Optional<byte[]> findValue(String key) {
         try (InputStream input = Files.newInputStream(getPath(key))) {
             byte[] checksum = input.readNBytes(Long.BYTES);
             byte[] value = input.readAllBytes();

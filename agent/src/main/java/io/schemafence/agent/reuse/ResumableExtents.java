@@ -9,13 +9,8 @@ import io.schemafence.agent.source.Fingerprint;
 import io.schemafence.protocol.format.Extent;
 import io.schemafence.protocol.format.PackIndex;
 import io.schemafence.repository.manifest.NumberedKey;
-import io.schemafence.repository.manifest.ObjectListing;
 import io.schemafence.repository.pack.Blobs;
 import io.schemafence.repository.pack.Extents;
-import io.schemafence.repository.pack.PackIndexes;
-import io.schemafence.repository.store.CorruptObjectException;
-import io.schemafence.repository.store.ObjectNotFoundException;
-import io.schemafence.repository.store.ObjectStore;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -25,15 +20,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.LongStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Finds extents in the packs of interrupted uploads, which no manifest names. It keeps eight bytes for each extent: a
+ * Finds extents in the acknowledged packs that no manifest references. It keeps eight bytes for each extent: a
  * part of its hash and the index of its pack. A hit is confirmed against the pack's own index.
  */
 final class ResumableExtents {
-    private static final Logger LOG = LoggerFactory.getLogger(ResumableExtents.class);
     private static final long PACK_INDEX_MASK = (1L << 24) - 1;
     private static final int MAX_PARSED_EXTENTS = 50_000;
     private static final int CONCURRENT_READS = 16;
@@ -43,15 +35,10 @@ final class ResumableExtents {
     private final long[] sortedSlots;
     private final LoadingCache<NumberedKey, Map<FilePosition, Extent>> parsedIndexes;
 
-    /** Reads the index of each of {@code packs}, from {@code localCache} if it is there. */
-    ResumableExtents(
-            ObjectStore store,
-            LocalCache localCache,
-            ObjectListing listing,
-            List<NumberedKey> packs,
-            Executor executor) {
+    /** Ignores those of the listed {@code packs} that {@code acknowledgedPacks} lacks. */
+    ResumableExtents(AcknowledgedPacks acknowledgedPacks, List<NumberedKey> packs, Executor executor) {
         this.packs = packs;
-        this.frameReader = pack -> readFrame(store, localCache, pack.toString(), listing.getSize(pack));
+        this.frameReader = pack -> acknowledgedPacks.findIndexFrame(pack.toString());
         this.parsedIndexes = CacheBuilder.newBuilder()
                 .concurrencyLevel(1)
                 .maximumWeight(MAX_PARSED_EXTENTS)
@@ -93,15 +80,6 @@ final class ResumableExtents {
             }
         }
         return Optional.empty();
-    }
-
-    private static Optional<byte[]> readFrame(ObjectStore store, LocalCache localCache, String key, long size) {
-        try {
-            return Optional.of(localCache.getValue(key, () -> PackIndexes.readFrame(store, key, size)));
-        } catch (CorruptObjectException | ObjectNotFoundException e) {
-            LOG.warn("Not resuming from a pack: {}", e.getMessage());
-            return Optional.empty();
-        }
     }
 
     private static Map<FilePosition, Extent> parseIndex(NumberedKey pack, Optional<byte[]> frame) {

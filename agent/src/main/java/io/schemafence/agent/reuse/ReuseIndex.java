@@ -107,9 +107,9 @@ public final class ReuseIndex {
         return Optional.ofNullable(entriesByName.get(Fingerprint.hashName(description)));
     }
 
-    /** Returns an extent that an interrupted upload or repacking stored, and whose pack exists. */
+    /** Returns an extent that an interrupted upload or repacking stored, in a pack that was acknowledged and is listed. */
     public Optional<Extent> findResumableExtent(FilePosition position) {
-        return resumableExtents.findExtent(position);
+        return resumableExtents.findExtent(position).filter(extent -> listing.containsBlob(extent.getBlob()));
     }
 
     private void addUsage(EntrySummary.PackUsage usage) {

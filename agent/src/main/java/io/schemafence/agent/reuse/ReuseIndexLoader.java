@@ -7,6 +7,7 @@ import io.schemafence.protocol.format.SegmentReference;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.manifest.NumberedKey;
 import io.schemafence.repository.manifest.ObjectListing;
+import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.manifest.SegmentReader;
 import io.schemafence.repository.pack.PackIndexes;
 import io.schemafence.repository.store.CorruptObjectException;
@@ -34,14 +35,14 @@ public final class ReuseIndexLoader {
 
     private final ObjectStore store;
     private final SegmentCache segmentCache;
-    private final LocalCache packIndexCache;
+    private final AcknowledgedPacks acknowledgedPacks;
     private final Executor executor;
 
     public ReuseIndexLoader(
             ObjectStore store, SegmentCache segmentCache, LocalCache packIndexCache, Executor executor) {
         this.store = store;
         this.segmentCache = segmentCache;
-        this.packIndexCache = packIndexCache;
+        this.acknowledgedPacks = new AcknowledgedPacks(packIndexCache);
         this.executor = executor;
     }
 
@@ -58,28 +59,37 @@ public final class ReuseIndexLoader {
                 CompletableFuture.supplyAsync(() -> listLiveEntries(bases, unreadable), executor);
 
         Set<String> resumablePrefixes = scope.getResumablePrefixes();
-        ObjectListing listing =
-                ObjectListing.read(store, scope.hostId(), bases, resumablePrefixes, scope.damagedKeys(), executor);
+        // An archived object that is readable now is only a temporary copy.
+        ObjectListing listing = ObjectListing.read(
+                store,
+                scope.hostId(),
+                bases,
+                resumablePrefixes,
+                object -> !object.archived() && !scope.damagedKeys().contains(object.key()),
+                executor);
 
         List<PackCopy> storedCopies = bases.stream()
                 .flatMap(manifest -> manifest.getPackCopiesList().stream())
                 .filter(copy -> listing.getSize(NumberedKey.parse(copy.getKey())) > 0)
+                .filter(copy -> acknowledgedPacks.findIndexFrame(copy.getKey()).isPresent())
                 .toList();
         List<String> copyKeys = storedCopies.stream().map(PackCopy::getKey).toList();
-        packIndexCache.retainKeys(
-                key -> resumablePrefixes.stream().anyMatch(key::startsWith) || copyKeys.contains(key));
+        ReferencedObjects committed = new ReferencedObjects();
+        bases.forEach(committed::addAll);
+        acknowledgedPacks.pruneRecords(
+                key -> resumablePrefixes.stream().anyMatch(key::startsWith) || copyKeys.contains(key), committed);
         List<NumberedKey> packs = Stream.concat(
                         copyKeys.stream().map(NumberedKey::parse),
                         resumablePrefixes.stream()
                                 .flatMap(prefix -> listing.streamKeys(prefix + PackIndexes.PACK_KIND)))
                 .toList();
-        ResumableExtents resumableExtents = new ResumableExtents(store, packIndexCache, listing, packs, executor);
+        ResumableExtents resumableExtents = new ResumableExtents(acknowledgedPacks, packs, executor);
         return new ReuseIndex(baseEntries.join(), listing, resumableExtents, storedCopies, unreadable);
     }
 
-    /** Keeps the index of a new pack, so that resuming from it takes no request. */
-    public void cachePackIndex(String packKey, byte[] frame) {
-        packIndexCache.putValue(packKey, frame);
+    /** Permits later attempts to reuse a pack. Call it only after the store has acknowledged the write of {@code packKey}. */
+    public void recordAcknowledgedPack(String packKey, byte[] frame) {
+        acknowledgedPacks.recordPack(packKey, frame);
     }
 
     private List<StoredEntry> listLiveEntries(List<NodeManifest> bases, List<BlobReference> unreadable) {

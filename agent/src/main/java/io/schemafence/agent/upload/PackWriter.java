@@ -98,7 +98,7 @@ final class PackWriter {
             String key = writePack(keys.createKey(), pack);
             resources
                     .reuseIndexLoader()
-                    .cachePackIndex(key, Blobs.compress(range.serializeIndexEntry(pack.getExtent())));
+                    .recordAcknowledgedPack(key, Blobs.compress(range.serializeIndexEntry(pack.getExtent())));
             range.addToEntry(key, pack.getExtent());
             counters.uploadedBytes().addAndGet(pack.getLength());
         } catch (StoreException e) {
@@ -158,7 +158,7 @@ final class PackWriter {
         ObjectContent content = pack.createContent(indexFrame);
         String key = writePack(pack.getKey(), throttle.paceContent(content));
         replacedKeys.recordWrite(pack.getKey(), key);
-        resources.reuseIndexLoader().cachePackIndex(key, indexFrame);
+        resources.reuseIndexLoader().recordAcknowledgedPack(key, indexFrame);
         pack.releasePages();
         counters.uploadedBytes().addAndGet(content.getLength());
         storedListener.accept(pack.getPins());

@@ -31,8 +31,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Between backups, copies the live extents of sparse packs to the keys that the last manifest reserved. Thread-safe.
  *
- * <p>It reads from the store, so it pins no file. Nothing depends on a copy until {@link CopyAdoption} has found it in a
- * listing, and a later backup plans an absent one again (journal/background-repacking.md).
+ * <p>It reads from the store, so it pins no file. Nothing depends on a copy until {@link CopyAdoption} has found it
+ * acknowledged and listed, and a later backup plans any other again (journal/background-repacking.md).
  */
 final class Repacker {
     private static final Logger LOG = LoggerFactory.getLogger(Repacker.class);
@@ -128,8 +128,8 @@ final class Repacker {
         }
         byte[] indexFrame = Blobs.compress(index.build().toByteArray());
         buffers.add(PackIndexes.createTrailer(indexFrame));
-        resources.reuseIndexLoader().cachePackIndex(copy.getKey(), indexFrame);
         resources.store().put(copy.getKey(), throttle.paceContent(ObjectContent.of(buffers)));
+        resources.reuseIndexLoader().recordAcknowledgedPack(copy.getKey(), indexFrame);
         LOG.info("Repacked {} bytes into {}", offset, copy.getKey());
     }
 }

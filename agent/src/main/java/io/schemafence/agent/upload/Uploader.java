@@ -36,17 +36,10 @@ public final class Uploader {
 
     /** {@code cacheDirectory} may be old or empty. {@code executor} must not bound its threads. */
     public Uploader(ObjectStore store, Path cacheDirectory, Executor executor) {
-        this(
-                store,
-                cacheDirectory,
-                executor,
-                new LinkedBlockingDeque<>(
-                        Stream.generate(SourceReader::new).limit(WORKER_COUNT).toList()),
-                new LinkedBlockingDeque<>(
-                        Stream.generate(ExtentEncoder::new).limit(ENCODER_COUNT).toList()));
+        this(store, cacheDirectory, executor, createReaders(), createEncoders());
     }
 
-    private Uploader(
+    Uploader(
             ObjectStore store,
             Path cacheDirectory,
             Executor executor,
@@ -59,6 +52,16 @@ public final class Uploader {
         resources = new UploadResources(
                 store, segmentCache, loader, new PagePool(), new ChecksumFailures(), readers, encoders);
         repacker = new Repacker(resources, executor);
+    }
+
+    static BlockingDeque<SourceReader> createReaders() {
+        return new LinkedBlockingDeque<>(
+                Stream.generate(SourceReader::new).limit(WORKER_COUNT).toList());
+    }
+
+    static BlockingDeque<ExtentEncoder> createEncoders() {
+        return new LinkedBlockingDeque<>(
+                Stream.generate(ExtentEncoder::new).limit(ENCODER_COUNT).toList());
     }
 
     /** Returns an uploader that shares only the workers' buffers with this one. */

@@ -12,6 +12,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.agent.rate.Throttle;
 import io.schemafence.agent.reuse.ReuseScope;
 import io.schemafence.agent.source.SnapshotSource;
+import io.schemafence.agent.source.SourceReader;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.Extent;
@@ -30,9 +31,11 @@ import io.schemafence.repository.store.MetadataCopies;
 import io.schemafence.repository.store.MeteredObjectStore;
 import io.schemafence.repository.store.ObjectContent;
 import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoreErrorKind;
 import io.schemafence.repository.store.StoreException;
 import io.schemafence.repository.store.StoredObject;
+import io.schemafence.repository.store.UnknownOutcomeException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,28 +49,47 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 
 /** A generated node, the real uploader and a store in memory. It applies the catalog's rules on what may be reused. */
 final class UploadFixture implements AutoCloseable {
     final DirectoryNode node;
     final Set<TableId> omittedTables = new HashSet<>();
     final MemoryObjectStore rawStore = new MemoryObjectStore();
+    final Set<String> unacknowledgedKeys = ConcurrentHashMap.newKeySet();
+    final Set<String> archivedKeys = ConcurrentHashMap.newKeySet();
 
     private final Path directory = Files.createTempDirectory("upload-test");
     private final HostId hostId = new HostId(new UUID(1, 1));
     private final ExecutorService executor = Executors.newCachedThreadPool();
+    private final BlockingDeque<SourceReader> readers = Uploader.createReaders();
     private final AtomicInteger remainingPutCount = new AtomicInteger(Integer.MAX_VALUE);
     private final List<BackupId> failedBackups = new ArrayList<>();
     private final MeteredObjectStore store = new MeteredObjectStore(new ForwardingObjectStore(rawStore) {
         @Override
         public synchronized void put(String key, ObjectContent content) {
-            if (!key.startsWith(writablePrefix) || remainingPutCount.decrementAndGet() < 0) {
+            if (!key.startsWith(writablePrefix)
+                    || ObjectKeys.hasKind(key, rejectedKind)
+                    || remainingPutCount.decrementAndGet() < 0) {
                 throw new StoreException(StoreErrorKind.TRANSIENT, "injected outage");
             }
             super.put(key, content);
+            if (ObjectKeys.hasKind(key, unacknowledgedKind)) {
+                unacknowledgedKeys.add(key);
+                throw new UnknownOutcomeException(key, new IOException("injected timeout"));
+            }
+        }
+
+        @Override
+        public Stream<StoredObject> list(String prefix) {
+            return super.list(prefix)
+                    .map(object -> new StoredObject(
+                            object.key(), object.size(), object.writtenAt(), archivedKeys.contains(object.key())));
         }
     });
     Instant backupIdTime = Instant.EPOCH;
@@ -75,6 +97,8 @@ final class UploadFixture implements AutoCloseable {
     boolean repacksAfterBackup = true;
     private final Random random = new Random(1);
     private volatile String writablePrefix = "";
+    private volatile String rejectedKind = "none";
+    private volatile String unacknowledgedKind = "none";
     private List<BlobReference> baseManifests = List.of();
     private Uploader uploader;
     private int cacheNumber;
@@ -89,12 +113,16 @@ final class UploadFixture implements AutoCloseable {
 
     void restartAgent(boolean loseState) {
         cacheNumber += loseState ? 1 : 0;
-        uploader = new Uploader(store, getCacheDirectory(), executor);
+        uploader = createUploader(store);
     }
 
     /** Restarts the agent with a store that needs two attempts for each write. */
     void failFirstWriteAttempts() {
-        uploader = new Uploader(new FirstAttemptLosingStore(store), getCacheDirectory(), executor);
+        uploader = createUploader(new FirstAttemptLosingStore(store));
+    }
+
+    private Uploader createUploader(ObjectStore target) {
+        return new Uploader(target, getCacheDirectory(), executor, readers, Uploader.createEncoders());
     }
 
     Path getCacheDirectory() {
@@ -106,6 +134,32 @@ final class UploadFixture implements AutoCloseable {
         remainingPutCount.set(putCount);
     }
 
+    /** Makes the next backup fail at its first object of {@code kind}. */
+    void rejectPuts(String kind) {
+        rejectedKind = kind;
+    }
+
+    /** In the next backup and its repacking, each write of {@code kind} takes effect but ends with an unknown outcome. */
+    void dropAcknowledgements(String kind) {
+        unacknowledgedKind = kind;
+    }
+
+    /** Loads the reuse index for a backup that has not pinned the unfinished ones, as a concurrent backup does. */
+    void startConcurrentBackup() {
+        var unused = uploader.loadReuseIndex(createScope(List.of()));
+    }
+
+    private ReuseScope createScope(List<BackupId> resumableBackups) {
+        return new ReuseScope(
+                hostId,
+                BackupId.generate(backupIdTime, random),
+                baseManifests,
+                resumableBackups,
+                Set.of(),
+                retention,
+                true);
+    }
+
     @CanIgnoreReturnValue
     Backup backUp() throws Exception {
         return backUp(node.createSnapshot());
@@ -113,14 +167,8 @@ final class UploadFixture implements AutoCloseable {
 
     @CanIgnoreReturnValue
     Backup backUp(SnapshotSource snapshot) throws Exception {
-        ReuseScope scope = new ReuseScope(
-                hostId,
-                BackupId.generate(backupIdTime, random),
-                baseManifests,
-                List.copyOf(failedBackups),
-                Set.of(),
-                retention,
-                true);
+        ReuseScope scope = createScope(List.copyOf(failedBackups));
+        int readerCount = readers.size();
         writablePrefix = scope.getOwnPrefix();
         failedBackups.add(scope.backupId());
         Throttle throttle = new Throttle();
@@ -145,6 +193,13 @@ final class UploadFixture implements AutoCloseable {
             return backup;
         } finally {
             writablePrefix = "none/";
+            // A failed upload does not wait for its workers. Each returns its reader when it ends.
+            await().atMost(Duration.ofMinutes(1))
+                    .pollDelay(Duration.ZERO)
+                    .pollInterval(Duration.ofMillis(1))
+                    .until(() -> readers.size() == readerCount);
+            rejectedKind = "none";
+            unacknowledgedKind = "none";
             remainingPutCount.set(Integer.MAX_VALUE);
         }
     }

@@ -47,7 +47,7 @@ class UploadValidationTest {
             writeSstable(fixture.node, dataLength, CHUNK_LENGTH, NO_FLIP);
             fixture.failAfterPuts(2);
             assertThatThrownBy(fixture::backUp).isInstanceOf(StoreException.class);
-            fixture.restartAgent(true);
+            fixture.restartAgent(false);
 
             UploadFixture.Backup resumed = fixture.backUp();
 

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.HashCode;
+import com.google.common.io.MoreFiles;
 import io.schemafence.agent.upload.UploadFixture.Backup;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.repository.manifest.ReferencedObjects;
+import io.schemafence.repository.store.StoreException;
 import io.schemafence.repository.store.StoredObject;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -100,8 +102,8 @@ class UploaderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void resumesWithinALargeFile(boolean loseState) throws Exception {
+    @CsvSource({"false, 32", "true, 0"})
+    void resumesWithinALargeFileFromRecordedPacks(boolean loseState, long expectedReusedMib) throws Exception {
         node.writeSstable("large", 49 * MIB);
         fixture.failAfterPuts(2);
         DirectoryNode.Snapshot failed = node.createSnapshot();
@@ -111,7 +113,7 @@ class UploaderTest {
 
         Backup backup = fixture.backUp();
 
-        assertThat(backup.readBytes()).isEqualTo(backup.manifest().getTotalBytes() - 32 * MIB);
+        assertThat(backup.readBytes()).isEqualTo(backup.manifest().getTotalBytes() - expectedReusedMib * MIB);
         fixture.cleanUp(backup);
         fixture.assertRestoresNode(backup);
     }
@@ -120,14 +122,80 @@ class UploaderTest {
     @CsvSource({"1000, 1000", "5000, 0"})
     void resumesOnlyALargerImage(int imageBytes, long expectedReadBytes) throws Exception {
         node.writeComponent("memtable", "image", new byte[imageBytes]);
-        // The pack and the segment are stored, but not the manifest.
-        fixture.failAfterPuts(2);
+        fixture.rejectPuts("manifest");
         assertThatThrownBy(fixture::backUp).hasMessage("injected outage");
-        fixture.restartAgent(true);
+        fixture.restartAgent(false);
 
         Backup backup = fixture.backUp();
 
         assertThat(backup.readBytes()).isEqualTo(expectedReadBytes);
+        fixture.assertRestoresNode(backup);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "17, false", "17, true"})
+    void doesNotReuseAListedPackWhoseWriteWasNotAcknowledged(int dataMib, boolean loseState) throws Exception {
+        node.writeSstable("data", dataMib * MIB);
+        fixture.dropAcknowledgements("pack");
+        assertThatThrownBy(fixture::backUp).isInstanceOf(StoreException.class);
+        assertThat(fixture.unacknowledgedKeys).isNotEmpty();
+        fixture.restartAgent(loseState);
+
+        Backup backup = fixture.backUp();
+
+        fixture.rawStore.delete(fixture.unacknowledgedKeys);
+        fixture.assertRestoresNode(backup);
+    }
+
+    @Test
+    void cachedIndexOfAnEarlierVersionIsNoAcknowledgement() throws Exception {
+        node.writeSstable("data", MIB);
+        fixture.rejectPuts("manifest");
+        assertThatThrownBy(fixture::backUp).hasMessage("injected outage");
+        for (Path file : MoreFiles.listFiles(fixture.getCacheDirectory().resolve("pack-indexes"))) {
+            Files.move(file, file.resolveSibling(MoreFiles.getNameWithoutExtension(file)));
+        }
+
+        assertThat(fixture.backUp().uploadedBytes()).isGreaterThan(MIB);
+    }
+
+    @Test
+    void plansACopyAgainIfItsWriteWasNotAcknowledged() throws Exception {
+        createSparsePacks();
+        fixture.dropAcknowledgements("pack");
+        fixture.backUp();
+        assertThat(fixture.unacknowledgedKeys).isNotEmpty();
+
+        Backup backup = fixture.backUp();
+
+        fixture.rawStore.delete(fixture.unacknowledgedKeys);
+        fixture.assertRestoresNode(backup);
+        assertThat(fixture.backUp().manifest().getRepackedBytes()).isGreaterThan(MIB);
+    }
+
+    @Test
+    void keepsAcknowledgementsUntilABaseReferencesTheirPacks() throws Exception {
+        node.writeSstable("data", MIB);
+        fixture.rejectPuts("manifest");
+        assertThatThrownBy(fixture::backUp).hasMessage("injected outage");
+
+        fixture.startConcurrentBackup();
+
+        assertThat(fixture.backUp().uploadedBytes()).isLessThan(10_000);
+        fixture.backUp();
+        assertThat(fixture.getCacheDirectory().resolve("pack-indexes")).isEmptyDirectory();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"pack", "segment"})
+    void storesArchivedObjectsAgain(String kind) throws Exception {
+        writeSstables(3, 1000);
+        fixture.backUp();
+        fixture.listObjects(kind).forEach(object -> fixture.archivedKeys.add(object.key()));
+
+        Backup backup = fixture.backUp();
+
+        fixture.rawStore.delete(fixture.archivedKeys);
         fixture.assertRestoresNode(backup);
     }
 
@@ -232,7 +300,7 @@ class UploaderTest {
         createSparsePacks();
         Backup planning = fixture.backUp();
         fixture.cleanUp(planning);
-        fixture.restartAgent(true);
+        fixture.restartAgent(false);
 
         Backup backup = fixture.backUp();
         assertThat(planning.readBytes() + backup.readBytes()).isZero();

@@ -2,8 +2,6 @@ package io.schemafence.acceptance.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.repository.pack.Extents;
@@ -44,7 +42,7 @@ class InterruptedUploadIT {
     }
 
     @Test
-    void uploadOfAFailedBackupServesTheNextAfterTheAgentLosesItsState() throws IOException {
+    void uploadOfAFailedBackupServesTheNextAfterTheAgentIsKilled() throws IOException {
         TextTable table = TextTable.create(cluster, "resumed", "items");
         StoredBackup.create(cluster, "resumed");
         Map<Integer, String> rows = generateRows(100);
@@ -52,11 +50,13 @@ class InterruptedUploadIT {
         cluster.getNode(1).compactTables("resumed");
         String failedId = startLimitedBackup(table, "2MiB/s");
         Polling.waitUntil("a pack is stored", () -> !listFullPacks(failedId).isEmpty());
-        cluster.getAgent(1).kill();
         List<String> storedPacks = listFullPacks(failedId);
+        // A pack is listed before the agent has recorded its acknowledgement. The next one takes seconds.
+        Polling.waitUntil(
+                "another pack is stored", () -> listFullPacks(failedId).size() > storedPacks.size());
+        cluster.getAgent(1).kill();
         cancelBackup(failedId);
         cluster.runJson("cleanup");
-        MoreFiles.deleteRecursively(cluster.getAgent(1).getStateDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
         cluster.getAgent(1).start();
         removeRateLimit();
 

@@ -23,10 +23,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The packs and segments of one node that exist and are not known to be damaged, at four bytes each. */
+/** The packs and segments of one node that are listed and pass a filter, at four bytes each. It does not prove that a write completed. */
 public final class ObjectListing {
     /** Up to this many backups' prefixes are listed separately, which skips the history that is no longer referenced. */
     private static final int MAX_SEPARATE_LISTINGS = 6;
@@ -52,15 +53,13 @@ public final class ObjectListing {
             HostId hostId,
             List<NodeManifest> manifests,
             Set<String> otherPrefixes,
-            Set<String> damagedKeys,
+            Predicate<StoredObject> filter,
             Executor executor) {
         ObjectListing listing = new ObjectListing();
         Queue<String> prefixes = new ConcurrentLinkedQueue<>(selectPrefixes(hostId, manifests, otherPrefixes));
         Runnable worker = () -> {
             for (String prefix = prefixes.poll(); prefix != null; prefix = prefixes.poll()) {
-                store.list(prefix)
-                        .filter(object -> !damagedKeys.contains(object.key()))
-                        .forEach(listing::addObject);
+                store.list(prefix).filter(filter).forEach(listing::addObject);
             }
         };
         Collections.nCopies(Math.min(CONCURRENT_LISTINGS, prefixes.size()), worker).stream()

@@ -102,6 +102,7 @@ final class ManifestRepair {
     private List<BackupId> repairNode(HostId hostId, Map<BackupId, BlobReference> manifests) {
         ReferencedObjects present = new ReferencedObjects();
         store.list(ObjectKeys.getNodePrefix(hostId))
+                .filter(object -> object.isAvailableIn(store))
                 .forEach(object -> present.add(MetadataCopies.getOriginalKey(object.key())));
         return manifests.entrySet().stream()
                 .filter(entry -> !repairNodeManifest(entry.getKey(), entry.getValue(), present))

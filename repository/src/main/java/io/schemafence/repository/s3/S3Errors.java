@@ -44,6 +44,12 @@ final class S3Errors {
                         || (cause instanceof StoreException && !StoreException.isRetryable(cause)));
     }
 
+    /** Returns whether a read failed because the object is in an archive storage class or tier. */
+    static boolean isArchivedObject(Throwable failure) {
+        return failure instanceof AwsServiceException response
+                && getErrorCode(response).equals("InvalidObjectState");
+    }
+
     static StoreErrorKind classifyFailure(Throwable failure) {
         List<Throwable> causes = Throwables.getCausalChain(failure);
         for (Throwable cause : causes) {

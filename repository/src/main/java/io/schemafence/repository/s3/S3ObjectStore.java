@@ -309,6 +309,11 @@ public final class S3ObjectStore implements ObjectStore {
     }
 
     private StoreException createException(String verb, String key, Throwable cause) {
+        // An archived catalog record must not count as lost, or a repair would continue the log without it.
+        if (S3Errors.isArchivedObject(cause)
+                && (key.startsWith(ObjectKeys.NODES_PREFIX) || key.startsWith(ObjectKeys.BACKUPS_PREFIX))) {
+            return ObjectNotFoundException.forArchivedObject(key);
+        }
         return S3Errors.createException("Cannot " + verb + " s3://" + bucket + "/" + rootPrefix + key, cause);
     }
 

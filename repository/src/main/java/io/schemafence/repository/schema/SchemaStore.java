@@ -17,11 +17,13 @@ import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectNotFoundException;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.ObjectWrites;
+import io.schemafence.repository.store.StoredObject;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -75,13 +77,18 @@ public final class SchemaStore {
         return schema.toBuilder().setEpoch(reference.getEpoch()).build();
     }
 
-    /** Returns whether the store, not the cache, holds every layer of {@code reference} with the right hash, twice. */
+    /** Returns whether the store, not the cache, holds every layer of {@code reference} with the right hash, twice, and not archived. */
     public boolean isIntact(SchemaReference reference) {
         try {
             for (SchemaLayerReference layer : reference.getLayersList()) {
                 BlobReference blob = layer.getDefinitions();
                 Blobs.verify(blob, store.readRange(blob.getKey(), blob.getOffset(), Math.toIntExact(blob.getLength())));
-                if (store.findSize(MetadataCopies.getCopyKey(blob.getKey())).isEmpty()) {
+                String key = blob.getKey();
+                List<String> listedKeys = store.list(key.substring(0, key.lastIndexOf('/') + 1))
+                        .filter(object -> !object.archived())
+                        .map(StoredObject::key)
+                        .toList();
+                if (!listedKeys.containsAll(List.of(key, MetadataCopies.getCopyKey(key)))) {
                     return false;
                 }
             }

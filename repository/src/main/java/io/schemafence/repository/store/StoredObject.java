@@ -13,6 +13,15 @@ public record StoredObject(String key, long size, Instant writtenAt, boolean arc
         this(key, size, writtenAt, false);
     }
 
+    /** Returns false for an archived object that is not temporarily restored. Only an archived object costs a request. */
+    public boolean isAvailableIn(ObjectStore store) {
+        try {
+            return !archived || store.readRange(key, 0, 1).length > 0;
+        } catch (ObjectNotFoundException | CorruptObjectException e) {
+            return false;
+        }
+    }
+
     public StoredObject withSize(long newSize) {
         return new StoredObject(key, newSize, writtenAt, archived);
     }

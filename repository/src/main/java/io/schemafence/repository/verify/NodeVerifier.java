@@ -17,15 +17,19 @@ import io.schemafence.repository.pack.Extents;
 import io.schemafence.repository.pack.PackIndexes;
 import io.schemafence.repository.pack.PackReader;
 import io.schemafence.repository.store.CorruptObjectException;
+import io.schemafence.repository.store.MetadataCopies;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectNotFoundException;
 import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.StoredObject;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -49,11 +53,24 @@ final class NodeVerifier {
 
     void verifyManifest(NodeManifest manifest, VerifyOptions options) {
         ReferencedObjects referenced = ReferencedObjects.of(manifest);
-        ObjectListing listing = ObjectListing.read(store, hostId, List.of(manifest), Set.of(), Set.of(), readExecutor);
+        Set<String> archivedKeys = ConcurrentHashMap.newKeySet();
+        Predicate<StoredObject> filter = object -> {
+            if (referenced.contains(MetadataCopies.getOriginalKey(object.key())) && !object.isAvailableIn(store)) {
+                archivedKeys.add(object.key());
+                return false;
+            }
+            return true;
+        };
+        ObjectListing listing = ObjectListing.read(store, hostId, List.of(manifest), Set.of(), filter, readExecutor);
         referenced.streamKeys().forEach(key -> {
             findings.objectCount.increment();
             if (listing.getSize(NumberedKey.parse(key)) == 0 && !listing.hasCopy(key)) {
-                findings.addObject(key, hostId, new ObjectNotFoundException(key));
+                findings.addObject(
+                        key,
+                        hostId,
+                        archivedKeys.contains(key)
+                                ? ObjectNotFoundException.forArchivedObject(key)
+                                : new ObjectNotFoundException(key));
             }
         });
         ReferencedObjects sampledPacks = samplePacks(referenced, options);

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.Extent;
 import io.schemafence.protocol.format.StoredFile;
@@ -12,7 +15,6 @@ import io.schemafence.repository.store.CorruptObjectException;
 import io.schemafence.repository.store.ForwardingObjectStore;
 import io.schemafence.repository.store.MemoryObjectStore;
 import io.schemafence.repository.store.MeteredObjectStore;
-import io.schemafence.repository.store.ObjectContent;
 import io.schemafence.repository.store.ObjectStore;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -102,16 +104,12 @@ class PackReaderTest {
     }
 
     @Property(tries = 30, seed = "2")
-    void readsTheIndexFrameOfAnySize(@ForAll @IntRange(max = 200_000) int frameLength) {
+    void trailerHoldsTheFrameItsHashAndItsLength(@ForAll @IntRange(max = 200_000) int frameLength) {
         byte[] frame = Arrays.copyOf(pack, frameLength);
-        ObjectContent content =
-                ObjectContent.of(List.of(ByteBuffer.wrap(pack, 0, 99), PackIndexes.createTrailer(frame)));
-        MemoryObjectStore packStore = new MemoryObjectStore();
-        packStore.put(KEY, content);
 
-        assertThat(PackIndexes.readFrame(packStore, KEY, content.getLength())).isEqualTo(frame);
-        assertThatThrownBy(() -> PackIndexes.readFrame(packStore, KEY, content.getLength() - 1))
-                .isInstanceOf(CorruptObjectException.class);
+        assertThat(PackIndexes.createTrailer(frame))
+                .isEqualTo(ByteBuffer.wrap(Bytes.concat(
+                        frame, Hashing.sha256().hashBytes(frame).asBytes(), Ints.toByteArray(frameLength))));
     }
 
     private StoredFile describeFile(int offset, int length) {

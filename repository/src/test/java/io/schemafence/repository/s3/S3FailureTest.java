@@ -15,6 +15,7 @@ import io.schemafence.repository.store.HedgingObjectStore;
 import io.schemafence.repository.store.MeteredObjectStore;
 import io.schemafence.repository.store.ObjectContent;
 import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.repository.store.ObjectNotFoundException;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.ObjectWrites;
 import io.schemafence.repository.store.ObservedContent;
@@ -308,6 +309,39 @@ class S3FailureTest {
                 .extracting(header -> header.getFirst("x-amz-server-side-encryption-aws-kms-key-id"))
                 .containsOnly("kms-key");
         assertThat(headers).allMatch(header -> header.containsKey("x-amz-checksum-crc32c"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "GLACIER, true",
+        "DEEP_ARCHIVE, true",
+        "GLACIER_IR, false",
+        "STANDARD, false",
+        "COLDLINE, false",
+        "'', false"
+    })
+    void listingReportsArchiveStorageClasses(String storageClass, boolean expectedArchived) {
+        String element = storageClass.isEmpty() ? "" : "<StorageClass>" + storageClass + "</StorageClass>";
+        server.addResponses(createResponse(
+                200,
+                "<ListBucketResult><Contents><Key>prefix/nodes/pack</Key><Size>1</Size>" + element
+                        + "</Contents></ListBucketResult>"));
+
+        assertThat(store.list("nodes/")).map(StoredObject::archived).containsExactly(expectedArchived);
+    }
+
+    @Test
+    void archivedObjectIsDamageUnlessItBelongsToTheCatalog() {
+        HttpHandler archived = createError(403, "InvalidObjectState");
+        server.addResponses(archived, archived, archived);
+
+        assertThatThrownBy(() -> store.readRange("nodes/pack", 0, 1))
+                .isInstanceOf(ObjectNotFoundException.class)
+                .hasMessageContainingAll("nodes/pack", "archive storage class");
+        assertThatThrownBy(() -> store.find("backups/schema")).isInstanceOf(ObjectNotFoundException.class);
+        assertThatThrownBy(() -> store.find("catalog/record"))
+                .isExactlyInstanceOf(StoreException.class)
+                .hasMessageContaining("InvalidObjectState");
     }
 
     @CanIgnoreReturnValue

@@ -12,6 +12,7 @@ import io.schemafence.protocol.format.SchemaReference;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.TableId;
+import io.schemafence.repository.store.ArchivingObjectStore;
 import io.schemafence.repository.store.MemoryObjectStore;
 import io.schemafence.repository.store.ObjectStore;
 import java.io.ByteArrayInputStream;
@@ -85,6 +86,19 @@ class SchemaStoreTest {
         assertThat(schemas.isIntact(reference)).isTrue();
         store.delete(List.of(reference.getLayers(0).getDefinitions().getKey()));
         assertThat(schemas.isIntact(reference)).isFalse();
+    }
+
+    @Test
+    void archivedLayerIsNotReusedEvenWhileItIsTemporarilyRestored() {
+        SchemaReference reference =
+                schemas.write(BackupId.generate(), createSchema(1, List.of(createTable("shop", "orders", 0, 0))), null);
+        String key = reference.getLayers(0).getDefinitions().getKey();
+        ArchivingObjectStore archive = new ArchivingObjectStore(store);
+
+        archive.archiveObject(key);
+        assertThat(new SchemaStore(archive).isIntact(reference)).isFalse();
+        archive.restoreObject(key);
+        assertThat(new SchemaStore(archive).isIntact(reference)).isFalse();
     }
 
     private static ClusterSchema createSchema(long epoch, Collection<TableDefinition> tables) {

@@ -23,9 +23,11 @@ import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.manifest.SegmentWriter;
 import io.schemafence.repository.pack.Blobs;
 import io.schemafence.repository.schema.SchemaStore;
+import io.schemafence.repository.store.ArchivingObjectStore;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -108,6 +110,32 @@ class DamageRecorderTest {
         recorder.recordDamage("tester", List.of(segmentIndex.getKey()));
         assertThat(fixture.getCatalog().read().getBackup(first).hasRestorableTables())
                 .isFalse();
+    }
+
+    @Test
+    void verificationMarksEveryBackupThatNeedsAnArchivedPackUntilItIsRestored() {
+        BackupId second = commitBackup(fixture.startBackup(TableSelection.ALL), ByteString.EMPTY);
+        ArchivingObjectStore archive = new ArchivingObjectStore(store);
+        archive.archiveObject(packKey);
+
+        assertThat(verifyFirstBackup(archive, false).problems()).singleElement().satisfies(problem -> {
+            assertThat(problem.detail()).contains(packKey, "archive storage class");
+            assertThat(problem.tableIds()).hasSize(2);
+        });
+        assertThat(List.of(first, second)).map(this::getStatus).containsOnly(BackupStatus.DAMAGED);
+
+        archive.restoreObject(packKey);
+
+        assertThat(verifyFirstBackup(archive, true).readBytes()).isEqualTo(2);
+        assertThat(List.of(first, second)).map(this::getStatus).containsOnly(BackupStatus.RESTORABLE);
+    }
+
+    private VerifyReport verifyFirstBackup(ObjectStore source, boolean readData) {
+        return new BackupVerifier(source, fixture.getCatalog())
+                .verifyBackup(
+                        "tester",
+                        fixture.getCatalog().read().getBackup(first),
+                        new VerifyOptions(readData, 100, Optional.empty()));
     }
 
     private void corruptSecondTable() {

@@ -1,0 +1,44 @@
+package io.schemafence.agent.reuse;
+
+import io.schemafence.repository.manifest.ReferencedObjects;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * The local record of the packs whose write the store acknowledged, each with its index. A listing cannot replace it: a
+ * write with an unknown outcome can be listed, and even read, without being durable. A lost record costs an upload.
+ * Thread-safe.
+ */
+final class AcknowledgedPacks {
+    /** A cached index without this suffix may have been written before its pack, and proves nothing. */
+    private static final String SUFFIX = ".acknowledged";
+
+    /** A record outside one backup's scope can belong to a concurrent backup, which may upload for days. */
+    private static final Duration MAX_UNUSED_AGE = Duration.ofDays(7);
+
+    private final LocalCache cache;
+
+    AcknowledgedPacks(LocalCache cache) {
+        this.cache = cache;
+    }
+
+    void recordPack(String key, byte[] indexFrame) {
+        cache.putValue(key + SUFFIX, indexFrame);
+    }
+
+    Optional<byte[]> findIndexFrame(String key) {
+        return cache.findValue(key + SUFFIX);
+    }
+
+    /** Deletes the records that are not {@code needed}, if their packs are {@code committed} or they are old. */
+    void pruneRecords(Predicate<String> needed, ReferencedObjects committed) {
+        Instant cutoff = Instant.now().minus(MAX_UNUSED_AGE);
+        cache.retainKeys(recordKey -> {
+            String key = recordKey.replace(SUFFIX, "");
+            return recordKey.endsWith(SUFFIX)
+                    && (needed.test(key) || (!committed.contains(key) && cache.isWrittenAfter(recordKey, cutoff)));
+        });
+    }
+}
