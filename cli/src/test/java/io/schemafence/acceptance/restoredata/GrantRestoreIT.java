@@ -1,5 +1,10 @@
 package io.schemafence.acceptance.restoredata;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.schemafence.protocol.plugin.PluginClient;
+import io.schemafence.protocol.fill.FillMethods;
+import com.google.protobuf.Empty;
+import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.CqlSession;
@@ -81,26 +86,83 @@ class GrantRestoreIT {
     }
 
     @Test
-    void grantsReturnAfterANodeHasAppliedTheDropOfAReplaceLate() {
-        executeStatements(TableRows.createKeyspace("late", 3), "CREATE TABLE late.orders (id int PRIMARY KEY)");
-        cluster.awaitSchemaAgreement();
-        executeStatements("CREATE ROLE analyst", "GRANT SELECT ON late.orders TO analyst");
-        String backupId =
-                cluster.runJson("backup", "--include", "late.*").get("id").asText();
-        cluster.getAgent(3).kill();
-        cluster.getNode(3).blockLogReplication();
-        cluster.runJson("restore", backupId, "--replace", "--skip-safety-backup", "--yes");
-        assertThat(listPermissions("analyst")).hasSize(1);
+    void nodeThatAppliesTheDropOfAReplaceLateChangesNoGrant() {
+        String backupId = createAndBackUpTable("late", "analyst", "contractor");
+        executeStatements("CREATE ROLE application");
+        replaceWithoutThirdNode(backupId);
+        cluster.getManager(1).kill();
+        executeStatements("REVOKE SELECT ON late.orders FROM contractor", "GRANT SELECT ON late.orders TO application");
 
-        cluster.clearMessageFilters();
-        executeStatements("CREATE TABLE late.other (id int PRIMARY KEY)");
-        Polling.waitUntil(
-                "node 3 has revoked the grant", () -> listPermissions("analyst").isEmpty());
-        cluster.start();
+        reconnectThirdNode("late");
 
-        Polling.waitUntil(
-                "the grant is written again", () -> !listPermissions("analyst").isEmpty());
+        assertThat(listPermissions("contractor")).isEmpty();
+        assertThat(listPermissions("application")).containsExactly("SELECT <table late.orders>");
         assertThat(listPermissions("analyst")).containsExactly("SELECT <table late.orders>");
+        executeStatements("DROP TABLE late.orders");
+        awaitRevocation("application");
+    }
+
+    @Test
+    void clientsDropRevokesGrantsWhileANodeLagsButASecondReplaceDoesNot() {
+        String keptBackupId = createAndBackUpTable("kept", "auditor");
+        String droppedBackupId = createAndBackUpTable("recreated", "visitor");
+        replaceWithoutThirdNode(keptBackupId, keptBackupId, droppedBackupId);
+
+        executeStatements("DROP TABLE recreated.orders", "CREATE TABLE recreated.orders (id int PRIMARY KEY)");
+
+        awaitRevocation("visitor");
+        reconnectThirdNode("kept");
+        assertThat(listPermissions("visitor")).isEmpty();
+        assertThat(listPermissions("auditor")).containsExactly("SELECT <table kept.orders>");
+    }
+
+    @Test
+    void cancelledReplaceDoesNotUndoARevocation() {
+        String backupId = createAndBackUpTable("cancelled", "employee", "leaver");
+        cluster.getNode(3).blockLogReplication();
+        String restoreId = Restores.startRestore(cluster, backupId, "--replace", "--skip-safety-backup", "--yes");
+        Polling.waitUntil(
+                "the table is created again",
+                () -> executeOnFirstNode("SELECT comment FROM system_schema.tables WHERE keyspace_name = 'cancelled'")
+                        .all().stream().anyMatch(row -> row.getString(0).startsWith("[incomplete")));
+        executeStatements("REVOKE SELECT ON cancelled.orders FROM leaver");
+
+        cluster.runJson("cancel", restoreId);
+        cluster.clearMessageFilters();
+
+        Polling.waitUntil(
+                "the restore is released",
+                () -> cluster.runJson("audit").findValuesAsText("action").contains("restore_released"));
+        assertThat(listPermissions("leaver")).isEmpty();
+        assertThat(listPermissions("employee")).containsExactly("SELECT <table cancelled.orders>");
+        executeStatements("DROP TABLE cancelled.orders");
+        awaitRevocation("employee");
+    }
+
+    @Test
+    void resultNamesARoleThatWasDroppedAfterTheBackup() {
+        executeStatements("CREATE ROLE readers", "CREATE ROLE writers");
+        String backupId = cluster.runJson("backup", "--include", "system_auth.*").get("id").asText();
+        executeStatements("DROP ROLE readers");
+
+        JsonNode restore = cluster.runJson("restore", backupId, "--include", "system_auth.*", "--roles");
+
+        assertThat(restore.get("warnings").toString()).contains("readers").doesNotContain("writers");
+    }
+
+    @Test
+    void guardThatABackupHoldsDoesNotOutliveARestoreOfRoles() {
+        createAndBackUpTable("guarded", "tenant");
+        executeStatements(
+                "INSERT INTO system_auth.resource_role_permissons_index (resource, role) VALUES ('data/guarded/orders', '')");
+        String backupId = cluster.runJson("backup", "--include", "guarded.*").get("id").asText();
+        executeStatements("TRUNCATE system_auth.resource_role_permissons_index");
+
+        cluster.runJson("restore", backupId, "--include", "system_auth.*", "--roles");
+
+        assertThat(listPermissions("tenant")).hasSize(1);
+        executeStatements("DROP TABLE guarded.orders");
+        awaitRevocation("tenant");
     }
 
     @Test
@@ -119,6 +181,41 @@ class GrantRestoreIT {
                         .one()
                         .getSet(0, String.class))
                 .containsExactlyInAnyOrder("datacenter1", "west");
+    }
+
+    /** Creates {@code keyspace.orders} and {@code roles} that may read it, and returns the ID of a backup. */
+    @CanIgnoreReturnValue
+    private static String createAndBackUpTable(String keyspace, String... roles) {
+        executeStatements(TableRows.createKeyspace(keyspace, 3), "CREATE TABLE " + keyspace + ".orders (id int PRIMARY KEY)");
+        cluster.awaitSchemaAgreement();
+        for (String role : roles) {
+            executeStatements("CREATE ROLE " + role, "GRANT SELECT ON " + keyspace + ".orders TO " + role);
+        }
+        return cluster.runJson("backup", "--include", keyspace + ".*").get("id").asText();
+    }
+
+    private static void replaceWithoutThirdNode(String... backupIds) {
+        cluster.getAgent(3).kill();
+        cluster.getNode(3).blockLogReplication();
+        for (String backupId : backupIds) {
+            cluster.runJson("restore", backupId, "--replace", "--skip-safety-backup", "--yes");
+        }
+    }
+
+    /** Node 3 applies the drops before its agent starts. Returns once the managers have nothing left to do. */
+    private static void reconnectThirdNode(String keyspace) {
+        cluster.clearMessageFilters();
+        executeStatements("CREATE TABLE " + keyspace + ".other (id int PRIMARY KEY)");
+        cluster.awaitSchemaAgreement();
+        cluster.start();
+        PluginClient plugin = new PluginClient(cluster.getNode(1).getPluginSocket());
+        Polling.waitUntil(
+                "the fill records are deleted",
+                () -> plugin.call(FillMethods.LIST_UNFINISHED_RESTORES, Empty.getDefaultInstance()).getRecordsCount() == 0);
+    }
+
+    private static void awaitRevocation(String role) {
+        Polling.waitUntil("role " + role + " has no permission", () -> listPermissions(role).isEmpty());
     }
 
     private static void executeStatements(String... statements) {

@@ -167,6 +167,52 @@ class LiveRestoreIT {
     }
 
     @Test
+    void typeWithTheSameFieldsInAnotherOrderIsRefused() {
+        String createTable = "CREATE TABLE reordered.people (id int PRIMARY KEY, home frozen<address>)";
+        cluster.executeDdl(
+                "CREATE KEYSPACE reordered WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 2}",
+                "CREATE TYPE reordered.address (city text, street text)",
+                createTable);
+        String backupId = cluster.runJson("backup", "--include", "reordered.*").get("id").asText();
+        cluster.executeDdl(
+                "DROP TABLE reordered.people",
+                "DROP TYPE reordered.address",
+                "CREATE TYPE reordered.address (street text, city text)",
+                createTable);
+
+        assertRefused(cluster.runCli("restore", backupId), "Type reordered.address", "[street, city]", "[city, street]");
+    }
+
+    @Test
+    void tableThatAClientCreatesDuringAReplaceDoesNotStopTheOthers() {
+        List<String> tables = IntStream.range(0, 6).mapToObj(index -> "raced.table_" + index).toList();
+        // A table outside the restore rules out bulk entries, so the other drops separate the first from its creation.
+        cluster.executeDdl(
+                "CREATE KEYSPACE raced WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 2}",
+                "CREATE TABLE raced.other (id int PRIMARY KEY)");
+        for (String table : tables) {
+            cluster.executeDdl("CREATE TABLE " + table + " (id int PRIMARY KEY)");
+            cluster.executeCql("INSERT INTO " + table + " (id) VALUES (1)");
+        }
+        String backupId = cluster.runJson("backup", "--include", "raced.table_*").get("id").asText();
+
+        CompletableFuture<CommandResult> restore =
+                cluster.getCli().runAsync("restore", backupId, "--replace", "--yes", "--json");
+        while (!restore.isDone()) {
+            cluster.executeOnNode(2, ConsistencyLevel.ONE, "CREATE TABLE IF NOT EXISTS raced.table_0 (id int PRIMARY KEY)");
+        }
+
+        cluster.awaitSchemaAgreement();
+        assertThat(tables.subList(1, tables.size()))
+                .allSatisfy(table -> assertThat(cluster.executeCql("SELECT * FROM " + table).all()).hasSize(1));
+        assertThat(cluster.executeCql("SELECT comment FROM system_schema.tables WHERE keyspace_name = 'raced'")
+                        .map(row -> row.getString(0)).all())
+                .containsOnly("");
+        assertThat(restore.join().parseJson().get("reason").asText())
+                .contains("created table raced.table_0", "The other 5 tables are restored");
+    }
+
+    @Test
     void lateDropSparesANewerTableOfTheSameName() {
         cluster.executeDdl(
                 "CREATE KEYSPACE late WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}",
@@ -285,8 +331,8 @@ class LiveRestoreIT {
             secured.runJson("cancel", restoreId);
             secured.clearMessageFilters();
             Polling.waitUntil(
-                    "the grants are reinstated",
-                    () -> secured.getManager(1).readLog().contains(restoreId + " has reinstated"));
+                    "the restore is released",
+                    () -> secured.runJson("audit").findValuesAsText("action").contains("restore_released"));
             // A node applies this entry only after it has finished the revocations of the previous ones.
             session.execute("CREATE TABLE granted.later (id int PRIMARY KEY)");
             secured.awaitSchemaAgreement();
