@@ -1,5 +1,9 @@
 package io.schemafence.agent.backup;
 
+import java.time.Duration;
+import io.schemafence.protocol.plugin.PluginMethod;
+import io.schemafence.protocol.plugin.PluginClient;
+import com.google.protobuf.MessageLite;
 import com.google.common.base.Throwables;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -42,6 +46,12 @@ public final class CallErrors {
         }
         observer.onNext(response);
         observer.onCompleted();
+    }
+
+    /** Answers a unary call with the plugin's response to the same {@code request}. */
+    public static <Q extends MessageLite, R extends MessageLite> void forwardCall(
+            PluginClient plugin, PluginMethod<Q, R> method, Q request, Duration timeout, StreamObserver<R> observer) {
+        answerCall(observer, () -> plugin.call(method, request, timeout));
     }
 
     /**

@@ -33,51 +33,46 @@ public final class NodeReplicaFillService extends NodeReplicaFillGrpc.NodeReplic
 
     @Override
     public void describeRing(DescribeRingRequest request, StreamObserver<RingDescription> observer) {
-        forwardCall(FillMethods.DESCRIBE_RING, request, observer);
+        CallErrors.forwardCall(plugin, FillMethods.DESCRIBE_RING, request, PLUGIN_TIMEOUT, observer);
     }
 
     @Override
     public void storeFillRecord(FillRecord request, StreamObserver<Empty> observer) {
-        forwardCall(FillMethods.STORE_FILL_RECORD, request, observer);
+        CallErrors.forwardCall(plugin, FillMethods.STORE_FILL_RECORD, request, PLUGIN_TIMEOUT, observer);
     }
 
     @Override
     public void readFillRecord(FillRecordKey request, StreamObserver<FillRecord> observer) {
-        forwardCall(FillMethods.READ_FILL_RECORD, request, observer);
+        CallErrors.forwardCall(plugin, FillMethods.READ_FILL_RECORD, request, PLUGIN_TIMEOUT, observer);
     }
 
     @Override
     public void deleteFillRecord(FillRecordKey request, StreamObserver<Empty> observer) {
-        forwardCall(FillMethods.DELETE_FILL_RECORD, request, observer);
+        CallErrors.forwardCall(plugin, FillMethods.DELETE_FILL_RECORD, request, PLUGIN_TIMEOUT, observer);
     }
 
     @Override
     public void listUnfinishedRestores(Empty request, StreamObserver<UnfinishedRestores> observer) {
-        forwardCall(FillMethods.LIST_UNFINISHED_RESTORES, request, observer);
+        CallErrors.forwardCall(plugin, FillMethods.LIST_UNFINISHED_RESTORES, request, PLUGIN_TIMEOUT, observer);
     }
 
     @Override
     public void streamRanges(StreamRangesRequest request, StreamObserver<StreamRangesResponse> observer) {
-        forwardCall(FillMethods.STREAM_RANGES, request, observer);
+        CallErrors.forwardCall(plugin, FillMethods.STREAM_RANGES, request, PLUGIN_TIMEOUT, observer);
     }
 
     @Override
     public void drainClientRequests(DrainClientRequestsRequest request, StreamObserver<Empty> observer) {
-        forwardCall(FillMethods.DRAIN_CLIENT_REQUESTS, request, observer);
+        CallErrors.forwardCall(plugin, FillMethods.DRAIN_CLIENT_REQUESTS, request, PLUGIN_TIMEOUT, observer);
     }
 
     @Override
     public void stopViewBuilds(StopViewBuildsRequest request, StreamObserver<Empty> observer) {
-        forwardCall(FillMethods.STOP_VIEW_BUILDS, request, observer);
+        CallErrors.forwardCall(plugin, FillMethods.STOP_VIEW_BUILDS, request, PLUGIN_TIMEOUT, observer);
     }
 
     @Override
     public void writeViewRows(WriteViewRowsRequest request, StreamObserver<WriteViewRowsResponse> observer) {
-        forwardCall(FillMethods.WRITE_VIEW_ROWS, request, observer);
-    }
-
-    private <Q extends MessageLite, R extends MessageLite> void forwardCall(
-            PluginMethod<Q, R> method, Q request, StreamObserver<R> observer) {
-        CallErrors.answerCall(observer, () -> plugin.call(method, request, PLUGIN_TIMEOUT));
+        CallErrors.forwardCall(plugin, FillMethods.WRITE_VIEW_ROWS, request, PLUGIN_TIMEOUT, observer);
     }
 }

@@ -31,37 +31,32 @@ public final class NodeSchemaService extends NodeSchemaChangesGrpc.NodeSchemaCha
 
     @Override
     public void describeSchema(DescribeSchemaRequest request, StreamObserver<SchemaDescription> observer) {
-        forwardCall(SchemaMethods.DESCRIBE_SCHEMA, request, observer);
+        CallErrors.forwardCall(plugin, SchemaMethods.DESCRIBE_SCHEMA, request, PLUGIN_TIMEOUT, observer);
     }
 
     @Override
     public void applySchemaChanges(
             ApplySchemaChangesRequest request, StreamObserver<ApplySchemaChangesResponse> observer) {
-        forwardCall(SchemaMethods.APPLY_SCHEMA_CHANGES, request, observer);
+        CallErrors.forwardCall(plugin, SchemaMethods.APPLY_SCHEMA_CHANGES, request, PLUGIN_TIMEOUT, observer);
     }
 
     @Override
     public void reserveTableCapacity(ReserveTableCapacityRequest request, StreamObserver<Empty> observer) {
-        forwardCall(SchemaMethods.RESERVE_TABLE_CAPACITY, request, observer);
+        CallErrors.forwardCall(plugin, SchemaMethods.RESERVE_TABLE_CAPACITY, request, PLUGIN_TIMEOUT, observer);
     }
 
     @Override
     public void inspectTables(InspectTablesRequest request, StreamObserver<TableInspection> observer) {
-        forwardCall(SchemaMethods.INSPECT_TABLES, request, observer);
+        CallErrors.forwardCall(plugin, SchemaMethods.INSPECT_TABLES, request, PLUGIN_TIMEOUT, observer);
     }
 
     @Override
     public void readGrants(ReadGrantsRequest request, StreamObserver<Grants> observer) {
-        forwardCall(SchemaMethods.READ_GRANTS, request, observer);
+        CallErrors.forwardCall(plugin, SchemaMethods.READ_GRANTS, request, PLUGIN_TIMEOUT, observer);
     }
 
     @Override
     public void writeGrants(Grants request, StreamObserver<Empty> observer) {
-        forwardCall(SchemaMethods.WRITE_GRANTS, request, observer);
-    }
-
-    private <Q extends MessageLite, R extends MessageLite> void forwardCall(
-            PluginMethod<Q, R> method, Q request, StreamObserver<R> observer) {
-        CallErrors.answerCall(observer, () -> plugin.call(method, request, PLUGIN_TIMEOUT));
+        CallErrors.forwardCall(plugin, SchemaMethods.WRITE_GRANTS, request, PLUGIN_TIMEOUT, observer);
     }
 }

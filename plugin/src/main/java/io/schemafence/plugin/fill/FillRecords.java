@@ -1,5 +1,6 @@
 package io.schemafence.plugin.fill;
 
+import io.schemafence.plugin.replica.LedgerFiles;
 import io.schemafence.plugin.node.PluginThreads;
 import io.schemafence.protocol.fill.FillRecord;
 import io.schemafence.protocol.fill.KeyspaceTables;
@@ -91,16 +92,7 @@ public final class FillRecords {
         try (OutputStream output = new GZIPOutputStream(bytes)) {
             record.writeTo(output);
         }
-        Path temporaryFile = Files.write(
-                directory.resolve("fill-record.tmp"),
-                bytes.toByteArray(),
-                StandardOpenOption.CREATE,
-                StandardOpenOption.TRUNCATE_EXISTING,
-                StandardOpenOption.SYNC);
-        Files.move(temporaryFile, directory.resolve(id + SUFFIX), StandardCopyOption.ATOMIC_MOVE);
-        try (FileChannel channel = FileChannel.open(directory)) {
-            channel.force(true);
-        }
+        LedgerFiles.replaceFile(directory.resolve(id + SUFFIX), bytes.toByteArray());
         records.put(id.value(), record);
     }
 

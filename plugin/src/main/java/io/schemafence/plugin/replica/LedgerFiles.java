@@ -13,7 +13,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.Optional;
 
 /** Reads and replaces files that hold one message. */
-final class LedgerFiles {
+public final class LedgerFiles {
     private LedgerFiles() {}
 
     /** Returns the empty message if the file does not exist, and no message if the file is corrupt. */
@@ -26,10 +26,14 @@ final class LedgerFiles {
         }
     }
 
-    /** Replaces the file atomically and durably. */
     static void writeMessage(Path file, MessageLite message) throws IOException {
+        replaceFile(file, message.toByteArray());
+    }
+
+    /** Replaces the file atomically and durably. */
+    public static void replaceFile(Path file, byte[] content) throws IOException {
         try (FileOutputStream output = openReplacement(file)) {
-            output.write(message.toByteArray());
+            output.write(content);
             commitReplacement(file, output);
         }
     }
