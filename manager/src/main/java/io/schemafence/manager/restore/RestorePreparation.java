@@ -217,6 +217,9 @@ final class RestorePreparation {
                         : reader.readSchemaOfNode(root, HostId.parse(choice)),
                 damage);
         SchemaChoice.checkNoTableIsOmitted(source, newest, request, findings);
+        if (choice.equals(RestoreRequest.TARGET_SCHEMA)) {
+            SchemaChoice.checkFieldNames(source, newest, request, findings);
+        }
         return source;
     }
 

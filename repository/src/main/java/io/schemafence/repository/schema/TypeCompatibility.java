@@ -1,5 +1,9 @@
 package io.schemafence.repository.schema;
 
+import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.format.ColumnDefinition;
+import com.google.common.collect.Maps;
+import java.util.Optional;
 import io.schemafence.protocol.format.DataType;
 import java.util.Map;
 import java.util.Set;
@@ -26,6 +30,26 @@ public final class TypeCompatibility {
 
     public static boolean describesLiveCells(DataType defined, DataType written) {
         return defined.getMultiCell() == written.getMultiCell() && isSameOrExtended(defined, written);
+    }
+
+    /**
+     * Returns whether the user types in both, at any depth, have the same field name at each index that both have. Files
+     * store fields by index, and a renamed field cannot be told from a reordered one across two schemas.
+     */
+    public static boolean hasSameFieldNames(DataType first, DataType second) {
+        int fieldCount = Math.min(first.getFieldNamesCount(), second.getFieldNamesCount());
+        return first.getFieldNamesList().subList(0, fieldCount).equals(second.getFieldNamesList().subList(0, fieldCount))
+                && IntStream.range(0, Math.min(first.getParametersCount(), second.getParametersCount()))
+                        .allMatch(index -> hasSameFieldNames(first.getParameters(index), second.getParameters(index)));
+    }
+
+    /** Returns a column of {@code saved} for which {@link #hasSameFieldNames} is false of its namesake in {@code target}. */
+    public static Optional<String> findColumnWithOtherFieldNames(TableDefinition target, TableDefinition saved) {
+        Map<String, ColumnDefinition> targetColumns = Maps.uniqueIndex(target.getColumnsList(), ColumnDefinition::getName);
+        return saved.getColumnsList().stream()
+                .filter(column -> !hasSameFieldNames(targetColumns.getOrDefault(column.getName(), column).getType(), column.getType()))
+                .map(ColumnDefinition::getName)
+                .findFirst();
     }
 
     /**

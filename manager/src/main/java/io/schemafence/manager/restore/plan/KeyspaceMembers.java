@@ -17,12 +17,20 @@ import java.util.function.Function;
 final class KeyspaceMembers {
     private KeyspaceMembers() {}
 
-    /** Returns {@code expected} without the members that {@code present} has. A type whose creation was interrupted stays. */
+    /**
+     * Returns {@code expected} without the members that {@code present} has. A type whose creation was interrupted stays.
+     *
+     * @throws TargetChangedException if a type of {@code present} would misread the saved values
+     */
     static KeyspaceDefinition subtractPresent(KeyspaceDefinition expected, KeyspaceDefinition present) {
         KeyspaceDefinition.Builder missing = subtractByName(expected, present).toBuilder();
-        // The plan is refused if a type that existed before has fewer fields.
         forEachDifference(
                 expected.getTypesList(), present.getTypesList(), KeyspaceMembers::getTypeName, (saved, existing) -> {
+                    if (!canHold(existing, saved) && !canHold(saved, existing)) {
+                        throw new TargetChangedException("Another client created or altered type " + expected.getName()
+                                + "." + getTypeName(saved) + " during the restore");
+                    }
+                    // The plan is refused if a type that existed before has fewer fields.
                     if (existing.getType().getFieldNamesCount()
                             < saved.getType().getFieldNamesCount()) {
                         missing.addTypes(saved);
@@ -58,6 +66,12 @@ final class KeyspaceMembers {
                                 + existing.getType().getFieldNamesList() + ", whose types cannot hold the backup's "
                                 + saved.getType().getFieldNamesList()
                                 + "; restore into another keyspace with --rename");
+                    } else if (!TypeCompatibility.hasSameFieldNames(existing.getType(), saved.getType())) {
+                        findings.addProblem("Type " + prefix + getTypeName(saved) + " has the fields "
+                                + existing.getType().getFieldNamesList() + ", and the backup's has "
+                                + saved.getType().getFieldNamesList()
+                                + "; their names and order must match, also in nested types."
+                                + " Change the type, or restore into another keyspace with --rename");
                     } else if (!existing.getType().equals(saved.getType())) {
                         findings.addWarning("Type " + prefix + getTypeName(saved) + isKept);
                     }
@@ -73,6 +87,11 @@ final class KeyspaceMembers {
                 KeyspaceMembers::getAggregateSignature,
                 (saved, existing) ->
                         findings.addWarning("Aggregate " + prefix + getAggregateSignature(saved) + isKept));
+    }
+
+    private static boolean canHold(UserTypeDefinition longer, UserTypeDefinition shorter) {
+        return TypeCompatibility.describesLiveCells(longer.getType(), shorter.getType())
+                && TypeCompatibility.hasSameFieldNames(longer.getType(), shorter.getType());
     }
 
     private static <T> List<T> subtractByKey(List<T> expected, List<T> present, Function<T, String> getKey) {

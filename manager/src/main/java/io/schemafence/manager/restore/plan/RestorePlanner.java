@@ -199,6 +199,7 @@ public final class RestorePlanner {
         return existing.getName().equals(saved.getName())
                 && existing.getKind() == saved.getKind()
                 && (existing.hasMask() || !saved.hasMask())
-                && TypeCompatibility.describesKey(existing.getType(), saved.getType());
+                && TypeCompatibility.describesKey(existing.getType(), saved.getType())
+ && TypeCompatibility.hasSameFieldNames(existing.getType(), saved.getType());
     }
 }

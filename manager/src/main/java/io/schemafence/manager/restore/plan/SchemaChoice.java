@@ -1,5 +1,6 @@
 package io.schemafence.manager.restore.plan;
 
+import io.schemafence.repository.schema.TypeCompatibility;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.protobuf.ByteString;
@@ -29,6 +30,19 @@ public final class SchemaChoice {
             }
         }
         return result.build();
+    }
+
+    /** Adds a problem for each selected table of {@code newest} whose user type fields {@code chosen} names differently. */
+    public static void checkFieldNames(
+            RestoreSource chosen, ClusterSchema newest, RestoreRequest request, Findings findings) {
+        SchemaIndex chosenIndex = new SchemaIndex(chosen.schema());
+        newest.getTablesList().stream()
+                .filter(saved -> SourceSelection.isSelected(chosen.root(), request, saved))
+                .forEach(saved -> chosenIndex.findTable(TableName.of(saved))
+                        .flatMap(table -> TypeCompatibility.findColumnWithOtherFieldNames(table, saved))
+                        .ifPresent(column -> findings.addProblem("The user type of column " + column + " of table "
+                                + TableName.of(saved) + " differs from the backup's in the names or order of its fields;"
+                                + " change the type, or use --schema-from newest with --rename")));
     }
 
     /** Adds a problem for each selected table of {@code newest} that the chosen schema would silently omit. */

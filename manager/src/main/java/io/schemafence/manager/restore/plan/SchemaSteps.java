@@ -1,5 +1,6 @@
 package io.schemafence.manager.restore.plan;
 
+import io.schemafence.repository.schema.TypeCompatibility;
 import com.google.common.collect.Maps;
 import io.schemafence.protocol.format.IndexDefinition;
 import io.schemafence.protocol.format.KeyspaceDefinition;
@@ -89,6 +90,10 @@ public final class SchemaSteps {
             statements.add(TableStatements.renderCommentAndCompaction(markTable(table)));
         } else if (plan.getAction() != Action.FILL) {
             requireMark(plan);
+            TypeCompatibility.findColumnWithOtherFieldNames(table, plan.getTarget()).ifPresent(column -> {
+                throw new TargetChangedException("Another client changed the type of column " + column + " of table "
+                        + TableName.of(table) + " during the restore");
+            });
             statements.addAll(TableStatements.renderRemainingCreation(table, plan.getTarget(), listMissingViews(plan)));
         }
         return withStatements(change, statements);
