@@ -1,5 +1,6 @@
 package io.schemafence.plugin;
 
+import io.schemafence.plugin.ddl.GrantGuards;
 import com.google.protobuf.ByteString;
 import io.schemafence.plugin.ddl.BulkEntryRecorder;
 import io.schemafence.plugin.ddl.SchemaHandlers;
@@ -109,6 +110,7 @@ public final class Plugin implements AutoCloseable {
         resources.push(BulkEntryRecorder.start());
         FillHandlers fills = new FillHandlers(fillRecords);
         resources.push(fills);
+        resources.push(GrantGuards.watchDrops(fillRecords::listRecords));
         fills.register(methods);
         SchemaHandlers.register(methods, converter);
         snapshots.register(methods);

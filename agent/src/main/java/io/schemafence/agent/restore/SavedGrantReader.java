@@ -20,7 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
-/** Stages a backup's {@code system_auth.role_permissions} in a temporary directory, and has the worker decode it. */
+/** Stages a backup's {@code system_auth.role_permissions} or {@code roles} in a temporary directory, and has the worker decode it. */
 final class SavedGrantReader implements SstableDestination {
     private final List<StagedSstable> sstables = new CopyOnWriteArrayList<>();
     private final NodePlan plan;

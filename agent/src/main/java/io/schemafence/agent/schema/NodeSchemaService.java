@@ -1,5 +1,6 @@
 package io.schemafence.agent.schema;
 
+import io.schemafence.protocol.schema.GrantGuard;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import io.grpc.stub.StreamObserver;
@@ -58,5 +59,10 @@ public final class NodeSchemaService extends NodeSchemaChangesGrpc.NodeSchemaCha
     @Override
     public void writeGrants(Grants request, StreamObserver<Empty> observer) {
         CallErrors.forwardCall(plugin, SchemaMethods.WRITE_GRANTS, request, PLUGIN_TIMEOUT, observer);
+    }
+
+    @Override
+    public void removeGrantGuard(GrantGuard request, StreamObserver<Empty> observer) {
+        CallErrors.forwardCall(plugin, SchemaMethods.REMOVE_GRANT_GUARD, request, PLUGIN_TIMEOUT, observer);
     }
 }

@@ -117,6 +117,24 @@ class GrantRestoreIT {
     }
 
     @Test
+    void restoredKeyspaceKeepsItsGrantsThroughALateDropButNotThroughItsOwn() {
+        createAndBackUpTable("revived", "owner");
+        executeStatements("GRANT CREATE ON KEYSPACE revived TO owner");
+        String backupId = cluster.runJson("backup", "--include", "revived.*").get("id").asText();
+        disconnectThirdNode();
+        executeStatements("DROP KEYSPACE revived");
+        cluster.runJson("restore", backupId);
+        cluster.runJson("restore", backupId, "--rename", "revived=revived_copy");
+
+        executeStatements("DROP KEYSPACE revived_copy");
+
+        Polling.waitUntil("the copy's grants are revoked", () -> listPermissions("owner").size() == 2);
+        reconnectThirdNode("revived");
+        assertThat(listPermissions("owner"))
+                .containsExactlyInAnyOrder("CREATE <keyspace revived>", "SELECT <table revived.orders>");
+    }
+
+    @Test
     void cancelledReplaceDoesNotUndoARevocation() {
         String backupId = createAndBackUpTable("cancelled", "employee", "leaver");
         cluster.getNode(3).blockLogReplication();
@@ -194,9 +212,13 @@ class GrantRestoreIT {
         return cluster.runJson("backup", "--include", keyspace + ".*").get("id").asText();
     }
 
-    private static void replaceWithoutThirdNode(String... backupIds) {
+    private static void disconnectThirdNode() {
         cluster.getAgent(3).kill();
         cluster.getNode(3).blockLogReplication();
+    }
+
+    private static void replaceWithoutThirdNode(String... backupIds) {
+        disconnectThirdNode();
         for (String backupId : backupIds) {
             cluster.runJson("restore", backupId, "--replace", "--skip-safety-backup", "--yes");
         }

@@ -1,5 +1,6 @@
 package io.schemafence.manager.cluster;
 
+import io.schemafence.protocol.schema.GrantGuard;
 import com.google.protobuf.Empty;
 import io.grpc.CallOptions;
 import io.schemafence.protocol.agent.AwaitRestoreRequest;
@@ -128,6 +129,11 @@ public final class GrpcRestoreAgentClient implements RestoreAgentClient {
     @Override
     public CompletableFuture<Empty> writeGrants(String endpoint, Grants request) {
         return agents.callAgent(endpoint, NodeSchemaChangesGrpc.getWriteGrantsMethod(), request, LONG_CALL_TIMEOUT);
+    }
+
+    @Override
+    public CompletableFuture<Empty> removeGrantGuard(String endpoint, GrantGuard request) {
+        return agents.callAgent(endpoint, NodeSchemaChangesGrpc.getRemoveGrantGuardMethod(), request, LONG_CALL_TIMEOUT);
     }
 
     @Override

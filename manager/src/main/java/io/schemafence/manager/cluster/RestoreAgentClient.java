@@ -1,5 +1,6 @@
 package io.schemafence.manager.cluster;
 
+import io.schemafence.protocol.schema.GrantGuard;
 import com.google.protobuf.Empty;
 import io.schemafence.protocol.agent.AwaitRestoreRequest;
 import io.schemafence.protocol.agent.EndRestoreRequest;
@@ -63,6 +64,8 @@ public interface RestoreAgentClient {
     CompletableFuture<Grants> readGrants(String endpoint, ReadGrantsRequest request);
 
     CompletableFuture<Empty> writeGrants(String endpoint, Grants request);
+
+    CompletableFuture<Empty> removeGrantGuard(String endpoint, GrantGuard request);
 
     CompletableFuture<RingDescription> describeRing(String endpoint, DescribeRingRequest request);
 

@@ -1,5 +1,7 @@
 package io.schemafence.manager.restore;
 
+import java.util.stream.Stream;
+import java.util.LinkedHashSet;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.schemafence.manager.eventloop.EventLoop;
@@ -37,6 +39,7 @@ final class ProgressTracker {
     /** Applies if the cause is known. */
     private static final Duration BLOCKED_TIMEOUT = Duration.ofSeconds(20);
 
+    private final Set<String> warnings = new LinkedHashSet<>();
     private final RestoreLog log;
     private final RestorePlan plan;
     private final TargetNodes nodes;
@@ -104,6 +107,10 @@ final class ProgressTracker {
         safetyBackupId = id;
     }
 
+    void addWarning(String warning) {
+        warnings.add(warning);
+    }
+
     /** Records {@code phase} unless the restore has reached it before, with the compressed {@code grants} unless they are empty. */
     void enterPhase(RestorePhase phase, ByteString grants) {
         if (log.getEntry().progress().phase().isBefore(phase)) {
@@ -128,7 +135,7 @@ final class ProgressTracker {
                         ? filled.getRing().findDatacentersWithoutQuorum(filled.getFilledNodes())
                         : recorded.datacentersWithoutQuorum(),
                 safetyBackupId,
-                describeSkippedReplicas(),
+                Stream.concat(warnings.stream(), describeSkippedReplicas().stream()).toList(),
                 findStallReason().orElse(null));
         listener.accept(progress);
         return progress;

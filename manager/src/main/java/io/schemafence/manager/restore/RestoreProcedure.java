@@ -50,7 +50,7 @@ final class RestoreProcedure {
     private final EventLoop loop;
     private final SchemaClient schemaClient;
     private final TargetSchema schema;
-    private final GrantClient grants;
+    private final RestoreGrants grants;
     private final DataLoader data;
     private final ViewLoader views;
     private final TruncationBaseline truncations;
@@ -68,7 +68,7 @@ final class RestoreProcedure {
         loop = nodes.getLoop();
         schemaClient = new SchemaClient(nodes);
         schema = new TargetSchema(id, plan, nodes, schemaClient, this::requireOwnership);
-        grants = new GrantClient(nodes, schemaClient);
+        grants = new RestoreGrants(plan, nodes, schemaClient);
         LoadRequests requests = new LoadRequests(id, plan);
         nodes.watchKeyspaces(requests.listKeyspaces(), new Epoch(plan.getEpoch()));
         data = new DataLoader(nodes, requests, dependencies::getRateLimit);
@@ -111,7 +111,7 @@ final class RestoreProcedure {
      * Returns once nothing that is known prevents the replacement from finishing, and no acknowledged write would be
      * lost by it. Writes are blocked only after the download, for as short a time as possible.
      *
-     * @return the compressed grants of the replaced tables
+     * @return the compressed guard of the replaced tables' grants
      */
     private ByteString prepareReplacement() throws InterruptedException {
         List<TablePlan> replaced = TablePlans.filterByAction(plan, TablePlan.Action.REPLACE);
@@ -127,7 +127,7 @@ final class RestoreProcedure {
             awaitStaged(() -> loop.hasElapsed(BLOCKED_WRITES_TIMEOUT, startTime));
         }
         schema.validateStatements();
-        return ResumptionCodec.encodeMessage(grants.readGrants(replaced));
+        return grants.planReplacementGuard(replaced);
     }
 
     /** Returns once the rows are staged for the newest ring and replication. */
@@ -150,12 +150,8 @@ final class RestoreProcedure {
 
     private void createTables() throws InterruptedException {
         views.stopBuilds(TablePlans.filterByAction(plan, TablePlan.Action.REPLACE));
+        grants.writeGuard(log.getEntry());
         schema.createTables(data::permitImport);
-        Grants replacedGrants = ResumptionCodec.decodeGrants(log.getEntry());
-        if (replacedGrants.getGrantsCount() > 0) {
-            schemaClient.awaitAgreement();
-            grants.tryWriteGrants(replacedGrants);
-        }
     }
 
     /** Repeats its steps if a node returns or gains ranges meanwhile. When it returns, no node loads any more. */
@@ -163,7 +159,9 @@ final class RestoreProcedure {
         boolean isFinished = false;
         while (!isFinished) {
             loop.runUntil(data::isImported);
-            progress.enterPhase(RestorePhase.BUILDING, ByteString.EMPTY);
+            progress.enterPhase(RestorePhase.BUILDING, grants.planFinalGuard(log.getEntry()));
+            grants.checkImportedRoles().ifPresent(progress::addWarning);
+            grants.writeSavedGrants(log.getEntry(), List.of());
             long importCount = data.getReport().getImportCount();
             String ringVersion = nodes.getRing().getVersion();
             List<TablePlan> baseTables = schema.createIndexesAndViews();
@@ -171,7 +169,7 @@ final class RestoreProcedure {
                 views.loadViews(baseTables, schemaClient.readLatestEpoch());
             }
             Epoch epoch = schema.requireMarkedTables();
-            FillRecord.Builder record = writeGrants(epoch);
+            FillRecord.Builder record = grants.finishGrants(log.getEntry(), epoch);
             nodes.refreshRing(epoch);
             Map<HostId, NodeState> states = nodes.refreshStates();
             states.values().forEach(truncations::requireNoTruncation);
@@ -181,20 +179,6 @@ final class RestoreProcedure {
                     && storeFillRecord(record, states.keySet());
         }
         data.stopLoading();
-    }
-
-    /** Returns a record of the grants that must be written later, or again. */
-    private FillRecord.Builder writeGrants(Epoch epoch) throws InterruptedException {
-        Grants replacedGrants = ResumptionCodec.decodeGrants(log.getEntry());
-        Grants allGrants =
-                replacedGrants.toBuilder().mergeFrom(plan.getSavedGrants()).build();
-        Set<HostId> caughtUp = allGrants.getGrantsCount() == 0
-                ? Set.of()
-                : LoopFutures.awaitResult(loop, schemaClient.awaitEpoch(epoch));
-        boolean isWritten =
-                grants.tryWriteRevokedGrants(replacedGrants) && grants.tryWriteGrants(plan.getSavedGrants());
-        return FillRecordFormat.createRecord(
-                id, epoch, allGrants, isWritten, Sets.difference(nodes.getMembers(), caughtUp));
     }
 
     /**

@@ -25,8 +25,6 @@ import org.slf4j.LoggerFactory;
 
 /** Undoes what a failed or cancelled restore holds on the target. It can be repeated. The tables' marks stay. */
 final class RestoreRelease {
-    private static final Logger LOGGER = LoggerFactory.getLogger(RestoreRelease.class);
-
     private RestoreRelease() {}
 
     static void releaseTarget(TargetNodes nodes, RestoreEntry restore) throws InterruptedException {
@@ -39,9 +37,8 @@ final class RestoreRelease {
         if (plan.getSafetyBackup() && !replaced.isEmpty()) {
             WriteBlocks.unblockWrites(nodes.getLoop(), schema, restore.id(), replaced);
         }
-        Grants grants = ResumptionCodec.decodeGrants(restore);
-        if (grants.getGrantsCount() > 0) {
-            reinstateGrants(nodes, schema, restore.id(), grants);
+        if (ResumptionCodec.decodeGrants(restore).hasGuard()) {
+            storeFillRecord(nodes, new RestoreGrants(plan, nodes, schema).finishGrants(restore, schema.readLatestEpoch()));
         }
     }
 
@@ -54,22 +51,14 @@ final class RestoreRelease {
                 (hostId, endpoint) -> nodes.getAgents().endRestore(endpoint, request));
     }
 
-    /** Grants are kept even for a table that is absent now, so that it has them when it is restored. */
-    private static void reinstateGrants(TargetNodes nodes, SchemaClient schema, RestoreId id, Grants grants)
-            throws InterruptedException {
-        Epoch epoch = schema.readLatestEpoch();
-        Set<HostId> caughtUp = LoopFutures.awaitResult(nodes.getLoop(), schema.awaitEpoch(epoch));
-        boolean isWritten = new GrantClient(nodes, schema).tryWriteGrants(grants);
-        FillRecord record = FillRecordFormat.createRecord(
-                        id, epoch, grants, isWritten, Sets.difference(nodes.getMembers(), caughtUp))
-                .build();
+    /** Version 0 replaces no record of the procedure, which has the guard too, and the nodes that are still to be filled. */
+    private static void storeFillRecord(TargetNodes nodes, FillRecord.Builder builder) throws InterruptedException {
+        builder.getSummaryBuilder().setVersion(0);
+        FillRecord record = builder.build();
         if (!FillRecordFormat.isSettled(record)) {
             LoopFutures.awaitResult(
                     nodes.getLoop(),
                     nodes.callAwaitedNodes(endpoint -> nodes.getAgents().storeFillRecord(endpoint, record)));
-        }
-        if (isWritten) {
-            LOGGER.info("{} has reinstated {} grants", id, grants.getGrantsCount());
         }
     }
 }

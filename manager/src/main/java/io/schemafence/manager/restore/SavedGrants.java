@@ -1,5 +1,7 @@
 package io.schemafence.manager.restore;
 
+import io.schemafence.manager.eventloop.LoopFutures;
+import java.util.List;
 import io.schemafence.manager.restore.node.TargetNodes;
 import io.schemafence.manager.restore.plan.Findings;
 import io.schemafence.manager.restore.plan.RestoreSource;
@@ -22,9 +24,10 @@ import io.schemafence.repository.cql.SystemKeyspaces;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Has one agent read, from the backup, the grants that a restore writes. */
+/** Has one agent read, from the backup, the grants that a restore writes and the names of the roles. */
 final class SavedGrants {
     private static final TableName PERMISSIONS_TABLE = new TableName(SystemKeyspaces.AUTH, "role_permissions");
+    private static final TableName ROLES_TABLE = new TableName(SystemKeyspaces.AUTH, "roles");
 
     private final TargetNodes nodes;
     private final SchemaClient schema;
@@ -42,8 +45,29 @@ final class SavedGrants {
         if (table.isEmpty() || mapping.getSourceKeyspaces().isEmpty()) {
             return CompletableFuture.completedFuture(Grants.getDefaultInstance());
         }
-        ReadSavedGrantsRequest request = ReadSavedGrantsRequest.newBuilder()
-                .addAllKeyspaces(mapping.getSourceKeyspaces())
+        if (lacksQuorum(source.root())) {
+            findings.addWarning(
+                    "The backup lacks a quorum of replicas of system_auth, so some grants on the restored tables may be missing");
+        }
+        ReadSavedGrantsRequest request = createRequest(id, source, table.get(), mapping.getSourceKeyspaces());
+        return nodes.retryCall(() -> readOnce(request, "The tables are restored without their grants, which cannot be read: "))
+                .thenApply(mapping::mapGrants);
+    }
+
+    List<String> readRoleNames(RestoreId id, RestoreSource source) throws InterruptedException {
+        Optional<TableDefinition> table = new SchemaIndex(source.schema()).findTable(ROLES_TABLE);
+        if (table.isEmpty()) {
+            return List.of();
+        }
+        ReadSavedGrantsRequest request = createRequest(id, source, table.get(), List.of());
+        return LoopFutures.awaitResult(nodes.getLoop(), nodes.retryCall(() -> readOnce(request,
+                        "A role that the target has dropped stays absent, and cannot be named: ")))
+                .getRolesList();
+    }
+
+    private static ReadSavedGrantsRequest createRequest(RestoreId id, RestoreSource source, TableDefinition table, List<String> keyspaces) {
+        return ReadSavedGrantsRequest.newBuilder()
+                .addAllKeyspaces(keyspaces)
                 .setPlan(StagingPlan.newBuilder()
                         .setRestoreId(id.value())
                         .setRootManifest(source.rootReference())
@@ -51,28 +75,19 @@ final class SavedGrants {
                                 AssignedRanges.newBuilder().addAllRanges(TokenRanges.toRanges(TokenRanges.WHOLE_RING)))
                         .addKeyspaces(KeyspaceStagingPlan.newBuilder()
                                 .setSourceKeyspace(SystemKeyspaces.AUTH)
-                                .addTableDefinitions(table.get().toByteString())))
+                                .addTableDefinitions(table.toByteString())))
                 .build();
-        return nodes.retryCall(() -> readOnce(request, source, mapping));
     }
 
-    private CompletableFuture<Grants> readOnce(
-            ReadSavedGrantsRequest request, RestoreSource source, GrantMapping mapping) {
+    private CompletableFuture<Grants> readOnce(ReadSavedGrantsRequest request, String warningPrefix) {
         return schema.callCoordinator(endpoint -> nodes.getAgents().readSavedGrants(endpoint, request))
-                .thenApply(saved -> {
-                    if (lacksQuorum(source.root())) {
-                        findings.addWarning(
-                                "The backup lacks a quorum of replicas of system_auth, so some grants on the restored tables may be missing");
-                    }
-                    return mapping.mapGrants(saved);
-                })
                 .exceptionallyCompose(failure -> {
                     if (!(failure.getCause() instanceof AgentException e)
                             || e.getKind().isOutage()) {
                         return CompletableFuture.failedFuture(failure);
                     }
                     findings.addWarning(
-                            "The tables are restored without their grants, which cannot be read: " + e.getMessage());
+                            warningPrefix + e.getMessage());
                     return CompletableFuture.completedFuture(Grants.getDefaultInstance());
                 });
     }

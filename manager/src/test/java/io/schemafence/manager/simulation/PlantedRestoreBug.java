@@ -11,6 +11,8 @@ enum PlantedRestoreBug {
     FILL_RECORD_NOT_STORED,
     /** A node with a new disk has the old disk's fingerprint. */
     NEW_DISK_KEEPS_FINGERPRINT,
+    /** A drop revokes grants in spite of their guard. */
+    DROP_IGNORES_GUARD,
     TRUNCATION_NOT_REPORTED,
     /** Writes are acknowledged in spite of the trigger. */
     WRITES_NOT_BLOCKED,

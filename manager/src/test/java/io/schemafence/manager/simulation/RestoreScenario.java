@@ -144,6 +144,7 @@ final class RestoreScenario {
         assertThat(target.table.granted || action == TablePlan.Action.CREATE)
                 .as("the table has its grants")
                 .isTrue();
+        assertThat(target.table.isGuarded()).as("the grants still have a guard").isFalse();
         if (!restore.isCompleted()) {
             String reason = restore.failure().message();
             environment.incrementCount("failed restore");

@@ -1,5 +1,6 @@
 package io.schemafence.manager.simulation;
 
+import io.schemafence.protocol.schema.GrantGuard;
 import com.google.protobuf.Empty;
 import io.schemafence.protocol.agent.AwaitRestoreRequest;
 import io.schemafence.protocol.agent.ImportTablesRequest;
@@ -26,13 +27,6 @@ import java.util.function.Predicate;
 
 /** Carries one manager's calls to the agents of a {@link SimulatedTarget}. A request or a reply may be delayed, reordered or lost. */
 final class TargetNetwork {
-    private static final Grants GRANTS = Grants.newBuilder()
-            .addGrants(Grants.Grant.newBuilder()
-                    .setRole("service")
-                    .setResource("data/shop/orders")
-                    .addPermissions("SELECT"))
-            .build();
-
     private final SimulatedTarget target;
     private final Environment environment;
     private final SimulatedProcess caller;
@@ -90,7 +84,7 @@ final class TargetNetwork {
             case "describeSchema" -> describeSchema();
             case "applySchemaChanges" -> applyChanges((ApplySchemaChangesRequest) request);
             case "inspectTables" -> TableInspection.getDefaultInstance();
-            case "readGrants" -> target.table.granted ? GRANTS : Grants.getDefaultInstance();
+            case "readGrants" -> Grants.newBuilder().setGuard(GrantGuard.newBuilder().setTimestampMicros(environment.scheduler.getTimeMillis() * 1000 + 1)).build();
             case "awaitRestore" -> node.getProgress((AwaitRestoreRequest) request);
             case "listUnfinishedRestores" -> listUnfinishedRestores(node);
             case "readFillRecord" ->
@@ -106,7 +100,8 @@ final class TargetNetwork {
             case "stageTables" -> node.stageTables((StagingPlan) request);
             case "importTables" -> node.importTables((ImportTablesRequest) request);
             case "endRestore" -> node.endJob();
-            case "writeGrants" -> target.table.granted = true;
+            case "writeGrants" -> target.table.writeGuard(((Grants) request).getGuard().getTimestampMicros());
+            case "removeGrantGuard" -> target.table.removeGuard(((GrantGuard) request).getTimestampMicros());
             case "storeFillRecord" -> storeFillRecord(node, (FillRecord) request);
             case "deleteFillRecord" -> node.fillRecord = null;
             case "reserveTableCapacity", "drainClientRequests" -> {}

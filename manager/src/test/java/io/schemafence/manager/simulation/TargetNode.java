@@ -93,7 +93,7 @@ final class TargetNode {
     void resumeNode() {
         running = true;
         if (missedDrop && target.getMembers().contains(this)) {
-            target.table.granted = false;
+            target.table.revokeGrants();
         }
         missedDrop = false;
     }

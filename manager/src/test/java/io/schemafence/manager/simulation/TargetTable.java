@@ -31,6 +31,8 @@ final class TargetTable {
 
     private long tableEpoch;
     long epoch = 1;
+    private long guardWriteMicros;
+    private long guardRemovalMicros;
     boolean granted;
 
     TargetTable(boolean exists, PlantedRestoreBug bug, Runnable dropListener) {
@@ -107,11 +109,27 @@ final class TargetTable {
                 setDefinition(definition.toBuilder().removeTriggers(restoreId).build());
             case "DROP TABLE" -> {
                 setDefinition(null);
-                granted = false;
+                revokeGrants();
                 dropListener.run();
             }
             default -> throw new AssertionError("Unexpected statement " + cql);
         }
+    }
+
+    void writeGuard(long timestampMicros) {
+        guardWriteMicros = Math.max(guardWriteMicros, timestampMicros);
+    }
+
+    void removeGuard(long timestampMicros) {
+        guardRemovalMicros = Math.max(guardRemovalMicros, timestampMicros);
+    }
+
+    boolean isGuarded() {
+        return guardWriteMicros > guardRemovalMicros;
+    }
+
+    void revokeGrants() {
+        granted &= isGuarded() && bug != PlantedRestoreBug.DROP_IGNORES_GUARD;
     }
 
     private void setDefinition(TableDefinition newDefinition) {

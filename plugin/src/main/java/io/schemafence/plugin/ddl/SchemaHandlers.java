@@ -38,6 +38,10 @@ public final class SchemaHandlers {
             TableGrants.writeGrants(grants);
             return Empty.getDefaultInstance();
         });
+        methods.register(SchemaMethods.REMOVE_GRANT_GUARD, guard -> {
+            GrantGuards.removeGuard(guard);
+            return Empty.getDefaultInstance();
+        });
     }
 
     private static SchemaDescription describeSchema(DescribeSchemaRequest request, SchemaConverter converter) {

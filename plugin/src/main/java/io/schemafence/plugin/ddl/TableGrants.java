@@ -1,5 +1,7 @@
 package io.schemafence.plugin.ddl;
 
+import com.google.protobuf.ByteString;
+import org.apache.cassandra.service.ClientState;
 import io.schemafence.protocol.schema.Grants;
 import io.schemafence.protocol.schema.ReadGrantsRequest;
 import java.util.HashMap;
@@ -13,18 +15,25 @@ import org.apache.cassandra.db.ConsistencyLevel;
 import org.apache.cassandra.db.marshal.UTF8Type;
 import org.apache.cassandra.tcm.ClusterMetadata;
 
-/** Saves and reinstates the grants that Cassandra revokes when a table is dropped. */
+/** Reads and writes the grants of a restore in system_auth. */
 final class TableGrants {
     private TableGrants() {}
 
     static Grants readGrants(ReadGrantsRequest request) {
         Grants.Builder grants = Grants.newBuilder();
+        if (request.getListRoles()) {
+            executeQuery("SELECT role FROM system_auth.roles").forEach(row -> grants.addRoles(row.getString("role")));
+        }
         if (!isAuthorizationEnabled()) {
             return grants.build();
         }
+        grants.getGuardBuilder().setTimestampMicros(ClientState.getTimestamp());
+        if (request.getListRoles()) {
+            GrantGuards.listGuardedResources().forEach(resource -> grants.getGuardBuilder().putResources(resource, ByteString.EMPTY));
+        }
         for (String resource : request.getResourcesList()) {
             for (UntypedResultSet.Row grantee : executeQuery(
-                    "SELECT role FROM system_auth.resource_role_permissons_index WHERE resource = ?", resource)) {
+                    "SELECT role FROM system_auth.resource_role_permissons_index WHERE resource = ? AND role > ''", resource)) {
                 String role = grantee.getString("role");
                 for (UntypedResultSet.Row row : executeQuery(
                         "SELECT permissions FROM system_auth.role_permissions WHERE role = ? AND resource = ?",
@@ -48,13 +57,21 @@ final class TableGrants {
         if (!isAuthorizationEnabled()) {
             return;
         }
-        Map<String, Boolean> existenceByRole = new HashMap<>();
+        GrantGuards.writeGuard(grants.getGuard());
+        // With the guard, these reads need every replica that the writes need, so an outage leaves no grant written.
+        Set<String> existingRoles = grants.getGrantsList().stream()
+                .map(Grants.Grant::getRole)
+                .distinct()
+                .filter(TableGrants::hasRole)
+                .collect(Collectors.toSet());
+        long timestampMicros = grants.hasGuard() ? grants.getGuard().getTimestampMicros() : ClientState.getTimestamp();
         for (Grants.Grant grant : grants.getGrantsList()) {
-            if (!existenceByRole.computeIfAbsent(grant.getRole(), TableGrants::hasRole)) {
+            if (!existingRoles.contains(grant.getRole())) {
                 continue;
             }
             executeQuery(
-                    "UPDATE system_auth.role_permissions SET permissions = permissions + ? WHERE role = ? AND resource = ?",
+                    "UPDATE system_auth.role_permissions USING TIMESTAMP ? SET permissions = permissions + ? WHERE role = ? AND resource = ?",
+                    timestampMicros,
                     Set.copyOf(grant.getPermissionsList()),
                     grant.getRole(),
                     grant.getResource());
@@ -95,7 +112,7 @@ final class TableGrants {
                 .isEmpty();
     }
 
-    private static UntypedResultSet executeQuery(String query, Object... values) {
+    static UntypedResultSet executeQuery(String query, Object... values) {
         return QueryProcessor.execute(query, ConsistencyLevel.QUORUM, values);
     }
 }

@@ -68,7 +68,7 @@ public final class FillRecords {
         return result.build();
     }
 
-    List<FillRecord> listRecords() {
+    public List<FillRecord> listRecords() {
         return List.copyOf(records.values());
     }
 

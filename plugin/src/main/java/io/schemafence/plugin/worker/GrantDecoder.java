@@ -13,7 +13,7 @@ import org.apache.cassandra.db.rows.RowIterator;
 import org.apache.cassandra.db.rows.UnfilteredRowIterators;
 import org.apache.cassandra.utils.FBUtilities;
 
-/** Reads the grants in saved files of {@code system_auth.role_permissions}. */
+/** Reads the grants in saved files of {@code system_auth.role_permissions}, or the names in those of {@code system_auth.roles}. */
 final class GrantDecoder {
     private GrantDecoder() {}
 
@@ -28,6 +28,9 @@ final class GrantDecoder {
                         String role = UTF8Type.instance.compose(
                                 partition.partitionKey().getKey());
                         RowIterator rows = UnfilteredRowIterators.filter(partition, FBUtilities.nowInSeconds());
+                        if (request.getTable().getName().equals("roles")) {
+                            rows.forEachRemaining(row -> grants.addRoles(role));
+                        }
                         while (rows.hasNext()) {
                             Grants.Grant grant = decodeRow(role, rows.next());
                             if (grant.getPermissionsCount() > 0 && isInKeyspaces(grant.getResource(), keyspaces)) {

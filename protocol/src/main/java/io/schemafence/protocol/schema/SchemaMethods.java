@@ -1,5 +1,6 @@
 package io.schemafence.protocol.schema;
 
+import io.schemafence.protocol.schema.GrantGuard;
 import com.google.protobuf.Empty;
 import io.schemafence.protocol.plugin.PluginMethod;
 
@@ -19,6 +20,8 @@ public final class SchemaMethods {
             new PluginMethod<>("ReadGrants", ReadGrantsRequest.parser(), Grants.parser());
     public static final PluginMethod<Grants, Empty> WRITE_GRANTS =
             new PluginMethod<>("WriteGrants", Grants.parser(), Empty.parser());
+    public static final PluginMethod<GrantGuard, Empty> REMOVE_GRANT_GUARD =
+            new PluginMethod<>("RemoveGrantGuard", GrantGuard.parser(), Empty.parser());
 
     private SchemaMethods() {}
 }

@@ -30,7 +30,7 @@ public record RestoreEntry(
     /**
      * What only a manager that resumes the restore needs, as compressed messages.
      *
-     * @param grants those of the replaced tables; empty until they have been read
+     * @param grants the guard of the restored tables' grants; empty until it is planned
      */
     public record Resumption(ByteString plan, ByteString grants) {}
 

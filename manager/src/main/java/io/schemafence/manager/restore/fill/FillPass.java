@@ -1,5 +1,6 @@
 package io.schemafence.manager.restore.fill;
 
+import io.schemafence.protocol.schema.GrantGuard;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -74,7 +75,7 @@ final class FillPass {
             confirmed.addAll(nodes.getAvailableNodes());
         }
         streamMissingRanges(filled);
-        reinstateGrants();
+        advanceGrants();
         if (filled.getPendingNodes().isEmpty() && stored.getGroupsCount() > 0) {
             // A range movement that began before the last node was filled may have streamed from that node.
             nodes.refreshRing(schema.readLatestEpoch());
@@ -134,7 +135,7 @@ final class FillPass {
         return agents.streamRanges(endpoint, request.build()).thenApply(StreamRangesResponse::getFinished);
     }
 
-    private void reinstateGrants() throws InterruptedException {
+    private void advanceGrants() throws InterruptedException {
         Set<HostId> lagging = FillRecordFormat.decodeHostIds(stored.getLaggingHostIdsList());
         lagging.retainAll(nodes.getMembers());
         InspectTablesRequest request = InspectTablesRequest.newBuilder()
@@ -145,13 +146,17 @@ final class FillPass {
                         (hostId, endpoint) -> agents.inspectTables(endpoint, request))
                 .keySet());
         GrantClient grants = new GrantClient(nodes, schema);
-        boolean isWritten = stored.getGrantsUnwritten()
-                ? grants.tryWriteGrants(stored.getGrants())
-                : lagging.size() < stored.getLaggingHostIdsCount() && grants.tryWriteRevokedGrants(stored.getGrants());
-        if (isWritten) {
-            record.clearGrantsUnwritten()
-                    .clearLaggingHostIds()
-                    .addAllLaggingHostIds(FillRecordFormat.encodeHostIds(lagging));
+        record.clearLaggingHostIds().addAllLaggingHostIds(FillRecordFormat.encodeHostIds(lagging));
+        GrantGuard guard = stored.getGrants().getGuard();
+        if (!stored.getGrantsUnwritten()) {
+            if (lagging.isEmpty() && stored.getGrants().hasGuard() && grants.tryRemoveGuard(guard)) {
+                record.clearGrants();
+            }
+        } else if (lagging.size() < stored.getLaggingHostIdsCount()) {
+            // That node's drop met no guard, so its tombstones may be newer. The timestamp is stored before it is used.
+            record.getGrantsBuilder().setGuard(grants.renewTimestamp(guard));
+        } else if (grants.tryWriteGrants(stored.getGrants())) {
+            record.clearGrantsUnwritten();
         }
     }
 }

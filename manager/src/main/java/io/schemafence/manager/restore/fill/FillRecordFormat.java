@@ -25,21 +25,11 @@ import java.util.TreeSet;
 public final class FillRecordFormat {
     private FillRecordFormat() {}
 
-    /**
-     * Returns the first version of a record.
-     *
-     * @param laggingNodes the members that may still apply a drop, and so revoke {@code grants}
-     */
-    public static FillRecord.Builder createRecord(
-            RestoreId id, Epoch epoch, Grants grants, boolean grantsWritten, Set<HostId> laggingNodes) {
-        FillRecord.Builder record = FillRecord.newBuilder()
+    /** Returns the first version of a record. */
+    public static FillRecord.Builder createRecord(RestoreId id, Epoch epoch) {
+        return FillRecord.newBuilder()
                 .setSummary(FillSummary.newBuilder().setRestoreId(id.value()).setVersion(1))
                 .setEpoch(epoch.value());
-        return grants.equals(Grants.getDefaultInstance())
-                ? record
-                : record.setGrants(grants)
-                        .setGrantsUnwritten(!grantsWritten)
-                        .addAllLaggingHostIds(encodeHostIds(laggingNodes));
     }
 
     /**
@@ -63,9 +53,9 @@ public final class FillRecordFormat {
         }
     }
 
-    /** Returns whether no node is left to fill or to confirm, and no grant is left to write. */
+    /** Returns whether no node is left to fill or to confirm, no grant to write, and no guard to remove. */
     public static boolean isSettled(FillRecord record) {
-        return record.getGroupsCount() == 0 && record.getLaggingHostIdsCount() == 0 && !record.getGrantsUnwritten();
+        return record.getGroupsCount() == 0 && !record.getGrants().hasGuard() && !record.getGrantsUnwritten();
     }
 
     /** Returns the highest version of each record in {@code listings}. */
@@ -91,7 +81,7 @@ public final class FillRecordFormat {
         return Map.copyOf(Maps.transformValues(builders, KeyspaceTables.Builder::build));
     }
 
-    static List<ByteString> encodeHostIds(Set<HostId> hostIds) {
+    public static List<ByteString> encodeHostIds(Set<HostId> hostIds) {
         return hostIds.stream().sorted().map(HostId::toBytes).toList();
     }
 

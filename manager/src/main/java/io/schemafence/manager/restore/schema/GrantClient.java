@@ -1,5 +1,6 @@
 package io.schemafence.manager.restore.schema;
 
+import io.schemafence.protocol.schema.GrantGuard;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Empty;
 import io.schemafence.manager.eventloop.LoopFutures;
@@ -17,7 +18,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads and writes the grants on tables. Each node revokes them when it applies the drop of a table with that name. */
+/** Reads and writes the target's grants and their guards. */
 public final class GrantClient {
     private static final Logger LOGGER = LoggerFactory.getLogger(GrantClient.class);
     /** system_auth often has one replica, whose outage must not hold up a restore. */
@@ -36,34 +37,46 @@ public final class GrantClient {
         return "data/" + table.keyspace() + "/" + table.table();
     }
 
-    /** Returns the grants on the target names of {@code tables} and their views. */
-    public Grants readGrants(List<TablePlan> tables) throws InterruptedException {
-        List<String> resources = tables.stream()
+    /** Returns the resources of the target names of {@code tables} and their views. */
+    public static List<String> listResources(List<TablePlan> tables) {
+        return tables.stream()
                 .flatMap(table -> Stream.concat(Stream.of(table.getTarget()), table.getViewsList().stream()))
                 .map(table -> formatResource(TableName.of(table)))
                 .toList();
-        return LoopFutures.awaitResult(nodes.getLoop(), nodes.retryCall(() -> readResources(resources)));
     }
 
-    /** Writes {@code grants}, and returns false if system_auth is unavailable. */
-    @CanIgnoreReturnValue
+    public Grants readGrants(List<TablePlan> tables) throws InterruptedException {
+        return tables.isEmpty()
+                ? Grants.getDefaultInstance()
+                : sendRead(ReadGrantsRequest.newBuilder().addAllResources(listResources(tables)).build());
+    }
+
+    /** Returns the names of all roles, and every resource that has a guard. */
+    public Grants readRoles() throws InterruptedException {
+        return sendRead(ReadGrantsRequest.newBuilder().setListRoles(true).build());
+    }
+
+    /** Returns {@code guard} with a node's current timestamp, unless its own is higher. Needs no replica of system_auth. */
+    public GrantGuard renewTimestamp(GrantGuard guard) throws InterruptedException {
+        long timestampMicros = sendRead(ReadGrantsRequest.getDefaultInstance()).getGuard().getTimestampMicros();
+        return guard.toBuilder().setTimestampMicros(Math.max(timestampMicros, guard.getTimestampMicros())).build();
+    }
+
+    /** Waits until system_auth is available. */
+    public void writeGrants(Grants grants) throws InterruptedException {
+        if (!grants.equals(Grants.getDefaultInstance())) {
+            LoopFutures.awaitResult(nodes.getLoop(), nodes.retryCall(() -> sendWrite(grants)));
+        }
+    }
+
+    /** Returns false if system_auth is unavailable. */
     public boolean tryWriteGrants(Grants grants) throws InterruptedException {
-        return tryCall(() -> writeGrants(grants));
+        return tryCall(() -> sendWrite(grants));
     }
 
-    /**
-     * Like {@link #tryWriteGrants}, but only for the tables that have no grant at all, which is how a late drop leaves
-     * them. So a permission that an administrator has revoked meanwhile stays revoked while any other is left.
-     */
-    public boolean tryWriteRevokedGrants(Grants grants) throws InterruptedException {
-        return tryCall(() -> readResources(listResources(grants)).thenCompose(current -> {
-            Set<String> intactResources = Set.copyOf(listResources(current));
-            return writeGrants(Grants.newBuilder()
-                    .addAllGrants(grants.getGrantsList().stream()
-                            .filter(grant -> !intactResources.contains(grant.getResource()))
-                            .toList())
-                    .build());
-        }));
+    /** Returns false if system_auth is unavailable. */
+    public boolean tryRemoveGuard(GrantGuard guard) throws InterruptedException {
+        return tryCall(() -> schema.callCoordinator(endpoint -> nodes.getAgents().removeGrantGuard(endpoint, guard)));
     }
 
     private boolean tryCall(Supplier<CompletableFuture<Empty>> call) throws InterruptedException {
@@ -77,24 +90,12 @@ public final class GrantClient {
                 }));
     }
 
-    private CompletableFuture<Grants> readResources(List<String> resources) {
-        ReadGrantsRequest request =
-                ReadGrantsRequest.newBuilder().addAllResources(resources).build();
-        return resources.isEmpty()
-                ? CompletableFuture.completedFuture(Grants.getDefaultInstance())
-                : schema.callCoordinator(endpoint -> nodes.getAgents().readGrants(endpoint, request));
+    private Grants sendRead(ReadGrantsRequest request) throws InterruptedException {
+        return LoopFutures.awaitResult(nodes.getLoop(),
+                nodes.retryCall(() -> schema.callCoordinator(endpoint -> nodes.getAgents().readGrants(endpoint, request))));
     }
 
-    private CompletableFuture<Empty> writeGrants(Grants grants) {
-        return grants.equals(Grants.getDefaultInstance())
-                ? CompletableFuture.completedFuture(Empty.getDefaultInstance())
-                : schema.callCoordinator(endpoint -> nodes.getAgents().writeGrants(endpoint, grants));
-    }
-
-    private static List<String> listResources(Grants grants) {
-        return grants.getGrantsList().stream()
-                .map(Grants.Grant::getResource)
-                .distinct()
-                .toList();
+    private CompletableFuture<Empty> sendWrite(Grants grants) {
+        return schema.callCoordinator(endpoint -> nodes.getAgents().writeGrants(endpoint, grants));
     }
 }

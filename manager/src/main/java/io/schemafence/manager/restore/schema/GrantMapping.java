@@ -1,5 +1,6 @@
 package io.schemafence.manager.restore.schema;
 
+import java.util.function.Predicate;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Splitter;
@@ -27,12 +28,16 @@ public final class GrantMapping {
     private final Map<String, String> createdKeyspaces = new HashMap<>();
     private final Set<String> sourceKeyspaces = new TreeSet<>();
 
-    /** Creates the mapping for {@code plan}, with the request's {@code renames}, into a target with the schema {@code current}. */
-    public GrantMapping(RestorePlan plan, Map<String, String> renames, SchemaIndex current) {
+    /**
+     * Creates the mapping for {@code plan}, with the request's {@code renames}, into a target with the schema {@code current}.
+     *
+     * @param wasReplacedBefore whether the unfinished restore that marked a table had replaced it, and so kept its grants
+     */
+    public GrantMapping(RestorePlan plan, Map<String, String> renames, SchemaIndex current, Predicate<TablePlan> wasReplacedBefore) {
         for (TablePlan table : plan.getTablesList()) {
-            // A table that an unfinished restore has created never got its grants.
+            // A table that an unfinished restore has created may never have got its grants.
             if (table.getAction() == TablePlan.Action.CREATE
-                    || !table.getPreviousRestoreId().isEmpty()) {
+                    || (!table.getPreviousRestoreId().isEmpty() && !wasReplacedBefore.test(table))) {
                 addTable(
                         new TableName(table.getSourceKeyspace(), table.getSourceName()),
                         TableName.of(table.getTarget()));
