@@ -1,8 +1,8 @@
 package io.schemafence.plugin;
 
-import io.schemafence.plugin.ddl.GrantGuards;
 import com.google.protobuf.ByteString;
 import io.schemafence.plugin.ddl.BulkEntryRecorder;
+import io.schemafence.plugin.ddl.GrantGuards;
 import io.schemafence.plugin.ddl.SchemaHandlers;
 import io.schemafence.plugin.fill.FillHandlers;
 import io.schemafence.plugin.fill.FillRecords;

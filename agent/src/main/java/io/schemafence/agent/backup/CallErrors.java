@@ -1,10 +1,7 @@
 package io.schemafence.agent.backup;
 
-import java.time.Duration;
-import io.schemafence.protocol.plugin.PluginMethod;
-import io.schemafence.protocol.plugin.PluginClient;
-import com.google.protobuf.MessageLite;
 import com.google.common.base.Throwables;
+import com.google.protobuf.MessageLite;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
@@ -12,12 +9,15 @@ import io.schemafence.protocol.error.AgentErrors;
 import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.error.AgentException.Kind;
 import io.schemafence.protocol.input.InvalidInputException;
+import io.schemafence.protocol.plugin.PluginClient;
 import io.schemafence.protocol.plugin.PluginException;
+import io.schemafence.protocol.plugin.PluginMethod;
 import io.schemafence.repository.store.StoreErrorKind;
 import io.schemafence.repository.store.StoreException;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;

@@ -1,7 +1,6 @@
 package io.schemafence.agent.fill;
 
 import com.google.protobuf.Empty;
-import com.google.protobuf.MessageLite;
 import io.grpc.stub.StreamObserver;
 import io.schemafence.agent.backup.CallErrors;
 import io.schemafence.protocol.fill.DescribeRingRequest;
@@ -18,7 +17,6 @@ import io.schemafence.protocol.fill.UnfinishedRestores;
 import io.schemafence.protocol.fill.WriteViewRowsRequest;
 import io.schemafence.protocol.fill.WriteViewRowsResponse;
 import io.schemafence.protocol.plugin.PluginClient;
-import io.schemafence.protocol.plugin.PluginMethod;
 import java.time.Duration;
 
 /** Passes the calls of replica_fill.proto to the plugin. */

@@ -1,15 +1,13 @@
 package io.schemafence.agent.schema;
 
-import io.schemafence.protocol.schema.GrantGuard;
 import com.google.protobuf.Empty;
-import com.google.protobuf.MessageLite;
 import io.grpc.stub.StreamObserver;
 import io.schemafence.agent.backup.CallErrors;
 import io.schemafence.protocol.plugin.PluginClient;
-import io.schemafence.protocol.plugin.PluginMethod;
 import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
 import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
 import io.schemafence.protocol.schema.DescribeSchemaRequest;
+import io.schemafence.protocol.schema.GrantGuard;
 import io.schemafence.protocol.schema.Grants;
 import io.schemafence.protocol.schema.InspectTablesRequest;
 import io.schemafence.protocol.schema.NodeSchemaChangesGrpc;

@@ -1,17 +1,17 @@
 package io.schemafence.acceptance.restoredata;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.schemafence.protocol.plugin.PluginClient;
-import io.schemafence.protocol.fill.FillMethods;
-import com.google.protobuf.Empty;
-import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.ResultSet;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.Empty;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.protocol.fill.FillMethods;
+import io.schemafence.protocol.plugin.PluginClient;
 import io.schemafence.testkit.cluster.CqlSessions;
 import io.schemafence.testkit.process.Polling;
 import java.util.List;
@@ -120,7 +120,8 @@ class GrantRestoreIT {
     void restoredKeyspaceKeepsItsGrantsThroughALateDropButNotThroughItsOwn() {
         createAndBackUpTable("revived", "owner");
         executeStatements("GRANT CREATE ON KEYSPACE revived TO owner");
-        String backupId = cluster.runJson("backup", "--include", "revived.*").get("id").asText();
+        String backupId =
+                cluster.runJson("backup", "--include", "revived.*").get("id").asText();
         disconnectThirdNode();
         executeStatements("DROP KEYSPACE revived");
         cluster.runJson("restore", backupId);
@@ -128,7 +129,8 @@ class GrantRestoreIT {
 
         executeStatements("DROP KEYSPACE revived_copy");
 
-        Polling.waitUntil("the copy's grants are revoked", () -> listPermissions("owner").size() == 2);
+        Polling.waitUntil(
+                "the copy's grants are revoked", () -> listPermissions("owner").size() == 2);
         reconnectThirdNode("revived");
         assertThat(listPermissions("owner"))
                 .containsExactlyInAnyOrder("CREATE <keyspace revived>", "SELECT <table revived.orders>");
@@ -141,8 +143,11 @@ class GrantRestoreIT {
         String restoreId = Restores.startRestore(cluster, backupId, "--replace", "--skip-safety-backup", "--yes");
         Polling.waitUntil(
                 "the table is created again",
-                () -> executeOnFirstNode("SELECT comment FROM system_schema.tables WHERE keyspace_name = 'cancelled'")
-                        .all().stream().anyMatch(row -> row.getString(0).startsWith("[incomplete")));
+                () ->
+                        executeOnFirstNode("SELECT comment FROM system_schema.tables WHERE keyspace_name = 'cancelled'")
+                                .all()
+                                .stream()
+                                .anyMatch(row -> row.getString(0).startsWith("[incomplete")));
         executeStatements("REVOKE SELECT ON cancelled.orders FROM leaver");
 
         cluster.runJson("cancel", restoreId);
@@ -160,7 +165,9 @@ class GrantRestoreIT {
     @Test
     void resultNamesARoleThatWasDroppedAfterTheBackup() {
         executeStatements("CREATE ROLE readers", "CREATE ROLE writers");
-        String backupId = cluster.runJson("backup", "--include", "system_auth.*").get("id").asText();
+        String backupId = cluster.runJson("backup", "--include", "system_auth.*")
+                .get("id")
+                .asText();
         executeStatements("DROP ROLE readers");
 
         JsonNode restore = cluster.runJson("restore", backupId, "--include", "system_auth.*", "--roles");
@@ -173,7 +180,8 @@ class GrantRestoreIT {
         createAndBackUpTable("guarded", "tenant");
         executeStatements(
                 "INSERT INTO system_auth.resource_role_permissons_index (resource, role) VALUES ('data/guarded/orders', '')");
-        String backupId = cluster.runJson("backup", "--include", "guarded.*").get("id").asText();
+        String backupId =
+                cluster.runJson("backup", "--include", "guarded.*").get("id").asText();
         executeStatements("TRUNCATE system_auth.resource_role_permissons_index");
 
         cluster.runJson("restore", backupId, "--include", "system_auth.*", "--roles");
@@ -204,7 +212,8 @@ class GrantRestoreIT {
     /** Creates {@code keyspace.orders} and {@code roles} that may read it, and returns the ID of a backup. */
     @CanIgnoreReturnValue
     private static String createAndBackUpTable(String keyspace, String... roles) {
-        executeStatements(TableRows.createKeyspace(keyspace, 3), "CREATE TABLE " + keyspace + ".orders (id int PRIMARY KEY)");
+        executeStatements(
+                TableRows.createKeyspace(keyspace, 3), "CREATE TABLE " + keyspace + ".orders (id int PRIMARY KEY)");
         cluster.awaitSchemaAgreement();
         for (String role : roles) {
             executeStatements("CREATE ROLE " + role, "GRANT SELECT ON " + keyspace + ".orders TO " + role);
@@ -233,11 +242,15 @@ class GrantRestoreIT {
         PluginClient plugin = new PluginClient(cluster.getNode(1).getPluginSocket());
         Polling.waitUntil(
                 "the fill records are deleted",
-                () -> plugin.call(FillMethods.LIST_UNFINISHED_RESTORES, Empty.getDefaultInstance()).getRecordsCount() == 0);
+                () -> plugin.call(FillMethods.LIST_UNFINISHED_RESTORES, Empty.getDefaultInstance())
+                                .getRecordsCount()
+                        == 0);
     }
 
     private static void awaitRevocation(String role) {
-        Polling.waitUntil("role " + role + " has no permission", () -> listPermissions(role).isEmpty());
+        Polling.waitUntil(
+                "role " + role + " has no permission",
+                () -> listPermissions(role).isEmpty());
     }
 
     private static void executeStatements(String... statements) {

@@ -173,19 +173,22 @@ class LiveRestoreIT {
                 "CREATE KEYSPACE reordered WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 2}",
                 "CREATE TYPE reordered.address (city text, street text)",
                 createTable);
-        String backupId = cluster.runJson("backup", "--include", "reordered.*").get("id").asText();
+        String backupId =
+                cluster.runJson("backup", "--include", "reordered.*").get("id").asText();
         cluster.executeDdl(
                 "DROP TABLE reordered.people",
                 "DROP TYPE reordered.address",
                 "CREATE TYPE reordered.address (street text, city text)",
                 createTable);
 
-        assertRefused(cluster.runCli("restore", backupId), "Type reordered.address", "[street, city]", "[city, street]");
+        assertRefused(
+                cluster.runCli("restore", backupId), "Type reordered.address", "[street, city]", "[city, street]");
     }
 
     @Test
     void tableThatAClientCreatesDuringAReplaceDoesNotStopTheOthers() {
-        List<String> tables = IntStream.range(0, 6).mapToObj(index -> "raced.table_" + index).toList();
+        List<String> tables =
+                IntStream.range(0, 6).mapToObj(index -> "raced.table_" + index).toList();
         // A table outside the restore rules out bulk entries, so the other drops separate the first from its creation.
         cluster.executeDdl(
                 "CREATE KEYSPACE raced WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 2}",
@@ -194,22 +197,52 @@ class LiveRestoreIT {
             cluster.executeDdl("CREATE TABLE " + table + " (id int PRIMARY KEY)");
             cluster.executeCql("INSERT INTO " + table + " (id) VALUES (1)");
         }
-        String backupId = cluster.runJson("backup", "--include", "raced.table_*").get("id").asText();
+        String backupId = cluster.runJson("backup", "--include", "raced.table_*")
+                .get("id")
+                .asText();
 
         CompletableFuture<CommandResult> restore =
                 cluster.getCli().runAsync("restore", backupId, "--replace", "--yes", "--json");
         while (!restore.isDone()) {
-            cluster.executeOnNode(2, ConsistencyLevel.ONE, "CREATE TABLE IF NOT EXISTS raced.table_0 (id int PRIMARY KEY)");
+            cluster.executeOnNode(
+                    2, ConsistencyLevel.ONE, "CREATE TABLE IF NOT EXISTS raced.table_0 (id int PRIMARY KEY)");
         }
 
         cluster.awaitSchemaAgreement();
         assertThat(tables.subList(1, tables.size()))
-                .allSatisfy(table -> assertThat(cluster.executeCql("SELECT * FROM " + table).all()).hasSize(1));
+                .allSatisfy(table -> assertThat(
+                                cluster.executeCql("SELECT * FROM " + table).all())
+                        .hasSize(1));
         assertThat(cluster.executeCql("SELECT comment FROM system_schema.tables WHERE keyspace_name = 'raced'")
-                        .map(row -> row.getString(0)).all())
+                        .map(row -> row.getString(0))
+                        .all())
                 .containsOnly("");
         assertThat(restore.join().parseJson().get("reason").asText())
-                .contains("created table raced.table_0", "The other 5 tables are restored");
+                .contains("created table raced.table_0", "Restored 5 of 6 tables");
+    }
+
+    @Test
+    void successorFinishesTheTablesThatNoClientHasChanged() {
+        cluster.executeDdl("CREATE KEYSPACE partly WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 2}");
+        for (String table : List.of("dropped", "indexed", "intact")) {
+            cluster.executeDdl("CREATE TABLE partly." + table + " (id int PRIMARY KEY, value int)");
+            cluster.executeCql("INSERT INTO partly." + table + " (id) VALUES (1)");
+        }
+        cluster.executeDdl("CREATE INDEX by_value ON partly.indexed (value)");
+        String restoreId = startBlockedRestore("partly", cluster.runJson("backup", "--include", "partly.*").get("id").asText());
+        cluster.getManager(1).kill();
+        cluster.getAgent(1).kill();
+        cluster.getAgent(2).kill();
+        cluster.clearMessageFilters();
+        cluster.executeDdl("DROP TABLE partly_copy.dropped", "CREATE INDEX by_value ON partly_copy.intact (value)");
+
+        cluster.start();
+
+        Polling.waitUntil("the restore ends", () -> !getStatus(restoreId).equals("running"));
+        assertThat(cluster.runCli("show", restoreId, "--json").parseJson().get("reason").asText())
+                .contains("partly_copy.dropped", "partly_copy.indexed", "Restored 1 of 3 tables");
+        assertThat(cluster.executeCql("SELECT * FROM partly_copy.intact").all()).hasSize(1);
+        assertThat(cluster.runCli("status").stdout()).contains("partly_copy.indexed").doesNotContain("partly_copy.intact");
     }
 
     @Test
@@ -363,7 +396,10 @@ class LiveRestoreIT {
 
     /** Returns a restore that has created its table and cannot finish, because node 2 does not learn of it. */
     private static String startBlockedRestore(String keyspace) {
-        String backupId = createAndBackUpKeyspace(keyspace);
+        return startBlockedRestore(keyspace, createAndBackUpKeyspace(keyspace));
+    }
+
+    private static String startBlockedRestore(String keyspace, String backupId) {
         cluster.getNode(2).blockLogReplication();
         String restoreId = cluster.runJson(
                         "restore", backupId, "--rename", keyspace + "=" + keyspace + "_copy", "--detach")

@@ -1,6 +1,5 @@
 package io.schemafence.manager.cluster;
 
-import io.schemafence.protocol.schema.GrantGuard;
 import com.google.protobuf.Empty;
 import io.grpc.CallOptions;
 import io.schemafence.protocol.agent.AwaitRestoreRequest;
@@ -26,6 +25,7 @@ import io.schemafence.protocol.fill.WriteViewRowsResponse;
 import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
 import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
 import io.schemafence.protocol.schema.DescribeSchemaRequest;
+import io.schemafence.protocol.schema.GrantGuard;
 import io.schemafence.protocol.schema.Grants;
 import io.schemafence.protocol.schema.InspectTablesRequest;
 import io.schemafence.protocol.schema.NodeSchemaChangesGrpc;
@@ -133,7 +133,8 @@ public final class GrpcRestoreAgentClient implements RestoreAgentClient {
 
     @Override
     public CompletableFuture<Empty> removeGrantGuard(String endpoint, GrantGuard request) {
-        return agents.callAgent(endpoint, NodeSchemaChangesGrpc.getRemoveGrantGuardMethod(), request, LONG_CALL_TIMEOUT);
+        return agents.callAgent(
+                endpoint, NodeSchemaChangesGrpc.getRemoveGrantGuardMethod(), request, LONG_CALL_TIMEOUT);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.schemafence.manager.cluster;
 
-import io.schemafence.protocol.schema.GrantGuard;
 import com.google.protobuf.Empty;
 import io.schemafence.protocol.agent.AwaitRestoreRequest;
 import io.schemafence.protocol.agent.EndRestoreRequest;
@@ -23,6 +22,7 @@ import io.schemafence.protocol.fill.WriteViewRowsResponse;
 import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
 import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
 import io.schemafence.protocol.schema.DescribeSchemaRequest;
+import io.schemafence.protocol.schema.GrantGuard;
 import io.schemafence.protocol.schema.Grants;
 import io.schemafence.protocol.schema.InspectTablesRequest;
 import io.schemafence.protocol.schema.ReadGrantsRequest;

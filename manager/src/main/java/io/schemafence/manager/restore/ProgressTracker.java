@@ -1,7 +1,5 @@
 package io.schemafence.manager.restore;
 
-import java.util.stream.Stream;
-import java.util.LinkedHashSet;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.schemafence.manager.eventloop.EventLoop;
@@ -20,10 +18,12 @@ import io.schemafence.repository.catalog.RestorePhase;
 import io.schemafence.repository.catalog.RestoreProgress;
 import io.schemafence.repository.store.StoreException;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -135,7 +135,8 @@ final class ProgressTracker {
                         ? filled.getRing().findDatacentersWithoutQuorum(filled.getFilledNodes())
                         : recorded.datacentersWithoutQuorum(),
                 safetyBackupId,
-                Stream.concat(warnings.stream(), describeSkippedReplicas().stream()).toList(),
+                Stream.concat(warnings.stream(), describeSkippedReplicas().stream())
+                        .toList(),
                 findStallReason().orElse(null));
         listener.accept(progress);
         return progress;

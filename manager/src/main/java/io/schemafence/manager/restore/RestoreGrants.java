@@ -52,7 +52,8 @@ final class RestoreGrants {
     ByteString planReplacementGuard(List<TablePlan> replaced) throws InterruptedException {
         Grants current = client.readGrants(replaced);
         if (current.getGrantsCount() > 0 && !current.hasGuard()) {
-            throw new TargetChangedException("Upgrade every agent to this manager's version: an older one loses the grants of a replaced table");
+            throw new TargetChangedException(
+                    "Upgrade every agent to this manager's version: an older one loses the grants of a replaced table");
         }
         return encodeGuard(current.getGuard().toBuilder(), GrantClient.listResources(replaced));
     }
@@ -69,7 +70,9 @@ final class RestoreGrants {
         schema.awaitAgreement();
         return encodeGuard(
                 client.renewTimestamp(ResumptionCodec.decodeGrants(restore).getGuard()).toBuilder(),
-                plan.getSavedGrants().getGrantsList().stream().map(Grants.Grant::getResource).toList());
+                plan.getSavedGrants().getGrantsList().stream()
+                        .map(Grants.Grant::getResource)
+                        .toList());
     }
 
     /** Leaves them to the fill record if system_auth is unavailable. The name of one of {@code failedTables} may be a client's. */
@@ -83,7 +86,9 @@ final class RestoreGrants {
                         .toList())
                 .build();
         boolean isWritten = saved.equals(Grants.getDefaultInstance())
-                || client.tryWriteGrants(saved.toBuilder().mergeFrom(ResumptionCodec.decodeGrants(restore)).build());
+                || client.tryWriteGrants(saved.toBuilder()
+                        .mergeFrom(ResumptionCodec.decodeGrants(restore))
+                        .build());
         unwrittenGrants = isWritten ? Grants.getDefaultInstance() : saved;
     }
 
@@ -114,8 +119,10 @@ final class RestoreGrants {
             record.setGrants(unwrittenGrants).setGrantsUnwritten(true);
         }
         GrantGuard recorded = ResumptionCodec.decodeGrants(restore).getGuard();
-        GrantGuard.Builder guard =
-                (isUnwritten || !importedGuardResources.isEmpty() ? client.renewTimestamp(recorded) : recorded).toBuilder();
+        GrantGuard.Builder guard = (isUnwritten || !importedGuardResources.isEmpty()
+                        ? client.renewTimestamp(recorded)
+                        : recorded)
+                .toBuilder();
         importedGuardResources.forEach(resource -> guard.putResources(resource, ByteString.EMPTY));
         if (guard.getResourcesCount() == 0) {
             return record;
@@ -124,14 +131,17 @@ final class RestoreGrants {
         Set<HostId> lagging = Sets.difference(nodes.getMembers(), caughtUp).immutableCopy();
         if (isUnwritten || !lagging.isEmpty() || !client.tryRemoveGuard(guard.build())) {
             addTableIds(guard);
-            record.addAllLaggingHostIds(FillRecordFormat.encodeHostIds(lagging)).getGrantsBuilder().setGuard(guard);
+            record.addAllLaggingHostIds(FillRecordFormat.encodeHostIds(lagging))
+                    .getGrantsBuilder()
+                    .setGuard(guard);
         }
         return record;
     }
 
     private void addTableIds(GrantGuard.Builder guard) throws InterruptedException {
-        for (TableDefinition table :
-                schema.describeSchema(TablePlans.getKeyspaceNames(plan.getTablesList())).getSchema().getTablesList()) {
+        for (TableDefinition table : schema.describeSchema(TablePlans.getKeyspaceNames(plan.getTablesList()))
+                .getSchema()
+                .getTablesList()) {
             String resource = GrantClient.formatResource(TableName.of(table));
             if (guard.containsResources(resource)) {
                 guard.putResources(resource, table.getId());
@@ -143,6 +153,7 @@ final class RestoreGrants {
         resources.forEach(resource -> guard.putResources(resource, ByteString.EMPTY));
         return guard.getTimestampMicros() == 0
                 ? ByteString.EMPTY
-                : ResumptionCodec.encodeMessage(Grants.newBuilder().setGuard(guard).build());
+                : ResumptionCodec.encodeMessage(
+                        Grants.newBuilder().setGuard(guard).build());
     }
 }

@@ -108,7 +108,14 @@ final class RestorePreparation {
         offerCompleteRoles();
         checkAgentVersions();
         CompletableFuture<Grants> savedGrants = new SavedGrants(nodes, schema, findings)
-                .readGrants(id, source, new GrantMapping(plan, request.renames(), new SchemaIndex(target.schema()), table -> wasReplacedBefore(table, otherRestores)));
+                .readGrants(
+                        id,
+                        source,
+                        new GrantMapping(
+                                plan,
+                                request.renames(),
+                                new SchemaIndex(target.schema()),
+                                table -> wasReplacedBefore(table, otherRestores)));
         if (findings.getProblems().isEmpty()) {
             StatementValidation.findRejections(
                             nodes.getLoop(), schema, plan, new SchemaSteps(id, epoch, new SchemaIndex(target.schema())))
@@ -128,8 +135,10 @@ final class RestorePreparation {
                 : Grants.getDefaultInstance();
         plan = plan.toBuilder()
                 .setSavedGrants(LoopFutures.awaitResult(nodes.getLoop(), savedGrants).toBuilder()
-                        .addAllRoles(request.hasOption(RestoreOption.ROLES) && !plan.getSchemaOnly() && !dryRun
-                                ? new SavedGrants(nodes, schema, findings).readRoleNames(id, source) : List.of())
+                        .addAllRoles(
+                                request.hasOption(RestoreOption.ROLES) && !plan.getSchemaOnly() && !dryRun
+                                        ? new SavedGrants(nodes, schema, findings).readRoleNames(id, source)
+                                        : List.of())
                         .putAllDatacenterRenames(
                                 request.hasOption(RestoreOption.ROLES) ? request.datacenters() : Map.of()))
                 .build();
@@ -156,8 +165,11 @@ final class RestorePreparation {
     }
 
     private static boolean wasReplacedBefore(TablePlan table, List<RestoreEntry> restores) {
-        return restores.stream().anyMatch(restore -> restore.id().value().equals(table.getPreviousRestoreId())
-                && restore.scope().replacedTables().contains(TableName.of(table.getTarget()).toString()));
+        return restores.stream()
+                .anyMatch(restore -> restore.id().value().equals(table.getPreviousRestoreId())
+                        && restore.scope()
+                                .replacedTables()
+                                .contains(TableName.of(table.getTarget()).toString()));
     }
 
     private void offerCompleteRoles() {

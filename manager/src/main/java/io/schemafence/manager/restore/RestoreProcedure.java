@@ -1,6 +1,5 @@
 package io.schemafence.manager.restore;
 
-import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.manager.eventloop.LoopFutures;
@@ -13,7 +12,6 @@ import io.schemafence.manager.restore.node.TargetNodes;
 import io.schemafence.manager.restore.plan.TablePlans;
 import io.schemafence.manager.restore.plan.TargetChangedException;
 import io.schemafence.manager.restore.ring.Ring;
-import io.schemafence.manager.restore.schema.GrantClient;
 import io.schemafence.manager.restore.schema.SchemaClient;
 import io.schemafence.manager.restore.schema.TargetSchema;
 import io.schemafence.protocol.fill.FillRecord;
@@ -23,7 +21,6 @@ import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.plugin.NodeState;
-import io.schemafence.protocol.schema.Grants;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.Refusal;
 import io.schemafence.repository.catalog.RestorePhase;
@@ -89,12 +86,14 @@ final class RestoreProcedure {
                 createTables();
                 progress.enterPhase(RestorePhase.IMPORTING, ByteString.EMPTY);
             } else {
-                data.permitImport(plan.getTablesList(), schema.requireMarkedTables());
+                schema.resumeTables(data::permitImport);
             }
+            data.skipImports(schema.getFailedTables().listTables());
             fillReachableReplicas();
-            if (!views.getFailedTables().isEmpty()) {
-                schema.unmarkTablesExcept(views.getFailedTables());
-                throw views.createFailure();
+            views.getFailedTables().forEach(table -> schema.getFailedTables().addTable(table, views.createFailure()));
+            if (!schema.getFailedTables().listTables().isEmpty()) {
+                schema.unmarkTables();
+                throw schema.getFailedTables().createFailure();
             }
             progress.enterPhase(RestorePhase.FINISHING, ByteString.EMPTY);
         }
@@ -161,14 +160,14 @@ final class RestoreProcedure {
             loop.runUntil(data::isImported);
             progress.enterPhase(RestorePhase.BUILDING, grants.planFinalGuard(log.getEntry()));
             grants.checkImportedRoles().ifPresent(progress::addWarning);
-            grants.writeSavedGrants(log.getEntry(), List.of());
+            grants.writeSavedGrants(log.getEntry(), schema.getFailedTables().listTables());
             long importCount = data.getReport().getImportCount();
             String ringVersion = nodes.getRing().getVersion();
             List<TablePlan> baseTables = schema.createIndexesAndViews();
             if (!baseTables.isEmpty() && !plan.getSchemaOnly()) {
                 views.loadViews(baseTables, schemaClient.readLatestEpoch());
             }
-            Epoch epoch = schema.requireMarkedTables();
+            Epoch epoch = schema.checkMarks();
             FillRecord.Builder record = grants.finishGrants(log.getEntry(), epoch);
             nodes.refreshRing(epoch);
             Map<HostId, NodeState> states = nodes.refreshStates();

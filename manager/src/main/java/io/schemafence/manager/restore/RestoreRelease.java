@@ -1,27 +1,19 @@
 package io.schemafence.manager.restore;
 
-import com.google.common.collect.Sets;
 import io.schemafence.manager.eventloop.LoopFutures;
 import io.schemafence.manager.restore.fill.FillRecordFormat;
 import io.schemafence.manager.restore.node.TargetNodes;
 import io.schemafence.manager.restore.plan.TableName;
 import io.schemafence.manager.restore.plan.TablePlans;
-import io.schemafence.manager.restore.schema.GrantClient;
 import io.schemafence.manager.restore.schema.SchemaClient;
 import io.schemafence.manager.restore.schema.WriteBlocks;
 import io.schemafence.protocol.agent.EndRestoreRequest;
 import io.schemafence.protocol.fill.FillRecord;
 import io.schemafence.protocol.format.RestorePlan;
 import io.schemafence.protocol.format.TablePlan;
-import io.schemafence.protocol.id.Epoch;
-import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.RestoreId;
-import io.schemafence.protocol.schema.Grants;
 import io.schemafence.repository.catalog.RestoreEntry;
 import java.util.List;
-import java.util.Set;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Undoes what a failed or cancelled restore holds on the target. It can be repeated. The tables' marks stay. */
 final class RestoreRelease {
@@ -38,7 +30,8 @@ final class RestoreRelease {
             WriteBlocks.unblockWrites(nodes.getLoop(), schema, restore.id(), replaced);
         }
         if (ResumptionCodec.decodeGrants(restore).hasGuard()) {
-            storeFillRecord(nodes, new RestoreGrants(plan, nodes, schema).finishGrants(restore, schema.readLatestEpoch()));
+            storeFillRecord(
+                    nodes, new RestoreGrants(plan, nodes, schema).finishGrants(restore, schema.readLatestEpoch()));
         }
     }
 

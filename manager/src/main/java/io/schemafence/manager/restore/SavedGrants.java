@@ -50,7 +50,8 @@ final class SavedGrants {
                     "The backup lacks a quorum of replicas of system_auth, so some grants on the restored tables may be missing");
         }
         ReadSavedGrantsRequest request = createRequest(id, source, table.get(), mapping.getSourceKeyspaces());
-        return nodes.retryCall(() -> readOnce(request, "The tables are restored without their grants, which cannot be read: "))
+        return nodes.retryCall(
+                        () -> readOnce(request, "The tables are restored without their grants, which cannot be read: "))
                 .thenApply(mapping::mapGrants);
     }
 
@@ -60,12 +61,15 @@ final class SavedGrants {
             return List.of();
         }
         ReadSavedGrantsRequest request = createRequest(id, source, table.get(), List.of());
-        return LoopFutures.awaitResult(nodes.getLoop(), nodes.retryCall(() -> readOnce(request,
-                        "A role that the target has dropped stays absent, and cannot be named: ")))
+        return LoopFutures.awaitResult(
+                        nodes.getLoop(),
+                        nodes.retryCall(() -> readOnce(
+                                request, "A role that the target has dropped stays absent, and cannot be named: ")))
                 .getRolesList();
     }
 
-    private static ReadSavedGrantsRequest createRequest(RestoreId id, RestoreSource source, TableDefinition table, List<String> keyspaces) {
+    private static ReadSavedGrantsRequest createRequest(
+            RestoreId id, RestoreSource source, TableDefinition table, List<String> keyspaces) {
         return ReadSavedGrantsRequest.newBuilder()
                 .addAllKeyspaces(keyspaces)
                 .setPlan(StagingPlan.newBuilder()
@@ -86,8 +90,7 @@ final class SavedGrants {
                             || e.getKind().isOutage()) {
                         return CompletableFuture.failedFuture(failure);
                     }
-                    findings.addWarning(
-                            warningPrefix + e.getMessage());
+                    findings.addWarning(warningPrefix + e.getMessage());
                     return CompletableFuture.completedFuture(Grants.getDefaultInstance());
                 });
     }

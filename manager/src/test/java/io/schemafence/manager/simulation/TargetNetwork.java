@@ -1,6 +1,5 @@
 package io.schemafence.manager.simulation;
 
-import io.schemafence.protocol.schema.GrantGuard;
 import com.google.protobuf.Empty;
 import io.schemafence.protocol.agent.AwaitRestoreRequest;
 import io.schemafence.protocol.agent.ImportTablesRequest;
@@ -16,6 +15,7 @@ import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
 import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
+import io.schemafence.protocol.schema.GrantGuard;
 import io.schemafence.protocol.schema.Grants;
 import io.schemafence.protocol.schema.SchemaDescription;
 import io.schemafence.protocol.schema.TableInspection;
@@ -84,7 +84,11 @@ final class TargetNetwork {
             case "describeSchema" -> describeSchema();
             case "applySchemaChanges" -> applyChanges((ApplySchemaChangesRequest) request);
             case "inspectTables" -> TableInspection.getDefaultInstance();
-            case "readGrants" -> Grants.newBuilder().setGuard(GrantGuard.newBuilder().setTimestampMicros(environment.scheduler.getTimeMillis() * 1000 + 1)).build();
+            case "readGrants" ->
+                Grants.newBuilder()
+                        .setGuard(GrantGuard.newBuilder()
+                                .setTimestampMicros(environment.scheduler.getTimeMillis() * 1000 + 1))
+                        .build();
             case "awaitRestore" -> node.getProgress((AwaitRestoreRequest) request);
             case "listUnfinishedRestores" -> listUnfinishedRestores(node);
             case "readFillRecord" ->
@@ -100,7 +104,8 @@ final class TargetNetwork {
             case "stageTables" -> node.stageTables((StagingPlan) request);
             case "importTables" -> node.importTables((ImportTablesRequest) request);
             case "endRestore" -> node.endJob();
-            case "writeGrants" -> target.table.writeGuard(((Grants) request).getGuard().getTimestampMicros());
+            case "writeGrants" ->
+                target.table.writeGuard(((Grants) request).getGuard().getTimestampMicros());
             case "removeGrantGuard" -> target.table.removeGuard(((GrantGuard) request).getTimestampMicros());
             case "storeFillRecord" -> storeFillRecord(node, (FillRecord) request);
             case "deleteFillRecord" -> node.fillRecord = null;

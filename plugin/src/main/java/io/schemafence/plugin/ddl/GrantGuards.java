@@ -1,11 +1,5 @@
 package io.schemafence.plugin.ddl;
 
-import org.apache.cassandra.tcm.ClusterMetadata;
-import org.apache.cassandra.cql3.functions.UDAggregate;
-import org.apache.cassandra.cql3.functions.UDFunction;
-import org.apache.cassandra.schema.KeyspaceMetadata;
-import org.apache.cassandra.auth.FunctionResource;
-import org.apache.cassandra.auth.IResource;
 import static io.schemafence.plugin.ddl.TableGrants.executeQuery;
 
 import com.google.protobuf.ByteString;
@@ -16,10 +10,16 @@ import io.schemafence.protocol.schema.GrantGuard;
 import java.util.List;
 import java.util.function.Supplier;
 import org.apache.cassandra.auth.DataResource;
+import org.apache.cassandra.auth.FunctionResource;
+import org.apache.cassandra.auth.IResource;
 import org.apache.cassandra.config.DatabaseDescriptor;
+import org.apache.cassandra.cql3.functions.UDAggregate;
+import org.apache.cassandra.cql3.functions.UDFunction;
+import org.apache.cassandra.schema.KeyspaceMetadata;
 import org.apache.cassandra.schema.Schema;
 import org.apache.cassandra.schema.SchemaChangeListener;
 import org.apache.cassandra.schema.TableMetadata;
+import org.apache.cassandra.tcm.ClusterMetadata;
 
 /**
  * Keeps Cassandra from revoking a resource's grants, which each node does when it applies a drop, however late.
@@ -42,8 +42,10 @@ public final class GrantGuards {
 
     static void writeGuard(GrantGuard guard) {
         for (String resource : guard.getResourcesMap().keySet()) {
-            executeQuery("INSERT INTO " + INDEX_TABLE + " (resource, role) VALUES (?, '') USING TIMESTAMP ?",
-                    resource, guard.getTimestampMicros());
+            executeQuery(
+                    "INSERT INTO " + INDEX_TABLE + " (resource, role) VALUES (?, '') USING TIMESTAMP ?",
+                    resource,
+                    guard.getTimestampMicros());
         }
     }
 
@@ -59,8 +61,10 @@ public final class GrantGuards {
 
     /** A later restore's guard has a higher timestamp, and stays. */
     private static void deleteRow(String resource, GrantGuard guard) {
-        executeQuery("DELETE FROM " + INDEX_TABLE + " USING TIMESTAMP ? WHERE resource = ? AND role = ''",
-                guard.getTimestampMicros(), resource);
+        executeQuery(
+                "DELETE FROM " + INDEX_TABLE + " USING TIMESTAMP ? WHERE resource = ? AND role = ''",
+                guard.getTimestampMicros(),
+                resource);
     }
 
     private record DropListener(Supplier<List<FillRecord>> records) implements SchemaChangeListener {

@@ -1,7 +1,6 @@
 package io.schemafence.plugin.ddl;
 
 import com.google.protobuf.ByteString;
-import org.apache.cassandra.service.ClientState;
 import io.schemafence.protocol.schema.Grants;
 import io.schemafence.protocol.schema.ReadGrantsRequest;
 import java.util.HashMap;
@@ -13,6 +12,7 @@ import org.apache.cassandra.cql3.QueryProcessor;
 import org.apache.cassandra.cql3.UntypedResultSet;
 import org.apache.cassandra.db.ConsistencyLevel;
 import org.apache.cassandra.db.marshal.UTF8Type;
+import org.apache.cassandra.service.ClientState;
 import org.apache.cassandra.tcm.ClusterMetadata;
 
 /** Reads and writes the grants of a restore in system_auth. */
@@ -29,11 +29,13 @@ final class TableGrants {
         }
         grants.getGuardBuilder().setTimestampMicros(ClientState.getTimestamp());
         if (request.getListRoles()) {
-            GrantGuards.listGuardedResources().forEach(resource -> grants.getGuardBuilder().putResources(resource, ByteString.EMPTY));
+            GrantGuards.listGuardedResources()
+                    .forEach(resource -> grants.getGuardBuilder().putResources(resource, ByteString.EMPTY));
         }
         for (String resource : request.getResourcesList()) {
             for (UntypedResultSet.Row grantee : executeQuery(
-                    "SELECT role FROM system_auth.resource_role_permissons_index WHERE resource = ? AND role > ''", resource)) {
+                    "SELECT role FROM system_auth.resource_role_permissons_index WHERE resource = ? AND role > ''",
+                    resource)) {
                 String role = grantee.getString("role");
                 for (UntypedResultSet.Row row : executeQuery(
                         "SELECT permissions FROM system_auth.role_permissions WHERE role = ? AND resource = ?",

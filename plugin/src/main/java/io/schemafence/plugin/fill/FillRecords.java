@@ -1,7 +1,7 @@
 package io.schemafence.plugin.fill;
 
-import io.schemafence.plugin.replica.LedgerFiles;
 import io.schemafence.plugin.node.PluginThreads;
+import io.schemafence.plugin.replica.LedgerFiles;
 import io.schemafence.protocol.fill.FillRecord;
 import io.schemafence.protocol.fill.KeyspaceTables;
 import io.schemafence.protocol.id.RestoreId;
@@ -13,12 +13,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;

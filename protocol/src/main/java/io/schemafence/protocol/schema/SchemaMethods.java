@@ -1,6 +1,5 @@
 package io.schemafence.protocol.schema;
 
-import io.schemafence.protocol.schema.GrantGuard;
 import com.google.protobuf.Empty;
 import io.schemafence.protocol.plugin.PluginMethod;
 

@@ -1,11 +1,11 @@
 package io.schemafence.repository.schema;
 
-import io.schemafence.protocol.format.TableDefinition;
-import io.schemafence.protocol.format.ColumnDefinition;
 import com.google.common.collect.Maps;
-import java.util.Optional;
+import io.schemafence.protocol.format.ColumnDefinition;
 import io.schemafence.protocol.format.DataType;
+import io.schemafence.protocol.format.TableDefinition;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
@@ -38,16 +38,20 @@ public final class TypeCompatibility {
      */
     public static boolean hasSameFieldNames(DataType first, DataType second) {
         int fieldCount = Math.min(first.getFieldNamesCount(), second.getFieldNamesCount());
-        return first.getFieldNamesList().subList(0, fieldCount).equals(second.getFieldNamesList().subList(0, fieldCount))
+        return first.getFieldNamesList()
+                        .subList(0, fieldCount)
+                        .equals(second.getFieldNamesList().subList(0, fieldCount))
                 && IntStream.range(0, Math.min(first.getParametersCount(), second.getParametersCount()))
                         .allMatch(index -> hasSameFieldNames(first.getParameters(index), second.getParameters(index)));
     }
 
     /** Returns a column of {@code saved} for which {@link #hasSameFieldNames} is false of its namesake in {@code target}. */
     public static Optional<String> findColumnWithOtherFieldNames(TableDefinition target, TableDefinition saved) {
-        Map<String, ColumnDefinition> targetColumns = Maps.uniqueIndex(target.getColumnsList(), ColumnDefinition::getName);
+        Map<String, ColumnDefinition> targetColumns =
+                Maps.uniqueIndex(target.getColumnsList(), ColumnDefinition::getName);
         return saved.getColumnsList().stream()
-                .filter(column -> !hasSameFieldNames(targetColumns.getOrDefault(column.getName(), column).getType(), column.getType()))
+                .filter(column -> !hasSameFieldNames(
+                        targetColumns.getOrDefault(column.getName(), column).getType(), column.getType()))
                 .map(ColumnDefinition::getName)
                 .findFirst();
     }

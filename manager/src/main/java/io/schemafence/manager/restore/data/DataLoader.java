@@ -47,6 +47,7 @@ public final class DataLoader {
                 requests,
                 filled,
                 new ArrayList<>(),
+                new ArrayList<>(),
                 new RequestBudget(nodes.getLoop()),
                 new LoadReport(),
                 rateLimit);
@@ -100,6 +101,11 @@ public final class DataLoader {
             context.imports().add(context.requests().createImportRequest(tables, epoch));
             updateLoaders();
         }
+    }
+
+    /** Lets the nodes count as filled without {@code tables}, which are never passed to {@link #permitImport}. */
+    public void skipImports(List<TablePlan> tables) {
+        context.skippedTables().addAll(tables);
     }
 
     /** Returns whether every awaited replica has all its rows on disk, verified, and those are a quorum of each range. */

@@ -5,6 +5,7 @@ import io.schemafence.manager.restore.ring.FilledRanges;
 import io.schemafence.manager.restore.ring.RangeAssignment;
 import io.schemafence.protocol.agent.ImportTablesRequest;
 import io.schemafence.protocol.agent.StagingPlan;
+import io.schemafence.protocol.format.TablePlan;
 import io.schemafence.protocol.id.HostId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,7 @@ import java.util.function.LongSupplier;
  * What the loaders of all nodes share.
  *
  * @param imports the requests that have permitted imports so far
+ * @param skippedTables those whose import will never be permitted
  * @param rateLimit the operator's cap in bytes per second and node, or 0
  */
 record LoadContext(
@@ -22,11 +24,16 @@ record LoadContext(
         LoadRequests requests,
         FilledRanges filled,
         List<ImportTablesRequest> imports,
+        List<TablePlan> skippedTables,
         RequestBudget budget,
         LoadReport report,
         LongSupplier rateLimit) {
     boolean isEveryImportPermitted() {
-        return imports.stream().mapToInt(ImportTablesRequest::getTablesCount).sum() == requests.getTableCount();
+        return countPermittedTables() + skippedTables.size() == requests.getTableCount();
+    }
+
+    int countPermittedTables() {
+        return imports.stream().mapToInt(ImportTablesRequest::getTablesCount).sum();
     }
 
     /** Passes the node's plan for {@code assignment} to {@code call}, within the budget. */

@@ -139,7 +139,7 @@ final class NodeLoader {
                 .setAssignmentId(assignmentId)
                 .setMilestone(
                         awaitsImport ? AwaitRestoreRequest.Milestone.IMPORTED : AwaitRestoreRequest.Milestone.STAGED)
-                .setReleasedTableCount(awaitsImport ? context.requests().getTableCount() : 0)
+                .setReleasedTableCount(awaitsImport ? context.countPermittedTables() : 0)
                 .setTimeoutMillis(POLL_TIMEOUT.toMillis())
                 .setMaxBytesPerSecond(context.rateLimit().getAsLong())
                 .build();

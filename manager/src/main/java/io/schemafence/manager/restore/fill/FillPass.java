@@ -1,6 +1,5 @@
 package io.schemafence.manager.restore.fill;
 
-import io.schemafence.protocol.schema.GrantGuard;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -20,6 +19,7 @@ import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.plugin.NodeState;
+import io.schemafence.protocol.schema.GrantGuard;
 import io.schemafence.protocol.schema.InspectTablesRequest;
 import java.util.HashMap;
 import java.util.HashSet;

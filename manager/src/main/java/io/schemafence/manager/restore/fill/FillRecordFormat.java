@@ -12,7 +12,6 @@ import io.schemafence.protocol.format.TablePlan;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.RestoreId;
-import io.schemafence.protocol.schema.Grants;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;

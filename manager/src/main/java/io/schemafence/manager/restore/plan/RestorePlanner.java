@@ -200,6 +200,6 @@ public final class RestorePlanner {
                 && existing.getKind() == saved.getKind()
                 && (existing.hasMask() || !saved.hasMask())
                 && TypeCompatibility.describesKey(existing.getType(), saved.getType())
- && TypeCompatibility.hasSameFieldNames(existing.getType(), saved.getType());
+                && TypeCompatibility.hasSameFieldNames(existing.getType(), saved.getType());
     }
 }

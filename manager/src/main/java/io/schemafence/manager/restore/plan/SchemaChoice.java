@@ -1,11 +1,11 @@
 package io.schemafence.manager.restore.plan;
 
-import io.schemafence.repository.schema.TypeCompatibility;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.protobuf.ByteString;
 import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.repository.schema.TypeCompatibility;
 import java.util.Set;
 
 /** Relates the schema that an operator chose for a data-only backup to the newest one that the backup saved. */
@@ -38,10 +38,12 @@ public final class SchemaChoice {
         SchemaIndex chosenIndex = new SchemaIndex(chosen.schema());
         newest.getTablesList().stream()
                 .filter(saved -> SourceSelection.isSelected(chosen.root(), request, saved))
-                .forEach(saved -> chosenIndex.findTable(TableName.of(saved))
+                .forEach(saved -> chosenIndex
+                        .findTable(TableName.of(saved))
                         .flatMap(table -> TypeCompatibility.findColumnWithOtherFieldNames(table, saved))
                         .ifPresent(column -> findings.addProblem("The user type of column " + column + " of table "
-                                + TableName.of(saved) + " differs from the backup's in the names or order of its fields;"
+                                + TableName.of(saved)
+                                + " differs from the backup's in the names or order of its fields;"
                                 + " change the type, or use --schema-from newest with --rename")));
     }
 

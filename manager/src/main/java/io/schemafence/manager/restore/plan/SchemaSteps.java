@@ -1,6 +1,5 @@
 package io.schemafence.manager.restore.plan;
 
-import io.schemafence.repository.schema.TypeCompatibility;
 import com.google.common.collect.Maps;
 import io.schemafence.protocol.format.IndexDefinition;
 import io.schemafence.protocol.format.KeyspaceDefinition;
@@ -16,6 +15,7 @@ import io.schemafence.protocol.schema.SchemaChange;
 import io.schemafence.protocol.schema.SchemaChange.Precondition;
 import io.schemafence.repository.cql.KeyspaceStatements;
 import io.schemafence.repository.cql.TableStatements;
+import io.schemafence.repository.schema.TypeCompatibility;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -90,10 +90,7 @@ public final class SchemaSteps {
             statements.add(TableStatements.renderCommentAndCompaction(markTable(table)));
         } else if (plan.getAction() != Action.FILL) {
             requireMark(plan);
-            TypeCompatibility.findColumnWithOtherFieldNames(table, plan.getTarget()).ifPresent(column -> {
-                throw new TargetChangedException("Another client changed the type of column " + column + " of table "
-                        + TableName.of(table) + " during the restore");
-            });
+            requireSameFieldNames(plan, table);
             statements.addAll(TableStatements.renderRemainingCreation(table, plan.getTarget(), listMissingViews(plan)));
         }
         return withStatements(change, statements);
@@ -104,6 +101,17 @@ public final class SchemaSteps {
         if (!getPlannedTable(plan).getFillingRestoreId().equals(id.value())) {
             throw new TargetChangedException("Another client changed the comment of table "
                     + TableName.of(plan.getTarget()) + ", which marked it as being restored");
+        }
+    }
+
+    /** Like {@link #requireMark}, and also throws if a conflict has interrupted the table's creation. */
+    public void requireCreatedTable(TablePlan plan) {
+        requireMark(plan);
+        TableDefinition table = getPlannedTable(plan);
+        requireSameFieldNames(plan, table);
+        if (table.getColumnsCount() + table.getDroppedColumnsCount()
+                < plan.getTarget().getColumnsCount() + plan.getTarget().getDroppedColumnsCount()) {
+            throw new TargetChangedException("Table " + TableName.of(table) + " lacks columns that the backup has");
         }
     }
 
@@ -165,6 +173,13 @@ public final class SchemaSteps {
             throw new TargetChangedException(
                     "Table " + TableName.of(table) + " is being filled by " + table.getFillingRestoreId());
         }
+    }
+
+    private static void requireSameFieldNames(TablePlan plan, TableDefinition table) {
+        TypeCompatibility.findColumnWithOtherFieldNames(table, plan.getTarget()).ifPresent(column -> {
+            throw new TargetChangedException("Another client changed the type of column " + column + " of table "
+                    + TableName.of(table) + " during the restore");
+        });
     }
 
     private static TargetChangedException createRecreationError(TablePlan plan) {

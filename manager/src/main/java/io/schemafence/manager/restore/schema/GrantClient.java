@@ -1,17 +1,15 @@
 package io.schemafence.manager.restore.schema;
 
-import io.schemafence.protocol.schema.GrantGuard;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Empty;
 import io.schemafence.manager.eventloop.LoopFutures;
 import io.schemafence.manager.restore.node.TargetNodes;
 import io.schemafence.manager.restore.plan.TableName;
 import io.schemafence.protocol.format.TablePlan;
+import io.schemafence.protocol.schema.GrantGuard;
 import io.schemafence.protocol.schema.Grants;
 import io.schemafence.protocol.schema.ReadGrantsRequest;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -48,7 +46,9 @@ public final class GrantClient {
     public Grants readGrants(List<TablePlan> tables) throws InterruptedException {
         return tables.isEmpty()
                 ? Grants.getDefaultInstance()
-                : sendRead(ReadGrantsRequest.newBuilder().addAllResources(listResources(tables)).build());
+                : sendRead(ReadGrantsRequest.newBuilder()
+                        .addAllResources(listResources(tables))
+                        .build());
     }
 
     /** Returns the names of all roles, and every resource that has a guard. */
@@ -58,8 +58,11 @@ public final class GrantClient {
 
     /** Returns {@code guard} with a node's current timestamp, unless its own is higher. Needs no replica of system_auth. */
     public GrantGuard renewTimestamp(GrantGuard guard) throws InterruptedException {
-        long timestampMicros = sendRead(ReadGrantsRequest.getDefaultInstance()).getGuard().getTimestampMicros();
-        return guard.toBuilder().setTimestampMicros(Math.max(timestampMicros, guard.getTimestampMicros())).build();
+        long timestampMicros =
+                sendRead(ReadGrantsRequest.getDefaultInstance()).getGuard().getTimestampMicros();
+        return guard.toBuilder()
+                .setTimestampMicros(Math.max(timestampMicros, guard.getTimestampMicros()))
+                .build();
     }
 
     /** Waits until system_auth is available. */
@@ -76,7 +79,8 @@ public final class GrantClient {
 
     /** Returns false if system_auth is unavailable. */
     public boolean tryRemoveGuard(GrantGuard guard) throws InterruptedException {
-        return tryCall(() -> schema.callCoordinator(endpoint -> nodes.getAgents().removeGrantGuard(endpoint, guard)));
+        return tryCall(
+                () -> schema.callCoordinator(endpoint -> nodes.getAgents().removeGrantGuard(endpoint, guard)));
     }
 
     private boolean tryCall(Supplier<CompletableFuture<Empty>> call) throws InterruptedException {
@@ -91,8 +95,10 @@ public final class GrantClient {
     }
 
     private Grants sendRead(ReadGrantsRequest request) throws InterruptedException {
-        return LoopFutures.awaitResult(nodes.getLoop(),
-                nodes.retryCall(() -> schema.callCoordinator(endpoint -> nodes.getAgents().readGrants(endpoint, request))));
+        return LoopFutures.awaitResult(
+                nodes.getLoop(),
+                nodes.retryCall(() ->
+                        schema.callCoordinator(endpoint -> nodes.getAgents().readGrants(endpoint, request))));
     }
 
     private CompletableFuture<Empty> sendWrite(Grants grants) {

@@ -1,6 +1,5 @@
 package io.schemafence.manager.restore.schema;
 
-import java.util.function.Predicate;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Splitter;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -33,7 +33,11 @@ public final class GrantMapping {
      *
      * @param wasReplacedBefore whether the unfinished restore that marked a table had replaced it, and so kept its grants
      */
-    public GrantMapping(RestorePlan plan, Map<String, String> renames, SchemaIndex current, Predicate<TablePlan> wasReplacedBefore) {
+    public GrantMapping(
+            RestorePlan plan,
+            Map<String, String> renames,
+            SchemaIndex current,
+            Predicate<TablePlan> wasReplacedBefore) {
         for (TablePlan table : plan.getTablesList()) {
             // A table that an unfinished restore has created may never have got its grants.
             if (table.getAction() == TablePlan.Action.CREATE

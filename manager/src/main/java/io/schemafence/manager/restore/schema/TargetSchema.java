@@ -41,6 +41,7 @@ public final class TargetSchema {
     private final SchemaClient schema;
     private final Runnable ownershipCheck;
     private final List<TablePlan> userTables;
+    private final FailedTables failedTables;
     private boolean usesBulkEntries;
 
     /** Creates the steps. {@code ownershipCheck} runs before each change, and throws if this manager must not make it. */
@@ -53,6 +54,12 @@ public final class TargetSchema {
         this.ownershipCheck = ownershipCheck;
         loop = nodes.getLoop();
         userTables = TablePlans.filterByAction(plan, Action.CREATE, Action.FILL, Action.REPLACE);
+        failedTables = new FailedTables(plan.getTablesList());
+    }
+
+    /** Returns the tables that later steps skip. */
+    public FailedTables getFailedTables() {
+        return failedTables;
     }
 
     /** Throws unless the target, as it is now, accepts every statement of a restore that has changed nothing yet. */
@@ -98,20 +105,36 @@ public final class TargetSchema {
                 loop, runStep(getKeyspaceNames(), plan.getKeyspacesList(), SchemaSteps::createKeyspace));
         listener.accept(TablePlans.filterByAction(plan, Action.MERGE), epoch);
         createBatches(TablePlans.filterByAction(plan, Action.FILL), listener);
+        if (!failedTables.listTables().isEmpty()) {
+            throw new TargetChangedException(failedTables.describeReasons());
+        }
         for (List<TablePlan> tables :
                 TablePlans.splitByBulkEligibility(TablePlans.filterByAction(plan, Action.CREATE, Action.REPLACE))) {
             createBatches(tables, listener);
         }
     }
 
-    /**
-     * Returns the newest epoch.
-     *
-     * @throws TargetChangedException unless every table then exists with this restore's mark
-     */
-    public Epoch requireMarkedTables() throws InterruptedException {
+    /** Replaces {@link #createTables} in a restore that resumes after it. It creates no table that a client has dropped. */
+    public void resumeTables(BiConsumer<List<TablePlan>, Epoch> listener) throws InterruptedException {
+        Epoch epoch = checkTables(SchemaSteps::requireCreatedTable);
+        listener.accept(removeFailedTables(plan.getTablesList()), epoch);
+    }
+
+    /** Returns the newest epoch. A table that then lacks this restore's mark has failed. */
+    public Epoch checkMarks() throws InterruptedException {
+        return checkTables(SchemaSteps::requireMark);
+    }
+
+    private Epoch checkTables(BiConsumer<SchemaSteps, TablePlan> requirement) throws InterruptedException {
         SchemaDescription description = describeSchema();
-        userTables.forEach(createSteps(description)::requireMark);
+        SchemaSteps steps = createSteps(description);
+        for (TablePlan table : userTables) {
+            try {
+                requirement.accept(steps, table);
+            } catch (TargetChangedException e) {
+                failedTables.addTable(table, e);
+            }
+        }
         return new Epoch(description.getSchema().getEpoch());
     }
 
@@ -125,15 +148,19 @@ public final class TargetSchema {
         chooseCommitMode(description);
         LoopFutures.awaitResult(
                 loop, schema.awaitEpoch(new Epoch(description.getSchema().getEpoch())));
-        for (List<TablePlan> batch : TablePlans.splitIntoBatches(
-                userTables.stream().filter(TargetSchema::mayHaveDependents).toList())) {
+        for (List<TablePlan> batch : TablePlans.splitIntoBatches(removeFailedTables(userTables).stream()
+                .filter(TargetSchema::mayHaveDependents)
+                .toList())) {
             LoopFutures.awaitResult(
                     loop,
-                    runTableStep(batch, SchemaSteps::createIndexesAndViews)
-                            .thenCompose(epoch -> schema.awaitBuilds(TablePlans.getTargetIds(batch), epoch)));
+                    failedTables.isolateConflicts(
+                            batch,
+                            part -> runTableStep(part, SchemaSteps::createIndexesAndViews)
+                                    .thenCompose(epoch -> schema.awaitBuilds(TablePlans.getTargetIds(part), epoch))
+                                    .thenAccept(hostIds -> {})));
         }
         SchemaIndex before = new SchemaIndex(description.getSchema());
-        return userTables.stream()
+        return removeFailedTables(userTables).stream()
                 .filter(table -> table.getViewsCount() > 0
                         || !before.getViews(TableName.of(table.getTarget())).isEmpty())
                 .toList();
@@ -141,20 +168,19 @@ public final class TargetSchema {
 
     /** Removes the marks, which turns compaction on. */
     public void unmarkTables() throws InterruptedException {
-        unmarkTablesExcept(List.of());
-    }
-
-    /** Like {@link #unmarkTables}, but {@code incompleteTables} keep their marks. */
-    public void unmarkTablesExcept(List<TablePlan> incompleteTables) throws InterruptedException {
         chooseCommitMode(describeSchema());
         LoopFutures.runForEach(
                 loop,
-                TablePlans.splitIntoLargestBatches(userTables.stream()
-                        .filter(table -> !incompleteTables.contains(table))
-                        .toList()),
+                TablePlans.splitIntoLargestBatches(removeFailedTables(userTables)),
                 CONCURRENT_BATCH_COUNT,
                 batch -> runTableStep(batch, SchemaSteps::unmarkTable));
         schema.awaitAgreement();
+    }
+
+    private List<TablePlan> removeFailedTables(List<TablePlan> tables) {
+        return tables.stream()
+                .filter(table -> !failedTables.containsTable(table))
+                .toList();
     }
 
     private static boolean mayHaveDependents(TablePlan table) {
@@ -202,15 +228,16 @@ public final class TargetSchema {
         }
     }
 
-    private CompletableFuture<Epoch> createBatch(List<TablePlan> batch, BiConsumer<List<TablePlan>, Epoch> listener) {
-        CompletableFuture<Epoch> creation = batch.stream().anyMatch(table -> table.getAction() == Action.REPLACE)
+    private CompletableFuture<Void> createBatch(List<TablePlan> batch, BiConsumer<List<TablePlan>, Epoch> listener) {
+        return failedTables.isolateConflicts(
+                batch, part -> commitTables(part).thenAccept(epoch -> listener.accept(part, epoch)));
+    }
+
+    private CompletableFuture<Epoch> commitTables(List<TablePlan> batch) {
+        return batch.stream().anyMatch(table -> table.getAction() == Action.REPLACE)
                 ? runTableStep(batch, SchemaSteps::dropReplacedTable)
                         .thenCompose(epoch -> runTableStep(batch, SchemaSteps::createTable))
                 : runTableStep(batch, SchemaSteps::createTable);
-        return creation.thenApply(epoch -> {
-            listener.accept(batch, epoch);
-            return epoch;
-        });
     }
 
     private CompletableFuture<Epoch> runTableStep(

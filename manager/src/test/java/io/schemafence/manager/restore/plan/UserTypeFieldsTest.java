@@ -30,15 +30,21 @@ class UserTypeFieldsTest {
 
     @Test
     void existingTypeMayOnlyHaveAdditionalFieldsAtItsEnd() {
-        assertThat(findProblems(createSchema("address", "city", "street", "zip"))).isEmpty();
+        assertThat(findProblems(createSchema("address", "city", "street", "zip")))
+                .isEmpty();
         assertThat(findProblems(REORDERED)).first().asString().contains("Type shop.address");
-        assertThat(findProblems(createSchema("address", "road", "town"))).first().asString().contains("Type shop.address");
+        assertThat(findProblems(createSchema("address", "road", "town")))
+                .first()
+                .asString()
+                .contains("Type shop.address");
     }
 
     @Test
     void emptyTableWhoseColumnHasAnotherTypeWithReorderedFieldsIsNotFilled() {
         assertThat(findProblems(createSchema("location", "street", "city")))
-                .singleElement().asString().contains("conflicting definition");
+                .singleElement()
+                .asString()
+                .contains("conflicting definition");
     }
 
     @Test
@@ -58,7 +64,8 @@ class UserTypeFieldsTest {
         SchemaSteps steps = new SchemaSteps(ID, new Epoch(1), new SchemaIndex(current.build()));
 
         assertThatThrownBy(() -> steps.createKeyspace(SAVED.getKeyspaces(0))).hasMessageContaining("type shop.address");
-        assertThatThrownBy(() -> steps.createTable(TablePlan.newBuilder().setTarget(SAVED.getTables(0)).build()))
+        assertThatThrownBy(() -> steps.createTable(
+                        TablePlan.newBuilder().setTarget(SAVED.getTables(0)).build()))
                 .hasMessageContaining("type of column homes");
     }
 
@@ -67,27 +74,42 @@ class UserTypeFieldsTest {
         RestoreSource source = createSource(SAVED);
         RestoreTarget target = new RestoreTarget(targetSchema, List.of(), Set.of(), Set.of(), Set.of());
         assertThat(new RestorePlanner(ID, REQUEST, target, findings)
-                .planRestore(source, new SourceSelection(source, REQUEST, findings)).getTablesList()).hasSize(1);
+                        .planRestore(source, new SourceSelection(source, REQUEST, findings))
+                        .getTablesList())
+                .hasSize(1);
         return findings.getProblems();
     }
 
     private static RestoreSource createSource(ClusterSchema schema) {
         return new RestoreSource(
-                BackupId.parse("20270108T020000Z-000001"), BlobReference.getDefaultInstance(),
-                RootManifest.getDefaultInstance(), schema, new BackupDamage());
+                BackupId.parse("20270108T020000Z-000001"),
+                BlobReference.getDefaultInstance(),
+                RootManifest.getDefaultInstance(),
+                schema,
+                new BackupDamage());
     }
 
     /** Returns a table with a list of a user type, whose fields are all text. */
     private static ClusterSchema createSchema(String typeName, String... fieldNames) {
-        DataType.Builder type = DataType.newBuilder().setKind(DataType.Kind.USER).setName(typeName);
+        DataType.Builder type =
+                DataType.newBuilder().setKind(DataType.Kind.USER).setName(typeName);
         for (String fieldName : fieldNames) {
-            type.addFieldNames(fieldName).addParameters(DataType.newBuilder().setKind(DataType.Kind.NATIVE).setName("text"));
+            type.addFieldNames(fieldName)
+                    .addParameters(
+                            DataType.newBuilder().setKind(DataType.Kind.NATIVE).setName("text"));
         }
         return ClusterSchema.newBuilder()
-                .addKeyspaces(KeyspaceDefinition.newBuilder().setName("shop").addTypes(UserTypeDefinition.newBuilder().setType(type)))
-                .addTables(TableDefinition.newBuilder().setKeyspace("shop").setName("people")
-                        .addColumns(ColumnDefinition.newBuilder().setName("homes")
-                                .setType(DataType.newBuilder().setKind(DataType.Kind.LIST).addParameters(type))))
+                .addKeyspaces(KeyspaceDefinition.newBuilder()
+                        .setName("shop")
+                        .addTypes(UserTypeDefinition.newBuilder().setType(type)))
+                .addTables(TableDefinition.newBuilder()
+                        .setKeyspace("shop")
+                        .setName("people")
+                        .addColumns(ColumnDefinition.newBuilder()
+                                .setName("homes")
+                                .setType(DataType.newBuilder()
+                                        .setKind(DataType.Kind.LIST)
+                                        .addParameters(type))))
                 .build();
     }
 }

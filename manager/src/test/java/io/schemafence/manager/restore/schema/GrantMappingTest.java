@@ -39,14 +39,22 @@ class GrantMappingTest {
                         .addViews(
                                 TableDefinition.newBuilder().setKeyspace("copy").setName("by_date")))
                 .addTables(planTable("live", "live", "replaced").setAction(TablePlan.Action.REPLACE))
-                .addTables(planTable("live", "live", "replaced_twice").setAction(TablePlan.Action.REPLACE).setPreviousRestoreId("replacement"))
-                .addTables(planTable("live", "live", "unfinished").setAction(TablePlan.Action.REPLACE).setPreviousRestoreId("creation"))
+                .addTables(planTable("live", "live", "replaced_twice")
+                        .setAction(TablePlan.Action.REPLACE)
+                        .setPreviousRestoreId("replacement"))
+                .addTables(planTable("live", "live", "unfinished")
+                        .setAction(TablePlan.Action.REPLACE)
+                        .setPreviousRestoreId("creation"))
                 .addTables(planTable("live", "live", "dropped"))
                 .build();
         SchemaIndex current = new SchemaIndex(
                 ClusterSchema.newBuilder().addKeyspaces(plan.getKeyspaces(1)).build());
 
-        Grants mapped = new GrantMapping(plan, Map.of("shop", "copy", "shop.by_day", "copy.by_date"), current, table -> table.getPreviousRestoreId().equals("replacement"))
+        Grants mapped = new GrantMapping(
+                        plan,
+                        Map.of("shop", "copy", "shop.by_day", "copy.by_date"),
+                        current,
+                        table -> table.getPreviousRestoreId().equals("replacement"))
                 .mapGrants(Grants.newBuilder()
                         .addGrants(Grants.Grant.newBuilder().setResource(savedResource))
                         .build());
