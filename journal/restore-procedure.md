@@ -49,10 +49,10 @@ batchlog held nothing older than the end of its build did. The plugin now [write
 
 ## Grants
 
-Each node revokes a table's grants when it applies the drop, at its own clock. So they are read before the drop, kept in
-the catalog, and written back after every node has applied the later creation.
+Each node revokes a table's grants when it applies the drop, at its own clock. At first they were read before the drop, kept in
+the catalog, and written back after every node had applied the later creation. [A guard](restore-races.md#grants) has replaced that.
 
-That was not enough. Cassandra publishes an epoch first, and revokes grants afterwards, in a post-commit listener. A lagging
+The wait was not enough, and the guard's removal needs it too. Cassandra publishes an epoch first, and revokes grants afterwards, in a post-commit listener. A lagging
 node applies bulk drops and creations as one step, so it reported the final epoch while it was still revoking. A new test
 in `LiveRestoreIT`, a cancelled `--replace` of 20 tables with one lagging node, lost 19 of the 20 grants. A completed restore
 uses the same wait. A node now confirms an epoch only after its log follower has finished it.
@@ -61,4 +61,4 @@ uses the same wait. A node now confirms an epoch only after its log follower has
 
 - An empty target table with the same columns is filled, not dropped: a write could arrive between the check and a drop.
 - `--replace` takes its backup after the download and not before it, so that [writes are blocked](restore-races.md) as briefly as possible.
-- `--roles` merges by write time. A role that was dropped on the target after the backup stays dropped.
+- `--roles` merges by write time. A role that was dropped on the target after the backup stays dropped, and the result names it.

@@ -45,6 +45,49 @@ backup would slow it, and would not help older backups. One agent instead reconc
 Our first test found the grants intact on 0.1.0. It had revoked one of three permissions before the backup, after which the drop left
 the other two in place. With a `GRANT` after the `REVOKE`, the drop removed them and the test failed as expected.
 
-A node that applies a drop late revokes the grants of whichever table has that name by then. The grants are therefore kept in
-the nodes' fill record until every member has applied the drop, and written again for each table that then has none. A table
-whose last grant an administrator has revoked meanwhile looks the same, and gets its grants back.
+A node that applies a drop late revokes the grants of whichever table has that name by then. 883ab03 kept the grants in the
+fill record and wrote them again for each table that then had none. `GrantRestoreIT` showed three wrong results there: a
+revoked grant returned after the late drop, another returned after a `cancel`, and a table that a client had dropped and
+created again got the old table's grants. A `GRANT` from after the restore was in no record, so the late drop deleted it.
+
+| Option | Verdict |
+| --- | --- |
+| Refresh the recorded grants in each pass | A `REVOKE` after the last pass, or while no manager runs, is still undone. The drop's row tombstone hides the evidence |
+| Write back with the old timestamps | They lose to the drop's tombstone, which has the late node's current time |
+| Replace Cassandra's listener in the plugin | A restarted node can apply the drop before the plugin is loaded |
+| Delete the index rows through which the drop finds the grants | Each `GRANT` adds one again. A tombstone with a future timestamp prevents that, but cannot be undone |
+| **Add an index row whose role is empty** | The only one built. The drop deletes all grants in one batch, which Cassandra rejects for the empty key; it logs a warning and goes on |
+
+With that guard a replaced table's grants are never deleted, so nothing is written back, and no manager has to be running when the
+node returns. It rests on how `CassandraAuthorizer` is written, which `GrantRestoreIT` checks. Its consequences:
+
+- The guard is written and deleted with one timestamp, which the catalog records first. A paused manager cannot write it again,
+  and one restore cannot delete a later one's. Saved grants get that timestamp too, so a repeated write loses to a `REVOKE`.
+  Like every write to `system_auth`, this needs the nodes' clocks to agree to within the time between two changes.
+- A client's drop of the restored table must still revoke. We first planned a check in each pass, but two seconds after
+  `DROP` and `CREATE` it would delete the new table's grants. The plugin instead listens for the drop of the recorded table ID.
+- A backup can hold a guard, so `restore --roles` removes those that it finds, once no node lags.
+
+## Roles that were dropped later
+
+A `DROP ROLE` after the backup hides the imported rows, and 883ab03 said nothing. Writing the rows with a new timestamp would
+also bring back every login that was removed on purpose. So the restore compares the saved names with the target's after the
+import, and names the absent ones.
+
+## `CREATE TABLE IF NOT EXISTS` during `--replace`
+
+Applications run it at each start. One that fell between a batch's drops and its creations failed the restore, with the whole
+batch dropped, as `LiveRestoreIT` showed on 883ab03. Dropping the client's table is unsafe, because no precondition
+of a drop can check that it is still empty. Only a bulk entry could drop and create atomically, and a shared cluster gets none.
+So the conflict fails only its table. A rejection names no table in a structured form, and the steps are idempotent, so a batch
+that fails is repeated in halves. The others are filled and unmarked, and then the restore fails.
+
+A table that is dropped between its creation and its import still fails the agents' jobs, and so the whole restore.
+
+## User types
+
+Files store a type's fields by index. The planner used the header check's rule, which ignores field names because within one
+cluster another name means `ALTER TYPE ... RENAME`. A type that was created separately can have another order, and `city` was
+restored as `street`. Accepting names that occur at no other index would still read `(city, street)` as `(road, town)`, and
+reordering would rewrite every value, including keys and their tokens. So names and order must match: in the plan, with
+`--schema-from target`, and again when the types and tables are created.

@@ -223,13 +223,16 @@ class LiveRestoreIT {
 
     @Test
     void successorFinishesTheTablesThatNoClientHasChanged() {
-        cluster.executeDdl("CREATE KEYSPACE partly WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 2}");
+        cluster.executeDdl(
+                "CREATE KEYSPACE partly WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 2}");
         for (String table : List.of("dropped", "indexed", "intact")) {
             cluster.executeDdl("CREATE TABLE partly." + table + " (id int PRIMARY KEY, value int)");
             cluster.executeCql("INSERT INTO partly." + table + " (id) VALUES (1)");
         }
         cluster.executeDdl("CREATE INDEX by_value ON partly.indexed (value)");
-        String restoreId = startBlockedRestore("partly", cluster.runJson("backup", "--include", "partly.*").get("id").asText());
+        String restoreId = startBlockedRestore(
+                "partly",
+                cluster.runJson("backup", "--include", "partly.*").get("id").asText());
         cluster.getManager(1).kill();
         cluster.getAgent(1).kill();
         cluster.getAgent(2).kill();
@@ -239,10 +242,15 @@ class LiveRestoreIT {
         cluster.start();
 
         Polling.waitUntil("the restore ends", () -> !getStatus(restoreId).equals("running"));
-        assertThat(cluster.runCli("show", restoreId, "--json").parseJson().get("reason").asText())
+        assertThat(cluster.runCli("show", restoreId, "--json")
+                        .parseJson()
+                        .get("reason")
+                        .asText())
                 .contains("partly_copy.dropped", "partly_copy.indexed", "Restored 1 of 3 tables");
         assertThat(cluster.executeCql("SELECT * FROM partly_copy.intact").all()).hasSize(1);
-        assertThat(cluster.runCli("status").stdout()).contains("partly_copy.indexed").doesNotContain("partly_copy.intact");
+        assertThat(cluster.runCli("status").stdout())
+                .contains("partly_copy.indexed")
+                .doesNotContain("partly_copy.intact");
     }
 
     @Test

@@ -1,7 +1,6 @@
 package io.schemafence.manager.restore;
 
 import io.schemafence.manager.eventloop.LoopFutures;
-import java.util.List;
 import io.schemafence.manager.restore.node.TargetNodes;
 import io.schemafence.manager.restore.plan.Findings;
 import io.schemafence.manager.restore.plan.RestoreSource;
@@ -21,6 +20,7 @@ import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.schema.Grants;
 import io.schemafence.repository.cql.SystemKeyspaces;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 

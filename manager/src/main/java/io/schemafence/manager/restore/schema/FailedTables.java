@@ -33,8 +33,8 @@ public final class FailedTables {
     /** Returns the failure with which the restore ends, once the other tables are complete. */
     public TargetChangedException createFailure() {
         int restoredCount = allTables.size() - reasons.size();
-        return new TargetChangedException(
-                describeReasons() + (restoredCount > 0 ? ". Restored " + restoredCount + " of " + allTables.size() + " tables" : ""));
+        return new TargetChangedException(describeReasons()
+                + (restoredCount > 0 ? ". Restored " + restoredCount + " of " + allTables.size() + " tables" : ""));
     }
 
     String describeReasons() {
