@@ -22,7 +22,45 @@ node then waits for the requests that it was already executing, and the safety b
 the table is created again, which is why this comes after the download.
 
 A manager that is paused can commit the trigger after its restore has been cancelled and released. So the task that fills
-pending nodes also removes such triggers.
+pending nodes also removes the triggers of released restores.
+
+## Proving that the block held
+
+At 883ab03 the restore set the block and then trusted it. Tests against that commit, on real nodes:
+
+| Steps | Result at 883ab03 | Cause | Now |
+| --- | --- | --- | --- |
+| Kill the manager, `DROP TRIGGER`, write | `completed`, write lost | The successor set a new block and reused the old backup | A successor takes its own backup |
+| `DROP TRIGGER` in `creating_schema` | Table dropped | The precondition was only the table's ID | It includes the table's epoch |
+| Write through a partitioned node | `completed` | A node that was marked down was skipped, although its agent answered | Refused, or fails before the drop |
+| `IF NOT EXISTS` on Paxos v2, lagging coordinator | 5 of 5 lost | Replicas filtered only mutations | They filter proposals too |
+| `nodetool import` during the backup | 1 of 1 lost | An import runs no trigger | The backup is repeated |
+| Start another repository's manager | Block removed within 8 s | It took an unknown restore for an ended one | It removes only blocks that it knows to be released |
+
+The block has two parts, and each needs its own identity.
+
+**In the schema**, the trigger's presence proves nothing, because it can be dropped and created again. The table's epoch does, and
+the CMS member compares it atomically with each statement of the drop. That also catches a switch to Accord. The price is
+another backup after a harmless `ALTER TABLE`. A unique trigger name for each block would avoid that, but would break the documented
+`DROP TRIGGER`. The catalog needs no new field: a successor backs up again, or, once a table has been dropped, uses the
+safety backup's schema epoch.
+
+**On a node**, the plugin has a random block ID, which changes when it starts or a blocked table receives SSTables. The manager
+reads it before and after the backup. Only nodes that gave the same ID twice and are in the backup count, and the others must not
+be a local quorum. That is weaker than a majority: one of two replicas is enough.
+
+Which Paxos messages to reject was decided from Cassandra's source. Only the last option was built.
+
+| Option | Verdict |
+| --- | --- |
+| All proposals | The safety backup finishes acknowledged transactions by proposing them again, so it could not |
+| Commits | The same, and v1 acknowledges a commit at `ANY` without any answer |
+| Messages with an old epoch | The coordinator catches up after it has read the table's triggers |
+| Proposals whose timestamp is their ballot's | `PaxosRepair` also resends a proposal under its original ballot |
+| **Proposals from nodes that have not drained their requests** | Costs a second round, which tells each node who has drained |
+
+Not closed: the nodes' part cannot be checked atomically with the drop. A replica that restarts after its last confirmation
+has no filter until its plugin starts, which matters only while an unreachable coordinator still lags behind the block.
 
 ## Two restores, one table
 

@@ -5,6 +5,7 @@ import io.grpc.stub.StreamObserver;
 import io.schemafence.agent.backup.CallErrors;
 import io.schemafence.protocol.fill.DescribeRingRequest;
 import io.schemafence.protocol.fill.DrainClientRequestsRequest;
+import io.schemafence.protocol.fill.DrainClientRequestsResponse;
 import io.schemafence.protocol.fill.FillMethods;
 import io.schemafence.protocol.fill.FillRecord;
 import io.schemafence.protocol.fill.FillRecordKey;
@@ -60,7 +61,8 @@ public final class NodeReplicaFillService extends NodeReplicaFillGrpc.NodeReplic
     }
 
     @Override
-    public void drainClientRequests(DrainClientRequestsRequest request, StreamObserver<Empty> observer) {
+    public void drainClientRequests(
+            DrainClientRequestsRequest request, StreamObserver<DrainClientRequestsResponse> observer) {
         CallErrors.forwardCall(plugin, FillMethods.DRAIN_CLIENT_REQUESTS, request, PLUGIN_TIMEOUT, observer);
     }
 

@@ -2,6 +2,7 @@ package io.schemafence.acceptance.restoredata;
 
 import static io.schemafence.acceptance.restoredata.Restores.assertCompleted;
 import static io.schemafence.acceptance.restoredata.Restores.awaitEnd;
+import static io.schemafence.acceptance.restoredata.Restores.awaitRestore;
 import static io.schemafence.acceptance.restoredata.Restores.blockDownloads;
 import static io.schemafence.acceptance.restoredata.Restores.createAndBackUpItems;
 import static io.schemafence.acceptance.restoredata.Restores.readLocalKeys;
@@ -12,13 +13,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.DriverException;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.metadata.Node;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.testkit.cluster.CqlSessions;
+import io.schemafence.testkit.cluster.ServiceProcess;
 import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Polling;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -46,6 +52,25 @@ class RacingRestoreIT {
         cluster.getAgent(2).resume();
         cluster.start();
         cluster.clearMessageFilters();
+    }
+
+    /** Returns the ID of a replacement whose safety backup has its snapshots, and uploads until it is resumed. */
+    private static String startThrottledReplace(String keyspace) {
+        String backupId = createAndBackUpItems(cluster, keyspace, 2);
+        SafetyBackups.throttleUploads(cluster, keyspace);
+        String restoreId = startRestore(cluster, backupId, "--replace", "--yes");
+        SafetyBackups.awaitSnapshots(cluster, 2);
+        return restoreId;
+    }
+
+    private static boolean isBlocked(String keyspace) {
+        return cluster.executeOnNode(
+                                1,
+                                ConsistencyLevel.ONE,
+                                "SELECT * FROM system_schema.triggers WHERE keyspace_name = ?",
+                                keyspace)
+                        .one()
+                != null;
     }
 
     @Test
@@ -96,6 +121,103 @@ class RacingRestoreIT {
         assertThat(errors).anyMatch(error -> error.contains("WritesAreBlockedWhileARestoreReplacesThisTable"));
         cluster.executeCql("INSERT INTO busy.items (k, v) VALUES (-1, 0x01)");
         cluster.executeCql("INSERT INTO busy_before.items (k, v) VALUES (-1, 0x01)");
+    }
+
+    @Test
+    void successorBacksUpAgainAfterTheWriteBlockWasRemoved() {
+        String restoreId = startThrottledReplace("resumed");
+        cluster.getManager(1).kill();
+        cluster.executeDdl("DROP TRIGGER \"" + restoreId + "\" ON resumed.items");
+        cluster.executeCql("INSERT INTO resumed.items (k) VALUES (-1)");
+        cluster.start();
+        SafetyBackups.awaitSnapshots(cluster, 2);
+        Polling.waitUntil("the successor blocks writes", () -> isBlocked("resumed"));
+        cluster.executeDdl("DROP TRIGGER \"" + restoreId + "\" ON resumed.items");
+        cluster.executeCql("INSERT INTO resumed.items (k) VALUES (-2)");
+        SafetyBackups.resumeUploads(cluster);
+
+        JsonNode restore = awaitEnd(cluster, restoreId);
+
+        assertCompleted(restore);
+        SafetyBackups.assertNoWriteIsLost(cluster, "resumed", restore, Set.of(-1, -2));
+    }
+
+    @Test
+    void dropIsRejectedIfTheWriteBlockWasRemovedAfterItsConfirmation() {
+        String restoreId = startThrottledReplace("guarded");
+        // Before the drop, the restore waits until node 2 has applied this change.
+        cluster.getNode(2).blockLogReplication();
+        Node coordinator =
+                CqlSessions.awaitNode(cluster.getSession(), cluster.getNode(1).getAddress());
+        long epoch = cluster.getNode(1).getEpoch();
+        var unusedCreation = cluster.getSession()
+                .executeAsync(SimpleStatement.newInstance("CREATE TYPE guarded.unused (f int)")
+                        .setNode(coordinator));
+        Polling.waitUntil("node 2 lags", () -> cluster.getNode(1).getEpoch() > epoch);
+        SafetyBackups.resumeUploads(cluster);
+        awaitRestore(
+                cluster,
+                restoreId,
+                "is creating the schema",
+                restore -> restore.get("phase").asText().equals("creating_schema"));
+        var unusedDrop = cluster.getSession()
+                .executeAsync(SimpleStatement.newInstance("DROP TRIGGER \"" + restoreId + "\" ON guarded.items")
+                        .setNode(coordinator));
+        Polling.waitUntil("writes are unblocked", () -> !isBlocked("guarded"));
+        cluster.clearMessageFilters();
+
+        JsonNode restore = awaitEnd(cluster, restoreId);
+
+        assertThat(restore.path("reason").asText()).as("%s", restore).contains("guarded.items", "write block");
+        assertThat(readLocalKeys(cluster, 1, "SELECT k FROM guarded.items")).hasSize(200);
+    }
+
+    @Test
+    void replaceBacksUpAgainAfterAnImportDuringTheWriteBlock() throws IOException {
+        cluster.executeDdl(
+                TableRows.createKeyspace("exported", 2), "CREATE TABLE exported.items (k int PRIMARY KEY, v blob)");
+        cluster.executeCql("INSERT INTO exported.items (k) VALUES (-1)");
+        cluster.getNode(1)
+                .runNodetool("snapshot", "--tag", "export", "exported")
+                .requireSuccess();
+        Path snapshot = TableFiles.listFiles(
+                        cluster.getNode(1).getDataDirectory().resolve("exported"))
+                .stream()
+                .map(Path::getParent)
+                .filter(directory -> directory.endsWith("export"))
+                .findFirst()
+                .orElseThrow();
+        String restoreId = startThrottledReplace("imported");
+        cluster.getNode(1)
+                .runNodetool("import", "imported", "items", snapshot.toString())
+                .requireSuccess();
+        SafetyBackups.resumeUploads(cluster);
+
+        JsonNode restore = awaitEnd(cluster, restoreId);
+
+        assertCompleted(restore);
+        SafetyBackups.assertNoWriteIsLost(cluster, "imported", restore, Set.of(-1));
+    }
+
+    @Test
+    void managerOfAnotherRepositoryKeepsTheWriteBlock() throws InterruptedException {
+        String restoreId = startThrottledReplace("foreign");
+        ServiceProcess manager = ServiceProcess.createManager(
+                FIXTURE.createDirectory(), cluster.getNode(2).getAddress(), cluster.getCli());
+        manager.putConfig("repository.uri", FIXTURE.createDirectory().toUri().toString());
+        try {
+            manager.start();
+            // A manager looks for abandoned blocks at its start and every 5 s. A pass that removes none has no effect
+            // to wait for.
+            Thread.sleep(8_000);
+        } finally {
+            manager.kill();
+        }
+        boolean isStillBlocked = isBlocked("foreign");
+        SafetyBackups.resumeUploads(cluster);
+
+        assertCompleted(awaitEnd(cluster, restoreId));
+        assertThat(isStillBlocked).as("writes are blocked").isTrue();
     }
 
     @Test

@@ -12,6 +12,7 @@ import io.schemafence.protocol.agent.RestoreEstimate;
 import io.schemafence.protocol.agent.StagingPlan;
 import io.schemafence.protocol.fill.DescribeRingRequest;
 import io.schemafence.protocol.fill.DrainClientRequestsRequest;
+import io.schemafence.protocol.fill.DrainClientRequestsResponse;
 import io.schemafence.protocol.fill.FillRecord;
 import io.schemafence.protocol.fill.FillRecordKey;
 import io.schemafence.protocol.fill.NodeReplicaFillGrpc;
@@ -172,7 +173,8 @@ public final class GrpcRestoreAgentClient implements RestoreAgentClient {
     }
 
     @Override
-    public CompletableFuture<Empty> drainClientRequests(String endpoint, DrainClientRequestsRequest request) {
+    public CompletableFuture<DrainClientRequestsResponse> drainClientRequests(
+            String endpoint, DrainClientRequestsRequest request) {
         return agents.callAgent(endpoint, NodeReplicaFillGrpc.getDrainClientRequestsMethod(), request, CALL_TIMEOUT);
     }
 }

@@ -10,6 +10,7 @@ import io.schemafence.protocol.agent.RestoreEstimate;
 import io.schemafence.protocol.agent.StagingPlan;
 import io.schemafence.protocol.fill.DescribeRingRequest;
 import io.schemafence.protocol.fill.DrainClientRequestsRequest;
+import io.schemafence.protocol.fill.DrainClientRequestsResponse;
 import io.schemafence.protocol.fill.FillRecord;
 import io.schemafence.protocol.fill.FillRecordKey;
 import io.schemafence.protocol.fill.RingDescription;
@@ -79,5 +80,6 @@ public interface RestoreAgentClient {
 
     CompletableFuture<StreamRangesResponse> streamRanges(String endpoint, StreamRangesRequest request);
 
-    CompletableFuture<Empty> drainClientRequests(String endpoint, DrainClientRequestsRequest request);
+    CompletableFuture<DrainClientRequestsResponse> drainClientRequests(
+            String endpoint, DrainClientRequestsRequest request);
 }

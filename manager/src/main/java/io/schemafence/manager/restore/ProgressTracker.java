@@ -48,7 +48,6 @@ final class ProgressTracker {
     private final DataLoader data;
     private final TruncationBaseline truncations;
     private final Consumer<RestoreProgress> listener;
-    private @Nullable BackupId safetyBackupId;
     private Duration lastRecordTime;
     private Duration lastChangeTime;
     private long lastChangeCount;
@@ -102,9 +101,14 @@ final class ProgressTracker {
         backingUp = true;
     }
 
-    void finishSafetyBackup(BackupId id) {
+    void finishSafetyBackup() {
         backingUp = false;
-        safetyBackupId = id;
+    }
+
+    /** Records {@code backup} at once, because it may supersede another within one phase. */
+    void recordSafetyBackup(SafetyBackup.Result backup) {
+        backup.warning().ifPresent(warnings::add);
+        recordProgress(describeProgress(log.getEntry().progress().phase(), backup.id()), ByteString.EMPTY);
     }
 
     void addWarning(String warning) {
@@ -122,11 +126,18 @@ final class ProgressTracker {
 
     @CanIgnoreReturnValue
     RestoreProgress publishProgress(RestorePhase phase) {
+        RestoreProgress progress = describeProgress(phase, null);
+        listener.accept(progress);
+        return progress;
+    }
+
+    /** With a null {@code safetyBackupId}, the log keeps the one that it has. */
+    private RestoreProgress describeProgress(RestorePhase phase, @Nullable BackupId safetyBackupId) {
         RestoreProgress recorded = log.getEntry().progress();
         // From then on the nodes' states are final, and a successor could not find them again.
         boolean isLoading = recorded.phase().isBefore(RestorePhase.FINISHING);
         FilledRanges filled = data.getFilledRanges();
-        RestoreProgress progress = new RestoreProgress(
+        return new RestoreProgress(
                 phase,
                 data.getReport().getDownloadedBytes(),
                 data.getReport().getImportedBytes(),
@@ -138,8 +149,6 @@ final class ProgressTracker {
                 Stream.concat(warnings.stream(), describeSkippedReplicas().stream())
                         .toList(),
                 findStallReason().orElse(null));
-        listener.accept(progress);
-        return progress;
     }
 
     private void recordProgress(RestoreProgress progress, ByteString grants) {

@@ -138,6 +138,11 @@ public final class RestoreLifecycle implements PendingNodeFiller.Restores {
     }
 
     @Override
+    public boolean isReleased(RestoreId id) {
+        return findRestore(id).filter(RestoreEntry::isReleased).isPresent();
+    }
+
+    @Override
     public void updatePendingNodes(RestoreId id, Ring ring, Set<HostId> pendingNodes) {
         RestoreEvents.PendingNodesChanged event = new RestoreEvents.PendingNodesChanged(
                 id,

@@ -263,13 +263,20 @@ final class RestorePreparation {
     }
 
     private void checkSafetyBackupIsPossible(RestorePlan plan, ClusterIdentity identity) {
-        boolean canBackUp = !request.hasOption(RestoreOption.READ_ONLY) && catalog.acceptsCluster(identity);
-        if (plan.getSafetyBackup()
-                && !canBackUp
-                && !filterByAction(plan, Action.REPLACE).isEmpty()) {
+        if (!plan.getSafetyBackup() || filterByAction(plan, Action.REPLACE).isEmpty()) {
+            return;
+        }
+        if (request.hasOption(RestoreOption.READ_ONLY) || !catalog.acceptsCluster(identity)) {
             findings.addProblem(
                     "--replace first backs up the current tables, which needs write access to a repository that belongs to this cluster;"
                             + " --skip-safety-backup replaces them without a backup");
         }
+        BlockedNodes blockedNodes = new BlockedNodes(nodes);
+        blockedNodes
+                .findProblem(nodes.getAwaitedNodes())
+                .ifPresentOrElse(
+                        problem -> findings.addProblem(
+                                problem + "; reconnect them, or use --rename or --skip-safety-backup"),
+                        () -> blockedNodes.findWarning(nodes.getAwaitedNodes()).ifPresent(findings::addWarning));
     }
 }

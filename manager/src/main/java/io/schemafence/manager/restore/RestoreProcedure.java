@@ -17,6 +17,7 @@ import io.schemafence.manager.restore.schema.TargetSchema;
 import io.schemafence.protocol.fill.FillRecord;
 import io.schemafence.protocol.format.RestorePlan;
 import io.schemafence.protocol.format.TablePlan;
+import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.RestoreId;
@@ -34,9 +35,6 @@ import java.util.function.Consumer;
 
 /** Carries out a restore plan, from the phase that its log records. Every step can be repeated. It uses only its caller's thread. */
 final class RestoreProcedure {
-    /** For how long writes stay blocked if the restore cannot go on after the safety backup. */
-    private static final Duration BLOCKED_WRITES_TIMEOUT = Duration.ofMinutes(5);
-
     private static final Duration RANGE_MOVEMENT_POLL_INTERVAL = Duration.ofSeconds(2);
 
     private final RestoreDependencies dependencies;
@@ -81,6 +79,8 @@ final class RestoreProcedure {
             data.startLoading();
             if (isBefore(RestorePhase.CREATING_SCHEMA)) {
                 progress.enterPhase(RestorePhase.CREATING_SCHEMA, prepareReplacement());
+            } else if (isBefore(RestorePhase.IMPORTING)) {
+                resumeReplacement();
             }
             if (isBefore(RestorePhase.IMPORTING)) {
                 createTables();
@@ -119,14 +119,53 @@ final class RestoreProcedure {
         }
         awaitStaged(() -> false);
         if (plan.getSafetyBackup()) {
-            schema.blockWrites();
-            progress.startSafetyBackup();
-            progress.finishSafetyBackup(new SafetyBackup(dependencies, loop, id).backUpTables(replaced));
-            Duration startTime = loop.getTime();
-            awaitStaged(() -> loop.hasElapsed(BLOCKED_WRITES_TIMEOUT, startTime));
+            takeSafetyBackup();
         }
         schema.validateStatements();
         return grants.planReplacementGuard(replaced);
+    }
+
+    private void takeSafetyBackup() throws InterruptedException {
+        progress.startSafetyBackup();
+        try {
+            SafetyBackup.Result backup = new SafetyBackup(dependencies, nodes, schema, id)
+                    .backUpTables(TablePlans.filterByAction(plan, TablePlan.Action.REPLACE), () -> {
+                        requireOwnership();
+                        Duration startTime = loop.getTime();
+                        awaitStaged(() -> loop.hasElapsed(BlockedNodes.QUORUM_TIMEOUT, startTime));
+                    });
+            progress.recordSafetyBackup(backup);
+            schema.guardDrops(backup.blockEpoch());
+        } finally {
+            progress.finishSafetyBackup();
+        }
+    }
+
+    /** Nobody has watched the write block since the former manager stopped, so the tables are saved again while all exist. */
+    private void resumeReplacement() throws InterruptedException {
+        BackupId backupId = log.getEntry().progress().safetyBackupId();
+        if (backupId == null) {
+            return;
+        }
+        // The former manager confirmed the block up to the backup's epoch. The plan's epoch precedes the block, and
+        // permits no drop.
+        schema.guardDrops(dependencies
+                .catalog()
+                .read()
+                .findBackup(backupId)
+                .map(backup -> backup.requireResult().schemaEpoch())
+                .orElse(new Epoch(plan.getEpoch())));
+        if (schema.hasDroppedTable()) {
+            return;
+        }
+        try {
+            takeSafetyBackup();
+        } catch (TargetChangedException e) {
+            // A delayed drop of the former manager may have arrived meanwhile.
+            if (!schema.hasDroppedTable()) {
+                throw e;
+            }
+        }
     }
 
     /** Returns once the rows are staged for the newest ring and replication. */

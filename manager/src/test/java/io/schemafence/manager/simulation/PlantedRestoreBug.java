@@ -16,6 +16,6 @@ enum PlantedRestoreBug {
     TRUNCATION_NOT_REPORTED,
     /** Writes are acknowledged in spite of the trigger. */
     WRITES_NOT_BLOCKED,
-    /** A table is marked although another restore has filled it since the plan. */
+    /** A table is marked although another restore has filled it since the plan, or dropped although its write block was removed. */
     MARK_IGNORES_EPOCH
 }

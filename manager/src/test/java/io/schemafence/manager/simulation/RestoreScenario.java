@@ -199,6 +199,12 @@ final class RestoreScenario {
         if (safetyBackupIds.add(request.id())) {
             environment.setFaultRate(0);
             target.takeSafetyBackup();
+            if (safetyBackupIds.size() == 1 && random.nextInt(3) == 0) {
+                scheduler.schedule(random.nextInt(2_000), () -> {
+                    target.table.dropTriggers();
+                    target.writeRow();
+                });
+            }
             scheduler.startTask(() -> {
                 try {
                     sourceManager.runBackup(request.id(), TableSelection.ALL, null);

@@ -56,6 +56,7 @@ class RestoreSimulationTest {
         "NEW_DISK_KEEPS_FINGERPRINT, lacks row",
         "TRUNCATION_NOT_REPORTED, has deleted row",
         "WRITES_NOT_BLOCKED, lost an acknowledged write",
+        "MARK_IGNORES_EPOCH, lost an acknowledged write",
         "MARK_IGNORES_EPOCH, two restores filled one table"
     })
     void plantedBugIsCaught(PlantedRestoreBug bug, String expectedViolation) {

@@ -6,6 +6,7 @@ import io.schemafence.protocol.agent.ImportTablesRequest;
 import io.schemafence.protocol.agent.StagingPlan;
 import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.fill.DescribeRingRequest;
+import io.schemafence.protocol.fill.DrainClientRequestsResponse;
 import io.schemafence.protocol.fill.FillRecord;
 import io.schemafence.protocol.fill.KeyspaceStream;
 import io.schemafence.protocol.fill.StreamRangesRequest;
@@ -94,6 +95,10 @@ final class TargetNetwork {
             case "readFillRecord" ->
                 Optional.ofNullable(node.fillRecord)
                         .orElseThrow(() -> new AgentException(AgentException.Kind.UNKNOWN_OPERATION, "No record"));
+            case "drainClientRequests" ->
+                DrainClientRequestsResponse.newBuilder()
+                        .setBlockId("start-" + node.startCount)
+                        .build();
             case "streamRanges" -> streamRanges(node, (StreamRangesRequest) request);
             default -> executeCommand(node, method, request);
         };
@@ -109,7 +114,7 @@ final class TargetNetwork {
             case "removeGrantGuard" -> target.table.removeGuard(((GrantGuard) request).getTimestampMicros());
             case "storeFillRecord" -> storeFillRecord(node, (FillRecord) request);
             case "deleteFillRecord" -> node.fillRecord = null;
-            case "reserveTableCapacity", "drainClientRequests" -> {}
+            case "reserveTableCapacity" -> {}
             default -> throw new AssertionError("Unexpected call " + method);
         }
         return Empty.getDefaultInstance();

@@ -33,6 +33,7 @@ final class TargetNode {
     boolean running = true;
     boolean agentPaused;
     boolean missedDrop;
+    int startCount;
     /** Null if the node has none. */
     FillRecord fillRecord;
 
@@ -92,6 +93,7 @@ final class TargetNode {
     /** Applies the drop that the node has missed, which revokes the grants on the table that has that name now. */
     void resumeNode() {
         running = true;
+        startCount++;
         if (missedDrop && target.getMembers().contains(this)) {
             target.table.revokeGrants();
         }

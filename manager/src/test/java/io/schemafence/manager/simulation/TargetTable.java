@@ -64,6 +64,12 @@ final class TargetTable {
         setDefinition(definition);
     }
 
+    void dropTriggers() {
+        if (isBlocked()) {
+            setDefinition(definition.toBuilder().clearTriggers().build());
+        }
+    }
+
     void applyChange(SchemaChange change) {
         if (isPreconditionTrue(change)) {
             change.getStatementsList().forEach(this::applyStatement);

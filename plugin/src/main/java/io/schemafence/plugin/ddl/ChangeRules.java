@@ -30,21 +30,28 @@ final class ChangeRules {
             case NONE -> true;
             case TABLE_ABSENT -> table == null;
             case SAME_TABLE_ID ->
-                table != null && SchemaConverter.convertId(table.id).equals(change.getTableId());
+                table != null
+                        && SchemaConverter.convertId(table.id).equals(change.getTableId())
+                        && requireUnchanged(
+                                change,
+                                table,
+                                "a client has altered it or removed its write block since the safety backup began");
             case SAME_DEFINITION ->
                 table != null
                         && DefinitionDigest.computeDigest(CONVERTER.convertTable(table))
                                 .equals(change.getDefinitionDigest())
-                        && requireUnchanged(change, table);
+                        && requireUnchanged(
+                                change,
+                                table,
+                                "another restore or client has changed it since this restore was planned");
             case UNRECOGNIZED ->
                 throw new IllegalArgumentException("Unknown precondition " + change.getPreconditionValue());
         };
     }
 
-    private static boolean requireUnchanged(SchemaChange change, TableMetadata table) {
+    private static boolean requireUnchanged(SchemaChange change, TableMetadata table, String rejection) {
         if (change.getUnchangedSinceEpoch() != 0 && table.epoch.getEpoch() > change.getUnchangedSinceEpoch()) {
-            throw new InvalidRequestException(
-                    "another restore or client has changed it since this restore was planned");
+            throw new InvalidRequestException(rejection);
         }
         return true;
     }

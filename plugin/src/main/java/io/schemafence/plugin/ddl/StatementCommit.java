@@ -36,9 +36,11 @@ final class StatementCommit {
             if (!commitStatement(statement)) {
                 return;
             }
-            if (change.getPrecondition() != Precondition.NONE) {
+            if (change.getPrecondition() != Precondition.NONE
+                    && change.getPrecondition() != Precondition.SAME_TABLE_ID) {
                 guard = change.toBuilder()
                         .setPrecondition(Precondition.SAME_TABLE_ID)
+                        .clearUnchangedSinceEpoch()
                         .build();
             }
         }

@@ -4,12 +4,10 @@ import com.google.protobuf.Empty;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.fill.FillMethods;
 import io.schemafence.protocol.fill.UnfinishedRestores;
-import io.schemafence.protocol.format.WriteBlock;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.plugin.MethodTable;
 import org.apache.cassandra.schema.KeyspaceMetadata;
 import org.apache.cassandra.schema.TableMetadata;
-import org.apache.cassandra.schema.TriggerMetadata;
 import org.apache.cassandra.tcm.ClusterMetadata;
 
 /** Answers the {@link FillMethods}. */
@@ -47,8 +45,7 @@ public final class FillHandlers implements AutoCloseable {
         methods.register(FillMethods.WRITE_VIEW_ROWS, views::writeViewRows);
         methods.register(FillMethods.DRAIN_CLIENT_REQUESTS, request -> {
             ClientRequests.drainRequests(request.getEpoch());
-            writeBlock.rejectBlockedWrites();
-            return Empty.getDefaultInstance();
+            return writeBlock.confirmBlock(request);
         });
     }
 
@@ -64,15 +61,13 @@ public final class FillHandlers implements AutoCloseable {
         records.listRecords().forEach(record -> unfinished.addRecords(record.getSummary()));
         for (KeyspaceMetadata keyspace : ClusterMetadata.current().schema.getKeyspaces()) {
             for (TableMetadata table : keyspace.tables) {
-                for (TriggerMetadata trigger : table.triggers) {
-                    if (trigger.classOption.equals(WriteBlock.TRIGGER_CLASS)) {
-                        unfinished
-                                .addBlockedTablesBuilder()
-                                .setKeyspace(table.keyspace)
-                                .setName(table.name)
-                                .setTableId(SchemaConverter.convertId(table.id))
-                                .setRestoreId(trigger.name);
-                    }
+                for (String restoreId : ReplicaWriteBlock.listBlockingRestoreIds(table)) {
+                    unfinished
+                            .addBlockedTablesBuilder()
+                            .setKeyspace(table.keyspace)
+                            .setName(table.name)
+                            .setTableId(SchemaConverter.convertId(table.id))
+                            .setRestoreId(restoreId);
                 }
             }
         }

@@ -1,31 +1,73 @@
 package io.schemafence.plugin.fill;
 
 import com.google.common.collect.Streams;
+import io.schemafence.plugin.node.ClusterMembers;
+import io.schemafence.protocol.fill.DrainClientRequestsRequest;
+import io.schemafence.protocol.fill.DrainClientRequestsResponse;
 import io.schemafence.protocol.format.WriteBlock;
+import java.lang.reflect.Field;
 import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.IMutation;
+import org.apache.cassandra.db.lifecycle.Tracker;
 import org.apache.cassandra.exceptions.RequestFailureReason;
+import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.net.Message;
 import org.apache.cassandra.net.MessagingService;
-import org.apache.cassandra.net.Verb;
+import org.apache.cassandra.notifications.INotification;
+import org.apache.cassandra.notifications.INotificationConsumer;
+import org.apache.cassandra.notifications.SSTableAddedNotification;
 import org.apache.cassandra.schema.TableId;
 import org.apache.cassandra.schema.TableMetadata;
+import org.apache.cassandra.service.paxos.Commit;
+import org.apache.cassandra.service.paxos.PaxosPropose;
 import org.apache.cassandra.tcm.ClusterMetadata;
+import org.apache.cassandra.tcm.membership.NodeId;
+import org.apache.cassandra.utils.FBUtilities;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes this replica reject other nodes' writes to the tables that have a {@link WriteBlock}. Thread-safe.
  *
  * <p>A coordinator evaluates triggers once, in its own schema. One that lags behind the block can catch up and send the
- * write again, and would get a quorum for it after the safety backup.
+ * write again, and would get a quorum for it after the safety backup. Streamed and imported SSTables cannot be rejected,
+ * so they are reported.
  */
 final class ReplicaWriteBlock implements AutoCloseable {
+    private static final Field PROPOSAL = findProposalField();
+
     private final Predicate<Message<?>> filter = this::acceptMessage;
+    private final INotificationConsumer sstableListener = this::handleNotification;
+    private List<Tracker> trackers = List.of();
     private volatile Set<TableId> tableIds = Set.of();
     private volatile long checkedEpoch;
+    private volatile UUID blockId = UUID.randomUUID();
+    private volatile DrainClientRequestsRequest lastDrain = DrainClientRequestsRequest.getDefaultInstance();
+
+    /** Returns the IDs of the restores whose {@link WriteBlock} {@code table} has. */
+    static List<String> listBlockingRestoreIds(TableMetadata table) {
+        return Streams.stream(table.triggers)
+                .filter(trigger -> trigger.classOption.equals(WriteBlock.TRIGGER_CLASS))
+                .map(trigger -> trigger.name)
+                .toList();
+    }
+
+    /** Answers {@code request} on a node that has drained its own client requests. */
+    synchronized DrainClientRequestsResponse confirmBlock(DrainClientRequestsRequest request) {
+        if (request.getDrainedHostIdsCount() > 0 && request.getEpoch() >= lastDrain.getEpoch()) {
+            lastDrain = request;
+        }
+        rejectBlockedWrites();
+        return DrainClientRequestsResponse.newBuilder()
+                .setBlockId(blockId.toString())
+                .build();
+    }
 
     /** Starts to reject the writes to the tables that are blocked now, each until its block is removed. */
     synchronized void rejectBlockedWrites() {
@@ -47,13 +89,45 @@ final class ReplicaWriteBlock implements AutoCloseable {
         if (ClusterMetadata.current().epoch.getEpoch() != checkedEpoch) {
             removeUnblockedTables();
         }
-        if ((message.verb() == Verb.MUTATION_REQ || message.verb() == Verb.COUNTER_MUTATION_REQ)
-                && message.payload instanceof IMutation mutation
-                && !Collections.disjoint(tableIds, mutation.getTableIds())) {
+        if (isBlockedWrite(message)) {
             MessagingService.instance().respondWithFailure(RequestFailureReason.UNKNOWN, message);
             return false;
         }
         return true;
+    }
+
+    private boolean isBlockedWrite(Message<?> message) {
+        return switch (message.verb()) {
+            case MUTATION_REQ, COUNTER_MUTATION_REQ ->
+                !Collections.disjoint(tableIds, ((IMutation) message.payload).getTableIds());
+            case PAXOS_PROPOSE_REQ -> isBlockedProposal((Commit) message.payload, message.from());
+            case PAXOS2_PROPOSE_REQ -> isBlockedProposal(readProposal(message.payload), message.from());
+            default -> false;
+        };
+    }
+
+    /**
+     * The safety backup and {@code SERIAL} reads finish an earlier transaction by proposing it again, which looks like a new
+     * one. So only the proposals of nodes that may still run the table's earlier triggers are rejected.
+     */
+    private boolean isBlockedProposal(Commit proposal, InetAddressAndPort sender) {
+        TableMetadata table = proposal.update.metadata();
+        if (!tableIds.contains(table.id) || proposal.update.isEmpty()) {
+            return false;
+        }
+        ClusterMetadata metadata = ClusterMetadata.current();
+        NodeId senderId = metadata.directory.peerId(sender);
+        DrainClientRequestsRequest drain = lastDrain;
+        return senderId == null
+                || table.epoch.getEpoch() > drain.getEpoch()
+                || !drain.getDrainedHostIdsList().contains(ClusterMembers.getHostId(metadata, senderId));
+    }
+
+    private void handleNotification(INotification notification, Object sender) {
+        if (notification instanceof SSTableAddedNotification added
+                && added.memtable().isEmpty()) {
+            blockId = UUID.randomUUID();
+        }
     }
 
     private synchronized void removeUnblockedTables() {
@@ -71,12 +145,32 @@ final class ReplicaWriteBlock implements AutoCloseable {
         } else if (!tableIds.isEmpty() && ids.isEmpty()) {
             MessagingService.instance().inboundSink.remove(filter);
         }
+        List<Tracker> previous = trackers;
+        trackers = ids.stream()
+                .map(ColumnFamilyStore::getIfExists)
+                .filter(Objects::nonNull)
+                .map(ColumnFamilyStore::getTracker)
+                .toList();
+        // A tracker holds a list of listeners, so in this order a table that stays blocked always has one.
+        trackers.forEach(tracker -> tracker.subscribe(sstableListener));
+        previous.forEach(tracker -> tracker.unsubscribe(sstableListener));
         tableIds = ids;
     }
 
     private static boolean isBlocked(@Nullable TableMetadata table) {
-        return table != null
-                && Streams.stream(table.triggers)
-                        .anyMatch(trigger -> trigger.classOption.equals(WriteBlock.TRIGGER_CLASS));
+        return table != null && !listBlockingRestoreIds(table).isEmpty();
+    }
+
+    private static Commit readProposal(Object request) {
+        try {
+            return (Commit) PROPOSAL.get(request);
+        } catch (IllegalAccessException e) {
+            throw new LinkageError("Cannot read " + PROPOSAL, e);
+        }
+    }
+
+    private static Field findProposalField() {
+        return FBUtilities.getProtectedField(
+                FBUtilities.classForName(PaxosPropose.class.getName() + "$Request", "Paxos request"), "proposal");
     }
 }

@@ -17,8 +17,9 @@ public final class FillMethods {
             new PluginMethod<>("ListUnfinishedRestores", Empty.parser(), UnfinishedRestores.parser());
     public static final PluginMethod<StreamRangesRequest, StreamRangesResponse> STREAM_RANGES =
             new PluginMethod<>("StreamRanges", StreamRangesRequest.parser(), StreamRangesResponse.parser());
-    public static final PluginMethod<DrainClientRequestsRequest, Empty> DRAIN_CLIENT_REQUESTS =
-            new PluginMethod<>("DrainClientRequests", DrainClientRequestsRequest.parser(), Empty.parser());
+    public static final PluginMethod<DrainClientRequestsRequest, DrainClientRequestsResponse> DRAIN_CLIENT_REQUESTS =
+            new PluginMethod<>(
+                    "DrainClientRequests", DrainClientRequestsRequest.parser(), DrainClientRequestsResponse.parser());
 
     public static final PluginMethod<WriteViewRowsRequest, WriteViewRowsResponse> WRITE_VIEW_ROWS =
             new PluginMethod<>("WriteViewRows", WriteViewRowsRequest.parser(), WriteViewRowsResponse.parser());

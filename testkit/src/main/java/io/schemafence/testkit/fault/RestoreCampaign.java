@@ -345,7 +345,7 @@ public final class RestoreCampaign implements AutoCloseable {
 
     /** A failed replacement must lose no write either. Afterwards the saved tables are complete again. */
     private void checkFailedRestore(RestoreRound round, JsonNode result, List<Operation> inserts) {
-        if (round.mustSucceed()) {
+        if (!round.allowsFailure(result.toString())) {
             addViolations(Kind.FAILED_RESTORE, List.of(round + ": " + result));
         }
         if (round.mode() == Mode.REPLACE && result.hasNonNull("undo_command")) {

@@ -71,15 +71,16 @@ record RestoreRound(
         return faults.stream().filter(RestoreFault::affectsNode).toList();
     }
 
-    /** A restore waits for a quorum and for the store. Only its safety backup may fail without a quorum. */
-    boolean mustSucceed() {
-        return mode != Mode.REPLACE
-                || faults.stream()
-                                .filter(RestoreFault::affectsHost)
-                                .map(fault -> fault.fault().number())
-                                .distinct()
-                                .count()
-                        <= 1;
+    /** A restore waits for a quorum and for the store. Only its safety backup may fail: without a quorum, or if a partitioned node cannot be blocked. */
+    boolean allowsFailure(String failure) {
+        boolean isPartitioned = faults.stream().anyMatch(fault -> fault.fault().kind() == Fault.Kind.PARTITION_NODE);
+        long faultyHostCount = faults.stream()
+                .filter(RestoreFault::affectsHost)
+                .map(fault -> fault.fault().number())
+                .distinct()
+                .count();
+        return mode == Mode.REPLACE
+                && (faultyHostCount > 1 || (isPartitioned && failure.contains("cannot be blocked")));
     }
 
     /**

@@ -50,6 +50,9 @@ public final class PendingNodeFiller {
         /** Returns whether a manager may still be working on the restore, by a state from after this call began. */
         boolean isActive(RestoreId id);
 
+        /** Returns whether the restore is known to have ended and been released. Another repository's restore is unknown. */
+        boolean isReleased(RestoreId id);
+
         /** Takes note of the replicas in {@code ring} that an ended restore has still to fill. */
         void updatePendingNodes(RestoreId id, Ring ring, Set<HostId> pendingNodes);
     }
@@ -173,7 +176,7 @@ public final class PendingNodeFiller {
     private void unblockWrites(
             TargetNodes nodes, SchemaClient schema, RestoreId id, List<UnfinishedRestores.BlockedTable> tables)
             throws InterruptedException {
-        if (!restores.isActive(id)) {
+        if (restores.isReleased(id)) {
             WriteBlocks.unblockWrites(
                     nodes.getLoop(),
                     schema,

@@ -153,6 +153,19 @@ public final class TargetNodes {
         return selectNodes(NodeMonitor::isAwaited);
     }
 
+    /** Returns the nodes that serve clients and whose agent answers, even if the other nodes have marked them down. */
+    public Set<HostId> getAnsweringNodes() {
+        return selectNodes(NodeMonitor::isAnswering);
+    }
+
+    /** Returns the addresses of the first few of {@code hostIds}, for a message. */
+    public String describeAddresses(Set<HostId> hostIds) {
+        return Maps.filterKeys(monitors, hostIds::contains).values().stream()
+                .map(monitor -> monitor.getMember().getAddress())
+                .limit(MAX_DESCRIBED_NODE_COUNT)
+                .collect(joining(", ", "[", hostIds.size() > MAX_DESCRIBED_NODE_COUNT ? ", ...]" : "]"));
+    }
+
     public Set<HostId> getAvailableCmsMembers() {
         return selectNodes(
                 monitor -> monitor.isAvailable() && monitor.getMember().getCmsMember());

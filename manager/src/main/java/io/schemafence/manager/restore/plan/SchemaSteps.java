@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the schema change that each step of a restore still needs, given the target's schema. A step that is done
@@ -72,6 +73,16 @@ public final class SchemaSteps {
             statements.add(TableStatements.renderDrop(table));
             return withStatements(guardTable(table, Precondition.SAME_TABLE_ID), statements);
         });
+    }
+
+    /** As {@link #dropReplacedTable}, but rejected if the table was altered after {@code blockEpoch}, unless that is null. */
+    public Optional<SchemaChange> dropBlockedTable(TablePlan plan, @Nullable Epoch blockEpoch) {
+        return dropReplacedTable(plan)
+                .map(drop -> blockEpoch == null
+                        ? drop
+                        : drop.toBuilder()
+                                .setUnchangedSinceEpoch(blockEpoch.value())
+                                .build());
     }
 
     /** Creates the table, or completes its creation, or takes an existing one; in each case marked as being filled. */

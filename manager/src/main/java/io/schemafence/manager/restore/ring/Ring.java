@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** The replicas of the restored keyspaces. While ranges move, both a range's present and its future replicas count. */
@@ -88,6 +89,16 @@ public final class Ring {
 
     /** Returns the datacenters that have a range of whose local replicas {@code hostIds} are not a majority. */
     public List<String> findDatacentersWithoutQuorum(Set<HostId> hostIds) {
+        return findDatacenters(localReplicas -> !isQuorum(hostIds, localReplicas));
+    }
+
+    /** Returns the datacenters in which some write can reach {@code LOCAL_QUORUM} on other nodes than {@code hostIds}. */
+    public List<String> findDatacentersWithQuorumOutside(Set<HostId> hostIds) {
+        Set<HostId> others = Sets.difference(getReplicas(), hostIds);
+        return findDatacenters(localReplicas -> isQuorum(others, localReplicas));
+    }
+
+    private List<String> findDatacenters(Predicate<List<HostId>> localReplicasFilter) {
         return placements.stream()
                 .flatMap(placement -> placement.replicaSets().stream())
                 .flatMap(replicas -> replicas.stream()
@@ -95,7 +106,7 @@ public final class Ring {
                                 hostId -> getMember(hostId).getDatacenter()))
                         .entrySet()
                         .stream())
-                .filter(localReplicas -> !isQuorum(hostIds, localReplicas.getValue()))
+                .filter(localReplicas -> localReplicasFilter.test(localReplicas.getValue()))
                 .map(Map.Entry::getKey)
                 .distinct()
                 .sorted()

@@ -9,7 +9,6 @@ import io.schemafence.manager.restore.plan.SchemaSteps;
 import io.schemafence.manager.restore.plan.TableName;
 import io.schemafence.manager.restore.plan.TablePlans;
 import io.schemafence.manager.restore.plan.TargetChangedException;
-import io.schemafence.protocol.fill.DrainClientRequestsRequest;
 import io.schemafence.protocol.format.KeyspaceDefinition;
 import io.schemafence.protocol.format.RestorePlan;
 import io.schemafence.protocol.format.TablePlan;
@@ -26,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Takes the target's schema through the steps of one restore plan. Every method can be repeated. */
 public final class TargetSchema {
@@ -43,6 +43,7 @@ public final class TargetSchema {
     private final List<TablePlan> userTables;
     private final FailedTables failedTables;
     private boolean usesBulkEntries;
+    private @Nullable Epoch blockEpoch;
 
     /** Creates the steps. {@code ownershipCheck} runs before each change, and throws if this manager must not make it. */
     public TargetSchema(
@@ -76,14 +77,33 @@ public final class TargetSchema {
         return description.getRangesMoving() && description.getSchema().getKeyspacesCount() < plan.getKeyspacesCount();
     }
 
-    /** Returns once no reachable node acknowledges a write to a table that is to be replaced. */
-    public void blockWrites() throws InterruptedException {
-        List<TablePlan> replaced = TablePlans.filterByAction(plan, Action.REPLACE);
-        Epoch epoch = LoopFutures.awaitResult(loop, runTableStep(replaced, SchemaSteps::blockWrites));
-        DrainClientRequestsRequest request =
-                DrainClientRequestsRequest.newBuilder().setEpoch(epoch.value()).build();
-        LoopFutures.awaitResult(
-                loop, nodes.callAwaitedNodes(endpoint -> nodes.getAgents().drainClientRequests(endpoint, request)));
+    /** Returns an epoch at which each table that is to be replaced has this restore's write block. */
+    public Epoch blockWrites() throws InterruptedException {
+        return LoopFutures.awaitResult(loop, runTableStep(getReplacedTables(), SchemaSteps::blockWrites));
+    }
+
+    /** Makes the target reject the drop of a table that was altered after {@code epoch}, as by the removal of its write block. */
+    public void guardDrops(Epoch epoch) {
+        blockEpoch = epoch;
+    }
+
+    /** Returns a reason for which the target would now reject a drop that is guarded by {@code epoch}. */
+    public Optional<String> findDropRejection(Epoch epoch) throws InterruptedException {
+        SchemaSteps steps = createSteps(describeSchema());
+        List<SchemaChange> drops = getReplacedTables().stream()
+                .flatMap(table -> steps.dropBlockedTable(table, epoch).stream())
+                .toList();
+        if (drops.size() < getReplacedTables().size()) {
+            return Optional.of("A table that is to be replaced was dropped during the safety backup");
+        }
+        return LoopFutures.awaitResult(loop, schema.validateChanges(drops)).stream()
+                .findFirst();
+    }
+
+    /** Returns whether one of the tables that are to be replaced no longer exists. */
+    public boolean hasDroppedTable() throws InterruptedException {
+        SchemaSteps steps = createSteps(describeSchema());
+        return getReplacedTables().stream().map(steps::dropReplacedTable).anyMatch(Optional::isEmpty);
     }
 
     /**
@@ -235,7 +255,7 @@ public final class TargetSchema {
 
     private CompletableFuture<Epoch> commitTables(List<TablePlan> batch) {
         return batch.stream().anyMatch(table -> table.getAction() == Action.REPLACE)
-                ? runTableStep(batch, SchemaSteps::dropReplacedTable)
+                ? runTableStep(batch, (steps, table) -> steps.dropBlockedTable(table, blockEpoch))
                         .thenCompose(epoch -> runTableStep(batch, SchemaSteps::createTable))
                 : runTableStep(batch, SchemaSteps::createTable);
     }
@@ -265,6 +285,10 @@ public final class TargetSchema {
 
     private SchemaDescription describeSchema() throws InterruptedException {
         return schema.describeSchema(getKeyspaceNames());
+    }
+
+    private List<TablePlan> getReplacedTables() {
+        return TablePlans.filterByAction(plan, Action.REPLACE);
     }
 
     private List<String> getKeyspaceNames() {

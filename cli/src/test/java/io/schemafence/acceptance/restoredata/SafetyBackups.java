@@ -1,0 +1,55 @@
+package io.schemafence.acceptance.restoredata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.schemafence.acceptance.TestCluster;
+import io.schemafence.testkit.process.Polling;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Suspends a {@code restore --replace} in its safety backup, and checks which writes it has lost. */
+final class SafetyBackups {
+    private SafetyBackups() {}
+
+    /** Makes the next backup of {@code keyspace.items} last until {@link #resumeUploads}. */
+    static void throttleUploads(TestCluster cluster, String keyspace) {
+        TableRows.insertBlobs(cluster, keyspace + ".items", 0, 200, 100_000);
+        cluster.runJson("rate-limit", "50KiB/s");
+    }
+
+    static void resumeUploads(TestCluster cluster) {
+        cluster.runJson("rate-limit", "unlimited");
+    }
+
+    /** Waits until {@code nodeCount} nodes have taken their snapshots for the running backup. */
+    static void awaitSnapshots(TestCluster cluster, int nodeCount) {
+        Polling.waitUntil(
+                "the safety backup has its snapshots",
+                () -> cluster.runJson("list")
+                                .valueStream()
+                                .filter(backup -> backup.get("status").asText().equals("running"))
+                                .flatMap(backup -> cluster.runJson(
+                                                "show", backup.get("id").asText())
+                                        .path("nodes")
+                                        .valueStream())
+                                .filter(node -> node.path("state").asText().equals("uploading"))
+                                .count()
+                        == nodeCount);
+    }
+
+    /** Requires each of {@code acknowledgedKeys} in {@code keyspace.items}, or in the safety backup of {@code restore}. */
+    static void assertNoWriteIsLost(
+            TestCluster cluster, String keyspace, JsonNode restore, Set<Integer> acknowledgedKeys) {
+        Set<Integer> lostKeys = new HashSet<>(acknowledgedKeys);
+        cluster.executeCql("SELECT k FROM " + keyspace + ".items").forEach(row -> lostKeys.remove(row.getInt(0)));
+        if (restore.hasNonNull("safety_backup_id")) {
+            String copy = keyspace + "_replaced";
+            cluster.runJson("restore", restore.get("safety_backup_id").asText(), "--rename", keyspace + "=" + copy);
+            cluster.executeCql("SELECT k FROM " + copy + ".items").forEach(row -> lostKeys.remove(row.getInt(0)));
+        }
+        assertThat(lostKeys.size())
+                .as("lost writes, of %s acknowledged", acknowledgedKeys.size())
+                .isZero();
+    }
+}
