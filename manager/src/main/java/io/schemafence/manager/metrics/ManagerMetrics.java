@@ -58,11 +58,9 @@ public final class ManagerMetrics {
                         table.table(),
                         "reason_code",
                         table.reasonCode().toString()),
-                table -> computeAge(Optional.ofNullable(table.newestRestorableId())
+                table -> computeBackupAge(Optional.ofNullable(table.tableBackupId())
                         .map(BackupId::parse)
-                        .flatMap(state::findBackup)
-                        .map(backup -> backup.start().time())
-                        .orElse(null)));
+                        .flatMap(state::findBackup)));
         updateNodeGauges(status.nodes());
         setGauges(
                 "task_consecutive_failures",
@@ -97,13 +95,12 @@ public final class ManagerMetrics {
     }
 
     private void updateBackupGauges(CatalogState state) {
-        setGauge(
-                "restorable_backup_age_seconds",
+        BackupHistory history = new BackupHistory(state);
+setGauge(
+                "restorable_backup_age_seconds", "Age of the snapshots of the newest restorable backup of the cluster", computeBackupAge(history.findNewestOfCluster(BackupEntry::isRestorable)));
+setGauge("usable_backup_age_seconds",
                 "Age of the snapshots of the newest backup of the cluster, for tables without table_backup_age_seconds",
-                computeAge(new BackupHistory(state)
-                        .findNewestOfCluster(BackupEntry::hasRestorableTables)
-                        .map(backup -> backup.start().time())
-                        .orElse(null)));
+                computeBackupAge(history.findNewestOfCluster(BackupEntry::hasRestorableTables)));
         List<BackupStatus> statuses =
                 state.listBackups().stream().map(BackupEntry::getStatus).toList();
         setGauges(
@@ -193,7 +190,9 @@ public final class ManagerMetrics {
                         true);
     }
 
-    private static double computeAge(@Nullable Instant time) {
+    private static double computeBackupAge(Optional<BackupEntry> backup) { return computeAge(backup.map(entry -> entry.start().time()).orElse(null)); }
+
+private static double computeAge(@Nullable Instant time) {
         return time == null
                 ? Double.POSITIVE_INFINITY
                 : Duration.between(time, Instant.now()).toMillis() / 1000.0;

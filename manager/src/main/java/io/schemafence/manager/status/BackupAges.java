@@ -23,7 +23,8 @@ final class BackupAges {
             boolean reachable, boolean foreign, CatalogState state, Instant now) {
         BackupHistory history = new BackupHistory(foreign ? CatalogState.EMPTY : state);
         Optional<BackupEntry> newest = history.findNewestOfCluster(BackupEntry::hasRestorableTables);
-        Map<String, SystemStatus.OutdatedTable> outdatedByGlob = new TreeMap<>();
+        Optional<BackupEntry> restorable = history.findNewestOfCluster(BackupEntry::isRestorable);
+Map<String, SystemStatus.OutdatedTable> outdatedByGlob = new TreeMap<>();
         Stream.concat(
                         newest.stream(),
                         history.getScheduledSelections().values().stream()
@@ -35,7 +36,7 @@ final class BackupAges {
                 foreign,
                 state.backups().size(),
                 state.leases().keySet().stream().map(OperationId::value).toList(),
-                getId(newest),
+                getId(restorable), computeAgeSeconds(restorable, now), getId(newest),
                 computeAgeSeconds(newest, now),
                 List.copyOf(outdatedByGlob.values()),
                 state.rateLimitBytesPerSecond());

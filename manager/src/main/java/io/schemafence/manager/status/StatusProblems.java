@@ -148,7 +148,7 @@ final class StatusProblems {
                 "table_not_restorable",
                 "The newest backup cannot restore " + table.table() + " (" + table.reasonCode()
                         + "). The newest without that problem: "
-                        + Objects.requireNonNullElse(table.newestRestorableId(), "none"),
+                        + Objects.requireNonNullElse(table.tableBackupId(), "none"),
                 "Run `schemafence list`, then `schemafence show` for the newest backup's reason"));
     }
 

@@ -55,7 +55,8 @@ public record SystemStatus(
      * Ages are measured from a backup's start, which precedes all of its snapshots.
      *
      * @param foreign whether another cluster owns the repository; its backups then count as neither newest nor last
-     * @param newestRestorableId the newest backup of the cluster that is restorable except for {@code outdatedTables}
+     * @param newestRestorableId the newest backup of the cluster whose status is restorable
+     * @param newestUsableId the newest backup of the cluster that is restorable except for {@code outdatedTables}
      */
     public record RepositoryStatus(
             boolean reachable,
@@ -64,15 +65,14 @@ public record SystemStatus(
             List<String> runningOperations,
             @Nullable String newestRestorableId,
             @Nullable Long newestRestorableAgeSeconds,
-            List<OutdatedTable> outdatedTables,
+            @Nullable String newestUsableId, @Nullable Long newestUsableAgeSeconds, List<OutdatedTable> outdatedTables,
             @Nullable Long rateLimitBytesPerSecond) {}
 
     /** A table, or a glob of tables, that its newest backup cannot restore, with the newest backup without that problem. */
     public record OutdatedTable(
             String table,
             ReasonCode reasonCode,
-            @Nullable String newestRestorableId,
-            @Nullable Long newestRestorableAgeSeconds) {}
+            @Nullable String tableBackupId, @Nullable Long tableBackupAgeSeconds) {}
 
     /** One configured schedule. */
     public record ScheduleStatus(

@@ -581,6 +581,8 @@ components:
         running_operations: {$ref: "#/components/schemas/Strings"}
         newest_restorable_id: {type: [string, "null"]}
         newest_restorable_age_seconds: {type: [integer, "null"], format: int64}
+        newest_usable_id: {type: [string, "null"], description: The newest backup of the cluster that restores all but outdated_tables}
+        newest_usable_age_seconds: {type: [integer, "null"], format: int64}
         outdated_tables: {type: array, items: {$ref: "#/components/schemas/OutdatedTable"}}
         rate_limit_bytes_per_second: {type: [integer, "null"], format: int64}
     OutdatedTable:
@@ -588,8 +590,8 @@ components:
       properties:
         table: {type: string, description: A table or a glob that its newest backup cannot restore}
         reason_code: {type: string}
-        newest_restorable_id: {type: [string, "null"]}
-        newest_restorable_age_seconds: {type: [integer, "null"], format: int64}
+        table_backup_id: {type: [string, "null"], description: The newest backup that restores it}
+        table_backup_age_seconds: {type: [integer, "null"], format: int64}
     ScheduleStatus:
       type: object
       properties:

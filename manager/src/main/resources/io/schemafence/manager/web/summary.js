@@ -2,7 +2,7 @@ import { createDefinitionList, createHtml } from './elements.js';
 import { formatSeconds, formatTime } from './formats.js';
 
 function renderAnswer(repository, backups) {
-  const newest = backups.find(backup => backup.id === repository.newest_restorable_id);
+  const newest = backups.find(backup => backup.id === repository.newest_usable_id);
   if (!repository.reachable) {
     return [createHtml('h2', { class: 'status failed' }, 'Cannot restore: the repository is unreachable')];
   }
@@ -14,7 +14,7 @@ function renderAnswer(repository, backups) {
   const exceptions = omittedTables.length > 0 ? `, except ${omittedTables.join(', ')}` : '';
   return [
     createHtml('h2', { class: 'status restorable' }, `Restorable to ${formatTime(newest.started_at)}${exceptions}`),
-    createHtml('p', {}, `The snapshots are ${formatSeconds(repository.newest_restorable_age_seconds)} old.`),
+    createHtml('p', {}, `The snapshots are ${formatSeconds(repository.newest_usable_age_seconds)} old.`),
     createHtml('code', {}, `schemafence restore ${newest.id}${outdatedTables.map(table => ` --exclude '${table}'`).join('')}`),
   ];
 }
