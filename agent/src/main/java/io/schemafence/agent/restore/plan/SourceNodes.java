@@ -12,7 +12,6 @@ import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.math.IntMath;
-import com.google.protobuf.ByteString;
 import io.schemafence.agent.restore.stream.DamagedObjects;
 import io.schemafence.agent.restore.stream.ExtentSpool;
 import io.schemafence.protocol.format.BlobReference;
@@ -23,7 +22,7 @@ import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.input.InvalidInputException;
-import io.schemafence.repository.coverage.SavedCoverage;
+import io.schemafence.repository.coverage.SavedCoverageCache;
 import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.repository.manifest.NodeManifestReader;
 import io.schemafence.repository.store.ObjectStore;
@@ -76,9 +75,7 @@ public final class SourceNodes implements Closeable {
             .<HostId, NodeManifestReader>build()
             .asMap();
 
-    private final Map<CoverageQuery, ImmutableRangeSet<Long>> rangesAtRisk = new ConcurrentHashMap<>();
-
-    private record CoverageQuery(String keyspace, Optional<TableId> table, Set<HostId> excludedNodes) {}
+    private final SavedCoverageCache coverage;
 
     /**
      * What the manifests say about a table.
@@ -93,6 +90,7 @@ public final class SourceNodes implements Closeable {
     public SourceNodes(ObjectStore store, RootManifest root, Executor executor, Path temporaryDirectory) {
         this.store = store;
         this.root = root;
+        coverage = new SavedCoverageCache(root);
         this.executor = executor;
         this.spool = new ExtentSpool(temporaryDirectory);
         root.getNodesList()
@@ -161,16 +159,9 @@ public final class SourceNodes implements Closeable {
         return remaining;
     }
 
-    /** Returns the tokens of the table that lack coverage without {@code nodes}. Tables without a problem share the answer. */
+    /** Returns the tokens of the table that lack coverage without {@code nodes}. */
     ImmutableRangeSet<Long> findRangesAtRisk(PlannedTable table, Set<HostId> nodes) {
-        ByteString tableId = table.id().toBytes();
-        boolean hasProblem = root.getTableProblemsList().stream()
-                .anyMatch(problem -> problem.getTableId().equals(tableId));
-        return rangesAtRisk.computeIfAbsent(
-                new CoverageQuery(
-                        table.sourceKeyspace(), hasProblem ? Optional.of(table.id()) : Optional.empty(), nodes),
-                query -> TokenRanges.toRangeSet(
-                        SavedCoverage.findRangesAtRisk(root, query.keyspace(), table.id(), nodes)));
+        return coverage.findRangesAtRisk(table.sourceKeyspace(), table.id(), nodes);
     }
 
     /** Returns the bytes of each table on the nodes from which it is read. It reads only the manifests' indexes. */

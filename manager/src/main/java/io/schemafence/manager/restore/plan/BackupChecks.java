@@ -12,7 +12,7 @@ import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TableProblem;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
-import io.schemafence.repository.coverage.SavedCoverage;
+import io.schemafence.repository.coverage.SavedCoverageCache;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -22,11 +22,13 @@ final class BackupChecks {
     private final RestoreSource source;
     private final RestoreRequest request;
     private final Findings findings;
+    private final SavedCoverageCache savedCoverage;
 
     BackupChecks(RestoreSource source, RestoreRequest request, Findings findings) {
         this.source = source;
         this.request = request;
         this.findings = findings;
+        savedCoverage = new SavedCoverageCache(source.root());
     }
 
     void checkCompatibility(RestoreTarget target) {
@@ -58,8 +60,8 @@ final class BackupChecks {
             return;
         }
         String description = "Table " + TableName.of(table) + " is damaged in this backup, on the nodes " + hostIds;
-        boolean hasQuorum = SavedCoverage.findRangesAtRisk(
-                        source.root(), table.getKeyspace(), TableId.fromBytes(table.getId()), hostIds)
+        boolean hasQuorum = savedCoverage
+                .findRangesAtRisk(table.getKeyspace(), TableId.fromBytes(table.getId()), hostIds)
                 .isEmpty();
         if (hasQuorum && !request.hasOption(RestoreOption.OWN_FILES)) {
             findings.addWarning(description + "; the other replicas hold every write that a quorum acknowledged");
