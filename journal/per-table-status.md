@@ -38,6 +38,9 @@ than 128 keyspaces make a backup count for no table. A restore by ID reads the r
 - **An unfinished table gives `incomplete`.** Staying `restorable` would need a restore that omits the table.
 - **`restore latest` refuses** when tables have different newest backups. Combining backups would restore no single
   schema epoch, and either backup alone returns old data or omits a table.
+- **"Restorable" names one status.** At 883ab03 `newest_restorable_id` and the age metric followed any backup with one
+  restorable table, so that one team's table would not page everyone. A script that restored that ID failed. They are
+  strict again, and the per-table view is `newest_usable_id`. The default alert stays on the strict age.
 
 ## What the simulation found
 

@@ -15,7 +15,6 @@ Only the last was built. Its cost is one command after removing a manager whose 
 A manager that has not published blocks expiry if anything shows that it exists: a heartbeat, or, when a format 1
 repository is upgraded, one of the last 24 commits. One that was stopped before the repository's first backup leaves no
 trace. Publishing into an ownerless repository would close that gap, but would let a staging cluster block production's
-retention. Adoption removes all policies, since the former cluster's managers never return; it holds each table's newest
-backup instead.
+retention. Adoption keeps the policies: see [recovery](recovery.md).
 
 Safety backups needed no new field: their start record's actor has always been the restore's ID.

@@ -20,6 +20,15 @@ groups:
           summary: "Some tables have no recent restorable backup"
           description: "Run 'schemafence status' for the tables or the schedule."
 
+      - alert: SchemafenceRestoreNeeded
+        expr: max by (job, code) (schemafence_problems{code=~"data_lost|recovery_pending"}) > 0
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: "A held backup may have rows that the cluster lacks"
+          description: "Run 'schemafence status' for the backup."
+
       - alert: SchemafenceRetentionMismatch
         expr: max by (job) (schemafence_problems{code="retention_mismatch"}) > 0
         for: 1h

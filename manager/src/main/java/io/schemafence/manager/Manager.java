@@ -23,6 +23,7 @@ import io.schemafence.protocol.task.BackgroundTasks;
 import io.schemafence.repository.Repository;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.Heartbeats;
 import io.schemafence.repository.catalog.ManagerPolicy;
 import io.schemafence.repository.catalog.OwnershipEvents;
@@ -161,12 +162,14 @@ public final class Manager implements AutoCloseable {
 
     /** Gives the repository to this manager's cluster, and returns the catalog's state after that. */
     public CatalogState adoptRepository(String actor) throws InterruptedException {
+        ClusterIdentity identity = cluster.discoverNodes().getIdentity();
         CatalogState adopted = repository
                 .getCatalog()
                 .append(
                         actor,
                         new OwnershipEvents.RepositoryAdopted(
-                                cluster.discoverNodes().getIdentity()));
+                                identity,
+                                restoreService.findUnrestoredBackup(identity).orElse(null)));
         retentionService.forgetFormerManagers(adopted);
         return adopted;
     }

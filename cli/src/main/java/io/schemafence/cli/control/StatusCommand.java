@@ -62,10 +62,12 @@ final class StatusCommand extends Subcommand {
         TextTable summary = new TextTable()
                 .addRow("Cluster", status.path("cluster_name"))
                 .addRow("Newest restorable", renderBackup(repository, "newest_restorable"));
-if (!repository.path("newest_usable_id").equals(repository.path("newest_restorable_id")) && repository.hasNonNull("newest_usable_id")) {
-summary.addRow("Newest usable", renderBackup(repository, "newest_usable") + ", without the tables named below");
-}
-summary.addRow(
+        if (!repository.path("newest_usable_id").equals(repository.path("newest_restorable_id"))
+                && repository.hasNonNull("newest_usable_id")) {
+            summary.addRow(
+                    "Newest usable", renderBackup(repository, "newest_usable") + ", without the tables named below");
+        }
+        summary.addRow(
                         "Repository",
                         repository.path("reachable").asBoolean()
                                 ? "reachable, backups: "
@@ -97,11 +99,14 @@ summary.addRow(
     }
 
     private static String renderBackup(JsonNode repository, String fieldPrefix) {
-Duration age = Duration.ofSeconds(repository.path(fieldPrefix + "_age_seconds").asLong());
-return repository.hasNonNull(fieldPrefix + "_id") ? repository.path(fieldPrefix + "_id").asText() + ", snapshots " + Formats.formatDuration(age) + " old" : "none";
-}
+        Duration age =
+                Duration.ofSeconds(repository.path(fieldPrefix + "_age_seconds").asLong());
+        return repository.hasNonNull(fieldPrefix + "_id")
+                ? repository.path(fieldPrefix + "_id").asText() + ", snapshots " + Formats.formatDuration(age) + " old"
+                : "none";
+    }
 
-private static String renderNodes(JsonNode nodes) {
+    private static String renderNodes(JsonNode nodes) {
         TextTable table = new TextTable()
                 .addRow("ADDRESS", "HOST ID", "DATACENTER", "RACK", "NODE", "AGENT", "CMS", "EPOCH", "LAST BACKUP");
         for (JsonNode node : nodes) {

@@ -48,6 +48,8 @@ class OwnershipIT {
             Orders.checkRows(second, "shop.orders", 20);
             second.runJson("repository", "adopt");
             String adopted = Orders.takeBackup(second);
+            assertThat(second.runCli("status", "--json").parseJson().findValuesAsText("code"))
+                    .doesNotContain("recovery_pending", "retention_mismatch");
 
             assertBackupRefused(first);
             assertThat(second.runCli("expire", last, "--yes").stderr()).contains("is held");

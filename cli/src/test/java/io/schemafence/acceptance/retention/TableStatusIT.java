@@ -72,7 +72,9 @@ class TableStatusIT {
         assertThat(repository.path("newest_restorable_id").asText()).isEqualTo(lastGoodId);
         assertThat(repository.path("newest_usable_id").asText()).isEqualTo(newestIds.get(1));
         assertThat(repository.at("/outdated_tables/0/table_backup_id").asText()).isEqualTo(lastGoodId);
-        assertThat(cluster.runCli("status").stdout()).containsPattern("Newest restorable\\W+" + lastGoodId).containsPattern("Newest usable\\W+" + newestIds.get(1));
+        assertThat(cluster.runCli("status").stdout())
+                .containsPattern("Newest restorable\\W+" + lastGoodId)
+                .containsPattern("Newest usable\\W+" + newestIds.get(1));
         assertThat(operator.readMetric("restorable_backup_age_seconds")).isGreaterThan(scheduleAge);
         assertThat(operator.readMetric("usable_backup_age_seconds")).isLessThan((double)
                 Duration.between(scheduleStart, Instant.now()).toSeconds());

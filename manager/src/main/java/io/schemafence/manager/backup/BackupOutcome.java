@@ -1,5 +1,6 @@
 package io.schemafence.manager.backup;
 
+import io.schemafence.manager.coverage.LossCheck;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.CoverageLevel;
 import io.schemafence.protocol.format.MissingNode;
@@ -77,7 +78,8 @@ record BackupOutcome(
                 nodes.stream().mapToLong(SavedNode::getUploadedBytes).sum(),
                 nodes.stream().mapToLong(SavedNode::getRepackedBytes).sum(),
                 unrestorableTables,
-                lacksRoles());
+                lacksRoles(),
+                LossCheck.findLosses(manifest));
         return new BackupEvents.BackupCommitted(
                 BackupId.parse(manifest.getBackupId()),
                 managerId,

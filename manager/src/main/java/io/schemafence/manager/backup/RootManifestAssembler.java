@@ -118,6 +118,7 @@ final class RootManifestAssembler {
                     .setNode(member == null ? describeFormerMember(state) : describeMember(member))
                     .setManifest(node.reference())
                     .setRunId(state.getDataGaps().getRunId())
+                    .setLossId(state.getDataGaps().getLossId())
                     .addAllDataGaps(SavedReplica.findGaps(
                             state, fenced.metadata().response().getPlacementHistory()))
                     .addAllDataGaps(pendingFills.findGaps(node.getHostId()))

@@ -96,9 +96,12 @@ public final class ManagerMetrics {
 
     private void updateBackupGauges(CatalogState state) {
         BackupHistory history = new BackupHistory(state);
-setGauge(
-                "restorable_backup_age_seconds", "Age of the snapshots of the newest restorable backup of the cluster", computeBackupAge(history.findNewestOfCluster(BackupEntry::isRestorable)));
-setGauge("usable_backup_age_seconds",
+        setGauge(
+                "restorable_backup_age_seconds",
+                "Age of the snapshots of the newest restorable backup of the cluster",
+                computeBackupAge(history.findNewestOfCluster(BackupEntry::isRestorable)));
+        setGauge(
+                "usable_backup_age_seconds",
                 "Age of the snapshots of the newest backup of the cluster, for tables without table_backup_age_seconds",
                 computeBackupAge(history.findNewestOfCluster(BackupEntry::hasRestorableTables)));
         List<BackupStatus> statuses =
@@ -190,9 +193,11 @@ setGauge("usable_backup_age_seconds",
                         true);
     }
 
-    private static double computeBackupAge(Optional<BackupEntry> backup) { return computeAge(backup.map(entry -> entry.start().time()).orElse(null)); }
+    private static double computeBackupAge(Optional<BackupEntry> backup) {
+        return computeAge(backup.map(entry -> entry.start().time()).orElse(null));
+    }
 
-private static double computeAge(@Nullable Instant time) {
+    private static double computeAge(@Nullable Instant time) {
         return time == null
                 ? Double.POSITIVE_INFINITY
                 : Duration.between(time, Instant.now()).toMillis() / 1000.0;

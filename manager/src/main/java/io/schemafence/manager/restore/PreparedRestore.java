@@ -51,13 +51,15 @@ public record PreparedRestore(
                                 warnings.stream().limit(MAX_WARNING_COUNT),
                                 Stream.of("--dry-run lists all " + warnings.size() + " warnings"))
                         .toList();
+        boolean loadsUserRows = !plan.getSchemaOnly()
+                && plan.getTablesList().stream().anyMatch(table -> table.getAction() != TablePlan.Action.MERGE);
         return new RestoreEvents.RestoreStarted(
                 id,
                 backupId,
                 cluster,
                 managerId,
                 ResumptionCodec.encodeMessage(plan),
-                new RestoreScope(plan.getTablesCount(), totalBytes, replaced.size(), replaced),
+                new RestoreScope(plan.getTablesCount(), totalBytes, replaced.size(), replaced, loadsUserRows),
                 RestoreProgress.createInitial(nodes, recordedWarnings));
     }
 }

@@ -13,12 +13,14 @@ import io.schemafence.manager.restore.fill.PendingNodeFiller;
 import io.schemafence.manager.restore.plan.RestoreOption;
 import io.schemafence.manager.restore.plan.RestoreRequest;
 import io.schemafence.protocol.error.AgentException;
+import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.OperationId;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.schema.DescribeSchemaRequest;
 import io.schemafence.protocol.schema.SchemaDescription;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.RestoreEntry;
 import io.schemafence.repository.verify.DamageRecorder;
 import java.time.Clock;
@@ -99,6 +101,11 @@ public final class RestoreService {
     public RestoreView cancelRestore(RestoreId id, String actor) {
         lifecycle.cancelRestore(id, actor);
         return getExisting(id);
+    }
+
+    /** Returns the former owner's last backup, unless this manager's cluster, {@code adopter}, has rows in one of its tables. */
+    public Optional<BackupId> findUnrestoredBackup(ClusterIdentity adopter) throws InterruptedException {
+        return new RecoveryCheck(dependencies, reader).findUnrestoredBackup(catalog.read(), adopter);
     }
 
     /** See {@link PendingNodeFiller#fillPendingNodes}. */

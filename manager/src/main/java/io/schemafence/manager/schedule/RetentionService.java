@@ -13,6 +13,7 @@ import io.schemafence.repository.catalog.RetentionEvents;
 import io.schemafence.repository.retention.Expiry;
 import io.schemafence.repository.retention.Retention;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -94,23 +95,28 @@ public final class RetentionService {
         }
         return Optional.of("Only what every manager's retention policy expires is expired, and they differ: "
                 + policies.entrySet().stream()
-                        .map(entry -> entry.getKey() + describePolicy(entry.getKey(), entry.getValue()))
+                        .map(entry -> entry.getKey()
+                                + describePolicy(entry.getKey(), entry.getValue())
+                                + describeOrigin(entry.getKey()))
                         .collect(Collectors.joining("; ")));
     }
 
     /**
-     * Removes the policy and the heartbeat of a manager. If it still runs, it publishes both again.
+     * Removes the policy and the heartbeat of a manager. If it still runs, it publishes both again. The name of
+     * an inherited policy may lack its suffix.
      *
      * @throws CatalogRefusalException if no manager has that name
      */
     public void forgetManager(String actor, String name) {
         catalog.append(actor, state -> {
             Set<String> names = readPolicies(state).keySet();
-            if (!names.contains(name)) {
-                throw new CatalogRefusalException(
-                        Refusal.NOT_FOUND, "No manager is named '" + name + "'; the managers are " + names);
-            }
-            return new RetentionEvents.ManagerPolicyRemoved(name);
+            String storedName = names.stream()
+                    .filter(other -> other.equals(name) || other.startsWith(name + ManagerPolicy.INHERITED_SEPARATOR))
+                    // The policy of a running manager would be published again at once.
+                    .min(Comparator.comparing(managerName::equals))
+                    .orElseThrow(() -> new CatalogRefusalException(
+                            Refusal.NOT_FOUND, "No manager is named '" + name + "'; the managers are " + names));
+            return new RetentionEvents.ManagerPolicyRemoved(storedName);
         });
         removeHeartbeats(sender -> Heartbeats.getManagerName(sender).equals(name));
     }
@@ -141,6 +147,12 @@ public final class RetentionService {
                 .filter(ManagerLiveness::isOwnerSender)
                 .forEach(sender -> policies.putIfAbsent(Heartbeats.getManagerName(sender), ManagerPolicy.UNPUBLISHED));
         return policies;
+    }
+
+    private static String describeOrigin(String name) {
+        return ManagerPolicy.isInheritedName(name)
+                ? " (from before an adoption; it applies until `schemafence retention forget " + name + "`)"
+                : "";
     }
 
     private static String describePolicy(String name, ManagerPolicy policy) {

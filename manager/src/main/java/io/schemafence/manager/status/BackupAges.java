@@ -24,7 +24,7 @@ final class BackupAges {
         BackupHistory history = new BackupHistory(foreign ? CatalogState.EMPTY : state);
         Optional<BackupEntry> newest = history.findNewestOfCluster(BackupEntry::hasRestorableTables);
         Optional<BackupEntry> restorable = history.findNewestOfCluster(BackupEntry::isRestorable);
-Map<String, SystemStatus.OutdatedTable> outdatedByGlob = new TreeMap<>();
+        Map<String, SystemStatus.OutdatedTable> outdatedByGlob = new TreeMap<>();
         Stream.concat(
                         newest.stream(),
                         history.getScheduledSelections().values().stream()
@@ -36,7 +36,9 @@ Map<String, SystemStatus.OutdatedTable> outdatedByGlob = new TreeMap<>();
                 foreign,
                 state.backups().size(),
                 state.leases().keySet().stream().map(OperationId::value).toList(),
-                getId(restorable), computeAgeSeconds(restorable, now), getId(newest),
+                getId(restorable),
+                computeAgeSeconds(restorable, now),
+                getId(newest),
                 computeAgeSeconds(newest, now),
                 List.copyOf(outdatedByGlob.values()),
                 state.rateLimitBytesPerSecond());

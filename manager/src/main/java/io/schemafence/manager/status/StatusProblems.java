@@ -14,6 +14,7 @@ import io.schemafence.repository.catalog.BackupHistory;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.CatalogFaultException;
 import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.RecoveryState;
 import io.schemafence.repository.catalog.RestoreEntry;
 import io.schemafence.repository.catalog.WriterAuthorization;
 import io.schemafence.repository.store.StoreException;
@@ -141,6 +142,25 @@ final class StatusProblems {
                 "retention_mismatch",
                 description,
                 "Give all managers the same retention settings and restart them; for one that was removed, run `schemafence retention forget MANAGER`");
+    }
+
+    void checkRecovery(RecoveryState recovery) {
+        recovery.findUnrestoredBackup()
+                .ifPresent(id -> addProblem(
+                        "recovery_pending",
+                        "This cluster has adopted the repository without restoring the former cluster's last backup, "
+                                + id,
+                        "Run `schemafence restore " + id
+                                + " --roles` first; if its data is not needed, run `schemafence release " + id + "`"));
+        recovery.lostKeyspaces()
+                .forEach((id, keyspaces) -> addProblem(
+                        "data_lost",
+                        "A node has lost data in ranges that have no other intact replica. Backup " + id
+                                + " is held, because it may be the last with those rows of the keyspaces "
+                                + String.join(", ", keyspaces),
+                        "Restore what is missing with `schemafence restore " + id
+                                + " --include 'KEYSPACE.*'` and --rename or --replace, then run `schemafence release "
+                                + id + "`"));
     }
 
     void checkTables(List<SystemStatus.OutdatedTable> tables) {

@@ -120,6 +120,7 @@ public final class StatusService {
                 .map(node -> describeNode(node, ownState))
                 .toList();
         CmsStatus cms = describeCms(nodes);
+        problems.checkRecovery(ownState.recovery());
         problems.checkNodes(nodes, cms);
         problems.checkManagers(managers);
         List<SystemStatus.TaskStatus> tasks =

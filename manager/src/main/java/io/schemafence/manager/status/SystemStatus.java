@@ -65,14 +65,17 @@ public record SystemStatus(
             List<String> runningOperations,
             @Nullable String newestRestorableId,
             @Nullable Long newestRestorableAgeSeconds,
-            @Nullable String newestUsableId, @Nullable Long newestUsableAgeSeconds, List<OutdatedTable> outdatedTables,
+            @Nullable String newestUsableId,
+            @Nullable Long newestUsableAgeSeconds,
+            List<OutdatedTable> outdatedTables,
             @Nullable Long rateLimitBytesPerSecond) {}
 
     /** A table, or a glob of tables, that its newest backup cannot restore, with the newest backup without that problem. */
     public record OutdatedTable(
             String table,
             ReasonCode reasonCode,
-            @Nullable String tableBackupId, @Nullable Long tableBackupAgeSeconds) {}
+            @Nullable String tableBackupId,
+            @Nullable Long tableBackupAgeSeconds) {}
 
     /** One configured schedule. */
     public record ScheduleStatus(

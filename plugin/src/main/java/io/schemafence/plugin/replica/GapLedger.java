@@ -9,6 +9,7 @@ import io.schemafence.protocol.plugin.LogSummary;
 import io.schemafence.protocol.plugin.StoredTableGap;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
@@ -28,6 +29,7 @@ final class GapLedger {
     private final Path file;
     private LogSummary log = LogSummary.getDefaultInstance();
     private boolean changed;
+    private long lossId;
 
     private GapLedger(Path file) {
         this.file = file;
@@ -46,7 +48,18 @@ final class GapLedger {
             TableGap gap = TableGap.fromStored(stored);
             stored.getTableIdsList().forEach(id -> ledger.gaps.put(TableId.fromString(id), gap));
         }
+        ledger.lossId = content.get().getLossId();
         return ledger;
+    }
+
+    synchronized long getLossId() {
+        return lossId;
+    }
+
+    /** Notes a loss of data. A sole replica has no gap to show it, and a rollback of the disk would repeat a counter. */
+    synchronized void renewLossId() {
+        lossId = new SecureRandom().nextLong();
+        changed = true;
     }
 
     synchronized Map<TableId, TableGap> getGaps() {
@@ -76,6 +89,9 @@ final class GapLedger {
 
     /** Durably opens gaps. */
     synchronized void recordLosses(Map<TableId, TableGap> losses) throws IOException {
+        if (!losses.isEmpty()) {
+            renewLossId();
+        }
         losses.forEach(this::openGap);
         saveChanges();
     }
@@ -107,6 +123,7 @@ final class GapLedger {
                     (id, gap) -> groups.computeIfAbsent(gap, TableGap::toStored).addTableIds(id.toString()));
             GapLedgerFile.Builder content = GapLedgerFile.newBuilder().setLog(log);
             groups.values().forEach(content::addGaps);
+            content.setLossId(lossId);
             LedgerFiles.writeMessage(file, content.build());
             changed = false;
         }

@@ -125,6 +125,15 @@ final class LogAnalysis {
         return gaps;
     }
 
+    /** Returns whether this node took over ranges of existing tables without the data of their former replica. */
+    boolean hasUnstreamedRanges() {
+        Set<DataGap.Cause> causes =
+                Set.of(DataGap.Cause.REPLACED_NODE, DataGap.Cause.NODE_REMOVED, DataGap.Cause.JOINED_WITHOUT_STREAMING);
+        return localEvents.stream()
+                .anyMatch(event -> causes.contains(event.getCause())
+                        && !findOlderTables(event).isEmpty());
+    }
+
     /** The nodes of a new cluster join without streaming, before it has a user table or a role of its own. */
     private List<TableMetadata> findOlderTables(RingEvent event) {
         List<TableMetadata> tables = LocalReplica.streamTables(metadata)

@@ -150,6 +150,9 @@ public final class ReplicaMonitor implements AutoCloseable {
             gapThread.pause(analysis.getEpoch() < lastEpoch ? LOG_PAGE_DELAY : Duration.ZERO);
         }
         LogSummary summary = analysis.finishAnalysis();
+        if (analysis.hasUnstreamedRanges()) {
+            ledger.renewLossId();
+        }
         Map<TableId, TableGap> gaps = analysis.findGaps(MetadataLogReader::readCommitMillis);
         if (!gaps.isEmpty()
                 || summary.getEventsCount() > log.getEventsCount()
@@ -172,6 +175,7 @@ public final class ReplicaMonitor implements AutoCloseable {
         return DataGapReport.newBuilder()
                 .setRunId(witness.getRunId())
                 .setHasLostData(ledger.hasLostData())
+                .setLossId(ledger.getLossId())
                 .setEpoch(isDiskChecked ? log.getEpoch() : 0)
                 .setChecking(isReadingRepairs || !isDiskChecked)
                 .addAllGaps(GapDescriptions.describeGaps(ledger.getGaps(), ClusterMetadata.current()))

@@ -21,7 +21,7 @@ public final class BackupResolver {
     /**
      * Returns the backup from which to restore {@code selection}: for {@code latest}, the newest in which all of those tables
      * are restorable. It is refused if a later backup has superseded it for only some of them, because either choice would
-     * return old data or omit a table.
+     * return old data or omit a table. It is also refused if it was taken between an adoption and the restore.
      */
     public static ResolvedBackup resolveBackup(CatalogState state, String idOrLatest, TableSelection selection) {
         if (!idOrLatest.equals(BackupViews.LATEST)) {
@@ -30,6 +30,14 @@ public final class BackupResolver {
         BackupHistory history = new BackupHistory(state);
         TableSet requested = TableSet.of(selection);
         Optional<BackupEntry> complete = history.findNewest(backup -> backup.restoresTables(requested));
+        Optional<String> recoveryWarning = history.findNewest(
+                        backup -> backup.getRestorableTables().mayOverlap(requested))
+                .flatMap(backup -> describeUnrestored(history, backup))
+                .or(() -> complete.flatMap(backup -> describeUnrestored(history, backup)));
+        if (recoveryWarning.isPresent()) {
+            throw new CatalogRefusalException(
+                    Refusal.AMBIGUOUS_LATEST, recoveryWarning.get() + "; name either by its ID");
+        }
         // A schedule of a few tables does not supersede another schedule that still runs.
         boolean isStillScheduled = complete.filter(backup -> history.getScheduledSelections()
                         .containsValue(backup.parameters().selection()))
@@ -62,7 +70,17 @@ public final class BackupResolver {
         }
         BackupHistory history = new BackupHistory(state);
         BackupEntry backup = history.findNewestOfCluster(filter).orElseThrow(() -> createNotFound(TableSelection.ALL));
-        return addWarning(backup, listNewer(history, Optional.of(backup), TableSet.of(TableSelection.ALL)));
+        return describeUnrestored(history, backup)
+                .map(warning -> new ResolvedBackup(backup, List.of(warning)))
+                .orElseGet(() ->
+                        addWarning(backup, listNewer(history, Optional.of(backup), TableSet.of(TableSelection.ALL))));
+    }
+
+    private static Optional<String> describeUnrestored(BackupHistory history, BackupEntry backup) {
+        return history.findUnrestoredPredecessor(backup)
+                .map(last -> "Backup " + backup.id()
+                        + " is of a cluster that had adopted the repository without restoring from it. The former cluster's last backup is "
+                        + last.id() + ", started at " + last.start().time());
     }
 
     private static ResolvedBackup resolveId(CatalogState state, String id) {

@@ -65,7 +65,11 @@ final class BackupFormat {
                     .put("uploaded_bytes", LONG, result.uploadedBytes())
                     .put("repacked_bytes", LONG, result.repackedBytes())
                     .put("unrestorable_tables", CommonFormat.UNRESTORABLE_TABLES, result.unrestorableTables())
-                    .put("roles_incomplete", BOOLEAN, result.rolesIncomplete()),
+                    .put("roles_incomplete", BOOLEAN, result.rolesIncomplete())
+                    .put(
+                            "losses",
+                            RecoveryFormat.LOSSES,
+                            result.losses().equals(DataLosses.NONE) ? null : result.losses()),
             fields -> new BackupResult(
                     fields.get("root_manifest", BLOB),
                     fields.get("status", STATUS),
@@ -77,7 +81,8 @@ final class BackupFormat {
                     fields.get("repacked_bytes", LONG),
                     fields.getOrDefault(
                             "unrestorable_tables", CommonFormat.UNRESTORABLE_TABLES, UnrestorableTables.NONE),
-                    fields.getOrDefault("roles_incomplete", BOOLEAN, false)));
+                    fields.getOrDefault("roles_incomplete", BOOLEAN, false),
+                    fields.getOrDefault("losses", RecoveryFormat.LOSSES, DataLosses.NONE)));
 
     static final StoredType<BackupEntry> ENTRY = StoredType.ofObject(
             (backup, fields) -> fields.put("id", BACKUP_ID, backup.id())

@@ -1,5 +1,6 @@
 package io.schemafence.repository.catalog;
 
+import com.google.common.collect.Maps;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.protocol.selection.TableSet;
 import io.schemafence.repository.cql.SystemKeyspaces;
@@ -59,28 +60,59 @@ public final class BackupHistory {
     public Optional<BackupEntry> findNewestWithCompleteRoles() {
         return findNewest(backup -> backup.hasRestorableTables()
                 && !backup.requireResult().rolesIncomplete()
+                && findUnrestoredPredecessor(backup).isEmpty()
                 && backup.getUnrestorableTables().getGlobs().stream()
                         .noneMatch(glob -> glob.startsWith(SystemKeyspaces.AUTH + ".")));
     }
 
     /** Returns every backup that can be the newest restorable one of some table. */
     public List<BackupEntry> listNewestOfEachTable() {
+        List<BackupEntry> backups = listNewestOfTables(TableSet.ALL_TABLES, BackupEntry::isCommitted);
+        findNewestWithCompleteRoles().ifPresent(backups::add);
+        return backups;
+    }
+
+    /** Returns each table's last backups if {@code glob} turns out to have lost rows. One with an unchecked node may lack them already. */
+    public List<BackupEntry> listLastBeforeLoss(String glob) {
+        List<BackupEntry> backups = listNewestOfTables(glob, BackupEntry::isCommitted);
+        backups.addAll(listNewestOfTables(
+                glob,
+                backup ->
+                        backup.isCommitted() && !backup.requireResult().losses().unchecked()));
+        return backups;
+    }
+
+    /** Returns the former owner's last backup, if {@code backup} follows it and precedes its restore. */
+    public Optional<BackupEntry> findUnrestoredPredecessor(BackupEntry backup) {
+        long position = backup.start().position();
+        return state.recovery()
+                .findUnrestoredBackupAt(position)
+                .flatMap(state::findBackup)
+                .filter(last -> last.start().position() < position);
+    }
+
+    private List<BackupEntry> listNewestOfTables(String glob, Predicate<BackupEntry> filter) {
+        TableSet requested = TableSet.of(glob);
         List<BackupEntry> backups = new ArrayList<>();
         List<TableSet> newerTables = new ArrayList<>();
         for (BackupEntry backup : newestFirst) {
             TableSet tables = backup.getRestorableTables();
-            if (!tables.isSubsetOf(newerTables)) {
+            if (filter.test(backup)
+                    && !tables.isSubsetOf(newerTables)
+                    && tables.mayOverlap(requested)
+                    && !requested.isSubsetOf(newerTables)) {
                 backups.add(backup);
                 newerTables.add(tables);
             }
         }
-        findNewestWithCompleteRoles().ifPresent(backups::add);
         return backups;
     }
 
     /** Returns the schedules that some manager has. Until each manager has published its own, all that ever ran count. */
     public Set<String> getScheduleNames() {
-        Collection<ManagerPolicy> policies = state.managerPolicies().values();
+        Collection<ManagerPolicy> policies = Maps.filterKeys(
+                        state.managerPolicies(), name -> !ManagerPolicy.isInheritedName(name))
+                .values();
         Set<String> names = new TreeSet<>();
         policies.forEach(policy -> names.addAll(policy.scheduleNames()));
         if (policies.isEmpty() || policies.contains(ManagerPolicy.UNPUBLISHED)) {

@@ -24,7 +24,8 @@ public record BackupResult(
         long uploadedBytes,
         long repackedBytes,
         UnrestorableTables unrestorableTables,
-        boolean rolesIncomplete) {
+        boolean rolesIncomplete,
+        DataLosses losses) {
     public BackupResult {
         missingNodes = List.copyOf(missingNodes);
         boolean isConsistent = switch (status) {
@@ -60,7 +61,8 @@ public record BackupResult(
                 uploadedBytes,
                 repackedBytes,
                 UnrestorableTables.NONE,
-                false);
+                false,
+                DataLosses.NONE);
     }
 
     /** A member of the cluster whose data the backup lacks. */

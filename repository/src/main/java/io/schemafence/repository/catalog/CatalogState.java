@@ -51,6 +51,7 @@ public record CatalogState(
         CleanupState cleanup,
         SessionState sessions,
         RepairState repairs,
+        RecoveryState recovery,
         LogState log) {
     public static final CatalogState EMPTY = new CatalogState(
             0,
@@ -68,6 +69,7 @@ public record CatalogState(
             CleanupState.EMPTY,
             SessionState.EMPTY,
             RepairState.EMPTY,
+            RecoveryState.EMPTY,
             LogState.EMPTY);
 
     public CatalogState {

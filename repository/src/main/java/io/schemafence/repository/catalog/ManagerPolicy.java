@@ -15,7 +15,20 @@ public record ManagerPolicy(boolean published, @Nullable RetentionPolicy retenti
 
     public static final ManagerPolicy UNPUBLISHED = new ManagerPolicy(false, null, List.of());
 
+    /** No manager's name has this character, so no manager can replace an inherited policy. */
+    public static final String INHERITED_SEPARATOR = "@";
+
     public ManagerPolicy {
         scheduleNames = scheduleNames.stream().sorted().toList();
+    }
+
+    /** Returns whether the policy {@code name} dates from before an adoption. */
+    public static boolean isInheritedName(String name) {
+        return name.contains(INHERITED_SEPARATOR);
+    }
+
+    /** Returns the name under which a policy applies after the adoption at catalog {@code position}. */
+    static String toInheritedName(String name, long position) {
+        return isInheritedName(name) || name.equals(REPAIR_NAME) ? name : name + INHERITED_SEPARATOR + position;
     }
 }

@@ -38,8 +38,11 @@ final class OwnershipFormat {
                     "repository_adopted",
                     OwnershipEvents.RepositoryAdopted.class,
                     StoredType.ofObject(
-                            (event, fields) -> fields.put("cluster", CLUSTER, event.cluster()),
-                            fields -> new OwnershipEvents.RepositoryAdopted(fields.get("cluster", CLUSTER))),
+                            (event, fields) -> fields.put("cluster", CLUSTER, event.cluster())
+                                    .put("unrestored_backup_id", CommonFormat.BACKUP_ID, event.unrestoredBackupId()),
+                            fields -> new OwnershipEvents.RepositoryAdopted(
+                                    fields.get("cluster", CLUSTER),
+                                    fields.getOrNull("unrestored_backup_id", CommonFormat.BACKUP_ID))),
                     OwnershipRules::validateAdoption,
                     OwnershipRules::applyAdoption),
             new EventType<>(

@@ -1,6 +1,7 @@
 package io.schemafence.repository.catalog;
 
 import java.util.List;
+import java.util.Map;
 
 /** Validates and applies what records say about the cluster that owns the repository. */
 final class OwnershipRules {
@@ -15,10 +16,14 @@ final class OwnershipRules {
 
     static void validateAdoption(CatalogState state, OwnershipEvents.RepositoryAdopted event) {
         checkIdentity(event.cluster());
+        if (event.unrestoredBackupId() != null) {
+            state.getBackup(event.unrestoredBackupId());
+        }
     }
 
     static void applyAdoption(Transition next, OwnershipEvents.RepositoryAdopted event) {
         replaceOwner(next, event.cluster(), ADOPTED);
+        RecoveryRules.applyAdoption(next, event);
     }
 
     static void applyNodeChange(Transition next, OwnershipEvents.OwnerNodesChanged event) {
@@ -38,7 +43,10 @@ final class OwnershipRules {
                 .forEach(backup -> next.holds.add(backup.id()));
         new BackupHistory(next.before).listNewestOfEachTable().forEach(backup -> next.holds.add(backup.id()));
         next.owner = owner;
+        Map<String, ManagerPolicy> policies = Map.copyOf(next.managerPolicies);
         next.managerPolicies.clear();
+        policies.forEach((name, policy) ->
+                next.managerPolicies.put(ManagerPolicy.toInheritedName(name, next.header.position()), policy));
         // Host IDs repeat across clusters, so nothing that the old cluster stored is offered for reuse.
         next.memberSince.clear();
     }

@@ -43,6 +43,11 @@ final class RestoreRules {
         }
         next.restores.computeIfPresent(
                 event.id(), (id, restore) -> restore.withEnd(next.header, event.progress(), event.failure()));
+        if (event.failure() == null) {
+            next.before
+                    .findRestore(event.id())
+                    .ifPresent(restore -> RecoveryRules.applyCompletedRestore(next, restore));
+        }
         if (event.released()) {
             releaseRestore(next, event.id());
         }

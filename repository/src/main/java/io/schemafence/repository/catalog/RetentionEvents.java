@@ -24,7 +24,7 @@ public final class RetentionEvents {
      */
     public record CleanupFinished(long position, boolean full, long deletedObjectCount) implements CatalogEvent {}
 
-    /** Replaces the policy of one manager. It applies until it is removed or the repository is adopted. */
+    /** Replaces the policy of one manager. It applies until it is removed, also after an adoption. */
     public record ManagerPolicyPublished(String managerName, ManagerPolicy policy) implements CatalogEvent {}
 
     /** Removes the policy of a manager that no longer exists. */

@@ -32,6 +32,7 @@ final class RetentionRules {
             next.holds.add(event.id());
         } else {
             next.holds.remove(event.id());
+            RecoveryRules.applyRelease(next, event.id());
         }
     }
 

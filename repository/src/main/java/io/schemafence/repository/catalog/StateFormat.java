@@ -75,6 +75,7 @@ final class StateFormat {
                     .put("cleanup", CLEANUP, state.cleanup())
                     .put("sessions", SessionFormat.STATE, state.sessions())
                     .put("repairs", RepairFormat.STATE, state.repairs())
+                    .put("recovery", RecoveryFormat.STATE, state.recovery())
                     .put("log", LOG, state.log()),
             fields -> new CatalogState(
                     fields.get("position", LONG),
@@ -92,6 +93,7 @@ final class StateFormat {
                     fields.get("cleanup", CLEANUP),
                     fields.getOrDefault("sessions", SessionFormat.STATE, SessionState.EMPTY),
                     fields.getOrDefault("repairs", RepairFormat.STATE, RepairState.EMPTY),
+                    fields.getOrDefault("recovery", RecoveryFormat.STATE, RecoveryState.EMPTY),
                     fields.get("log", LOG)));
 
     private StateFormat() {}

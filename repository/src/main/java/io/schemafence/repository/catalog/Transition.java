@@ -40,6 +40,7 @@ final class Transition {
     long endedSinceFullCleanup;
     SessionState sessions;
     RepairState repairs;
+    RecoveryState recovery;
     boolean schedulePaused;
 
     @Nullable
@@ -55,6 +56,7 @@ final class Transition {
         this.log = log;
         sessions = before.sessions().deferCleanup(before.getProtectedSessions(), header.position());
         repairs = before.repairs();
+        recovery = before.recovery();
         backups = new LinkedHashMap<>(before.backups());
         expiredBackups = new LinkedHashMap<>(before.expiredBackups());
         holds = new TreeSet<>(before.holds());
@@ -100,6 +102,7 @@ final class Transition {
                 new CleanupState(pendingBackups, graph, endedSinceFullCleanup, removedBackups),
                 sessions,
                 repairs,
+                recovery,
                 log);
     }
 

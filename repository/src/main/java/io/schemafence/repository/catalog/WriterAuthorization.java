@@ -9,6 +9,9 @@ public final class WriterAuthorization {
     private static final String REMEDY =
             "If this cluster is the one to back up here, run `schemafence repository adopt`; otherwise give it another prefix";
 
+    private static final String UNRELATED_REMEDY =
+            "If this cluster replaces that one and lacks its data, first run `schemafence restore latest --roles`. Then run `schemafence repository adopt`. Give any other cluster another prefix";
+
     private WriterAuthorization() {}
 
     /** Why a cluster is not the owner, and what its operator can do. */
@@ -34,7 +37,9 @@ public final class WriterAuthorization {
                 "The repository belongs to another cluster (named '" + owner.name()
                         + "'), so this one can only restore from it";
         };
-        return Optional.ofNullable(reason).map(text -> new Denial(text, REMEDY));
+        return Optional.ofNullable(reason)
+                .map(text -> new Denial(
+                        text, match == ClusterMatch.UNRELATED && !owner.nodes().isEmpty() ? UNRELATED_REMEDY : REMEDY));
     }
 
     static void checkWriter(CatalogState state, CatalogEvent event, ClusterMatcher writer) {

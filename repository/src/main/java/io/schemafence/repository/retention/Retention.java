@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.protocol.selection.TableSet;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupHistory;
 import io.schemafence.repository.catalog.CatalogState;
@@ -24,9 +25,14 @@ public final class Retention {
     private final Map<String, TableSelection> scheduledSelections;
     private final Map<TableSelection, List<BackupEntry>> seriesBySelection;
 
+    /** The schedules that only a former owner has. Its policy keeps their backups. */
+    private final Set<String> inheritedScheduleNames = new HashSet<>();
+
     private Retention(CatalogState state) {
         history = new BackupHistory(state);
         scheduledSelections = history.getScheduledSelections();
+        state.managerPolicies().values().forEach(policy -> inheritedScheduleNames.addAll(policy.scheduleNames()));
+        inheritedScheduleNames.removeAll(history.getScheduleNames());
         seriesBySelection = Lists.reverse(state.listBackups()).stream()
                 .filter(Retention::isSubjectToPolicy)
                 .collect(Collectors.groupingBy(backup -> backup.parameters().selection()));
@@ -50,10 +56,18 @@ public final class Retention {
         Retention retention = new Retention(state);
         Set<BackupId> keptIds = new HashSet<>(state.holds());
         retention.history.listNewestOfEachTable().forEach(backup -> keptIds.add(backup.id()));
+        retention.history.listLastBeforeLoss(TableSet.ALL_TABLES).forEach(backup -> keptIds.add(backup.id()));
         for (List<BackupEntry> series : retention.seriesBySelection.values()) {
             policies.forEach(each -> keptIds.addAll(retention.selectKept(each, series)));
         }
+        // The backups of a cluster that has not restored yet displace none of the former owner's.
+        long unrestoredPosition = state.recovery()
+                .findUnrestoredBackup()
+                .flatMap(state::findBackup)
+                .map(backup -> backup.start().position())
+                .orElse(0L);
         return state.listBackups().stream()
+                .filter(backup -> backup.start().position() > unrestoredPosition)
                 .filter(backup -> isSubjectToPolicy(backup) && !keptIds.contains(backup.id()))
                 .map(BackupEntry::id)
                 .toList();
@@ -68,7 +82,9 @@ public final class Retention {
         Set<BackupId> keptIds = SeriesRetention.selectKept(policy, series);
         series.stream().filter(BackupEntry::isRestorable).findFirst().ifPresent(backup -> keptIds.add(backup.id()));
         List<BackupEntry> scheduled = series.stream()
-                .filter(backup -> backup.parameters().slot() != null)
+                .filter(backup -> backup.parameters().slot() != null
+                        && !inheritedScheduleNames.contains(
+                                backup.parameters().slot().scheduleName()))
                 .toList();
         if (scheduled.isEmpty()
                 || scheduledSelections.containsValue(series.get(0).parameters().selection())) {

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.catalog.CatalogFixture;
 import io.schemafence.repository.catalog.HistoryFixture;
+import io.schemafence.repository.catalog.OwnershipEvents;
 import io.schemafence.repository.catalog.ReasonCode;
+import io.schemafence.repository.catalog.RetentionEvents;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -57,6 +60,23 @@ class BackupResolverTest {
     void safetyBackupIsNeverLatest() {
         history.addManual(RestoreId.generate().value(), ORDERS);
         assertThat(resolveLatest(ORDERS).backup().id()).isEqualTo(whole);
+    }
+
+    @Test
+    void backupBetweenAnAdoptionAndTheRestoreIsRefusedUntilTheFormerOneIsReleased() {
+        history.appendEvent(new OwnershipEvents.RepositoryAdopted(CatalogFixture.CLUSTER, whole));
+        assertThat(resolveLatest(TableSelection.ALL).backup().id()).isEqualTo(whole);
+
+        BackupId empty = history.addHourly(Map.of());
+        assertThatThrownBy(() -> resolveLatest(ORDERS)).hasMessageContainingAll(whole.value(), empty.value());
+        assertThat(BackupResolver.resolveRestorable(history.getState(), "latest")
+                        .warnings())
+                .singleElement()
+                .asString()
+                .contains(whole.value());
+
+        history.appendEvent(new RetentionEvents.HoldChanged(whole, false));
+        assertThat(resolveLatest(TableSelection.ALL).backup().id()).isEqualTo(empty);
     }
 
     private void assertPassesOver(ResolvedBackup resolved, BackupId newer) {

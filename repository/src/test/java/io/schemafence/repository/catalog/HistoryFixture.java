@@ -15,6 +15,7 @@ import java.util.Map;
 /** Builds a catalog of backups, one an hour. */
 public final class HistoryFixture {
     private final CatalogFixture fixture = new CatalogFixture();
+    private DataLosses losses = DataLosses.NONE;
     private Instant time = Instant.parse("2027-01-01T00:00:00Z");
     private final Catalog catalog =
             new Catalog(fixture.getStore(), ((InstantSource) () -> time).withZone(ZoneOffset.UTC), Runnable::run);
@@ -25,6 +26,11 @@ public final class HistoryFixture {
 
     public void appendEvent(CatalogEvent event) {
         catalog.append("tester", event);
+    }
+
+    /** Sets what the following backups report. */
+    public void setLosses(DataLosses losses) {
+        this.losses = losses;
     }
 
     /** Adds a backup of all tables by the schedule {@code hourly}. */
@@ -56,7 +62,8 @@ public final class HistoryFixture {
                 10,
                 0,
                 new UnrestorableTables(unrestorable),
-                false);
+                false,
+                losses);
         Reason reason = unrestorable.values().stream()
                 .findFirst()
                 .map(code -> new Reason(code, "injected"))

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.catalog.CatalogFixture;
+import io.schemafence.repository.catalog.DataLosses;
 import io.schemafence.repository.catalog.HistoryFixture;
 import io.schemafence.repository.catalog.ManagerPolicy;
+import io.schemafence.repository.catalog.OwnershipEvents;
 import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.catalog.RetentionEvents;
 import io.schemafence.repository.catalog.RetentionPolicy;
@@ -128,6 +131,55 @@ class RetentionTest {
 
         history.appendEvent(new RetentionEvents.ManagerPolicyRemoved("third"));
         assertThat(applyPolicy(LAST_TWO)).hasSize(4);
+    }
+
+    @Test
+    void formerOwnersPolicyAndSchedulesOutlastAdoptionsByAManagerOfTheSameName() {
+        publishPolicy("first", new RetentionPolicy(200, 0, 0, 0, 0, ZoneOffset.UTC), "hourly", "monthly");
+        addBackups(3, () -> history.addScheduled("monthly", LOGS));
+        addBackups(4, () -> history.addHourly(Map.of()));
+        String inheritedName = "first@" + (history.getState().position() + 1);
+        for (int index = 0; index < 2; index++) {
+            history.appendEvent(new OwnershipEvents.RepositoryAdopted(CatalogFixture.CLUSTER));
+            publishPolicy("first", LAST_TWO, "hourly");
+            history.addHourly(Map.of());
+        }
+        assertThat(applyPolicy(LAST_TWO)).hasSize(9);
+
+        history.appendEvent(new RetentionEvents.ManagerPolicyRemoved(inheritedName));
+        assertThat(applyPolicy(LAST_TWO)).hasSize(4);
+    }
+
+    @Test
+    void lastBackupBeforeALossOutlastsUncheckedAndPartialBackupsUntilItIsReleased() {
+        BackupId last = history.addHourly(Map.of());
+        history.setLosses(new DataLosses(Map.of(), true));
+        addBackups(3, () -> history.addHourly(Map.of()));
+        assertThat(applyPolicy(LAST_TWO)).contains(last);
+
+        history.setLosses(new DataLosses(Map.of("loss", List.of()), false));
+        history.addManual("operator", LOGS);
+        history.setLosses(new DataLosses(Map.of("loss", List.of("shop")), false));
+        addBackups(3, () -> history.addHourly(Map.of()));
+        assertThat(applyPolicy(LAST_TWO)).contains(last);
+        assertThat(history.getState().recovery().lostKeyspaces()).containsEntry(last, List.of("shop"));
+
+        history.getState().holds().forEach(id -> history.appendEvent(new RetentionEvents.HoldChanged(id, false)));
+        history.setLosses(new DataLosses(Map.of("loss", List.of("shop", "created_later")), false));
+        BackupId beforeSecondLoss = history.addHourly(Map.of());
+        assertThat(applyPolicy(LAST_TWO)).doesNotContain(last);
+
+        history.setLosses(new DataLosses(Map.of("second loss", List.of("shop")), false));
+        history.addHourly(Map.of());
+        assertThat(history.getState().recovery().lostKeyspaces()).containsOnlyKeys(beforeSecondLoss);
+    }
+
+    @Test
+    void formerOwnersBackupsDoNotExpireBeforeTheRestore() {
+        List<BackupId> former = addBackups(2, () -> history.addHourly(Map.of()));
+        history.appendEvent(new OwnershipEvents.RepositoryAdopted(CatalogFixture.CLUSTER, former.get(1)));
+        addBackups(4, () -> history.addHourly(Map.of()));
+        assertThat(applyPolicy(LAST_TWO)).hasSize(4).containsAll(former);
     }
 
     private void publishPolicy(String manager, RetentionPolicy retention, String... schedules) {

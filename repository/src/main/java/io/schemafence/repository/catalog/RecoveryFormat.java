@@ -1,0 +1,33 @@
+package io.schemafence.repository.catalog;
+
+import static io.schemafence.repository.catalog.CommonFormat.BACKUP_ID;
+import static io.schemafence.repository.catalog.StoredType.BOOLEAN;
+import static io.schemafence.repository.catalog.StoredType.LONG;
+import static io.schemafence.repository.catalog.StoredType.TEXT;
+import static io.schemafence.repository.catalog.StoredType.listOf;
+import static io.schemafence.repository.catalog.StoredType.mapOf;
+
+/** The stored form of data losses and of {@link RecoveryState}. */
+final class RecoveryFormat {
+    static final StoredType<DataLosses> LOSSES = StoredType.ofObject(
+            (losses, fields) -> fields.put(
+                            "keyspaces_by_loss_id", mapOf(TEXT, listOf(TEXT)), losses.keyspacesByLossId())
+                    .put("unchecked", BOOLEAN, losses.unchecked()),
+            fields -> new DataLosses(
+                    fields.get("keyspaces_by_loss_id", mapOf(TEXT, listOf(TEXT))), fields.get("unchecked", BOOLEAN)));
+
+    private static final StoredType<RecoveryState.Adoption> ADOPTION = StoredType.ofObject(
+            (adoption, fields) -> fields.put("backup_id", BACKUP_ID, adoption.backupId())
+                    .put("restored_position", LONG, adoption.restoredPosition()),
+            fields -> new RecoveryState.Adoption(
+                    fields.get("backup_id", BACKUP_ID), fields.getOrNull("restored_position", LONG)));
+
+    static final StoredType<RecoveryState> STATE = StoredType.ofObject(
+            (state, fields) -> fields.put("adoption", ADOPTION, state.adoption())
+                    .put("lost_keyspaces", mapOf(BACKUP_ID, listOf(TEXT)), state.lostKeyspaces()),
+            fields -> new RecoveryState(
+                    fields.getOrNull("adoption", ADOPTION),
+                    fields.get("lost_keyspaces", mapOf(BACKUP_ID, listOf(TEXT)))));
+
+    private RecoveryFormat() {}
+}
