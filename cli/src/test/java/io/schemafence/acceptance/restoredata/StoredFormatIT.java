@@ -18,6 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Restores the committed repositories, which every later version must read. Never change them. For a new format, run
  * {@code StoredFormatIT#writeFixture} with {@code -Dschemafence.fixture=NAME}, and add the name below.
+ *
+ * <p>Commit 883ab03 wrote {@code format-2-released}. Its {@code catalog/reserve}, 1 MiB of random bytes, is omitted.
  */
 class StoredFormatIT {
     @RegisterExtension
@@ -28,7 +30,7 @@ class StoredFormatIT {
     private static final String KEY_FILE_NAME = "test-keys.json";
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-1", "format-1-encrypted", "format-2", "format-2-encrypted"})
+    @ValueSource(strings = {"format-1", "format-1-encrypted", "format-2", "format-2-encrypted", "format-2-released"})
     void restoresARepositoryOfAnEarlierVersion(String name) throws IOException {
         Path fixture = FIXTURE.createDirectory();
         TableFiles.copyFiles(FIXTURES.resolve(name), fixture);

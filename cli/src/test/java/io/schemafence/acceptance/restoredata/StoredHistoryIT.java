@@ -18,14 +18,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Continues the committed repositories whose catalogs hold a long history. Never change them. For a new format, run
  * {@code StoredHistoryIT#writeFixture} with {@code -Dschemafence.fixture=NAME}, and add the name below.
  *
  * <p>A fixture's {@code expected.json} holds the output of {@code list} and {@code audit} of the version that wrote
- * it, and the row count of each restorable backup. Commit 632743b wrote {@code format-1-history}.
+ * it, and the row count of each restorable backup. Commit 632743b wrote {@code format-1-history}, and 883ab03 wrote
+ * {@code format-2-history}, whose {@code catalog/reserve} is omitted.
  */
 class StoredHistoryIT {
     @RegisterExtension
@@ -36,8 +37,8 @@ class StoredHistoryIT {
     private static final ObjectMapper JSON = new ObjectMapper();
 
     @ParameterizedTest
-    @ValueSource(strings = "format-1-history")
-    void opensAnEarlierRepositoryWholeAndAddsBackups(String name) throws IOException {
+    @CsvSource({"format-1-history, false", "format-2-history, true"})
+    void opensAnEarlierRepositoryWholeAndAddsBackups(String name, boolean recordsDamagePerTable) throws IOException {
         Path fixture = FIXTURE.createDirectory();
         TableFiles.copyFiles(FIXTURES.resolve(name), fixture);
         JsonNode expected = JSON.readTree(fixture.resolve("expected.json").toFile());
@@ -58,7 +59,12 @@ class StoredHistoryIT {
 
             target.runJson("repository", "adopt");
             String added = takeBackup(target);
-            target.runJson("expire", expected.path("damaged_id").asText(), "--yes");
+            String damagedId = expected.path("damaged_id").asText();
+            if (recordsDamagePerTable) {
+                // The adoption has held it, as the newest backup of its undamaged tables.
+                target.runJson("release", damagedId);
+            }
+            target.runJson("expire", damagedId, "--yes");
             target.runJson("cleanup", "--full");
 
             assertBackupsRestore(target, expected.path("row_counts"), "after");
