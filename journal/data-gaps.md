@@ -21,7 +21,7 @@ Only the chosen design was built. The others were rejected by reading Cassandra'
 | `repair_history` | One row per session and table, so of several ranges only the last survives. Used for the participants |
 | `parent_repair_history` | Has the successful ranges, without those that `--force` left short. Read by key for the repairs of this process, and scanned only for older events |
 | `available_ranges_v2` | Survives the loss of a range and names no source. Used with its write times, where any source will do |
-| Commit log intervals alone | All outputs of a compaction share them, and streamed files lose them. Used only to explain a missing file |
+| Commit log intervals alone | All outputs of a compaction share them, and streamed files have none of this node. Used only to explain a missing file |
 | An inventory that is polled, or taken from the last backup | Misses the flush at shutdown. The flushing thread now appends the record |
 | A counter in the repository | Misses a disk image that is newer than the last backup |
 | Peers as witnesses, asked by the manager | With three nodes, the only witness can be the node whose agent is down |
@@ -43,6 +43,40 @@ message of a few bytes, and a backup makes no further call.
   that sees a node's loss repeats every snapshot. Then 8,000 seeds passed, with 23,953 rollbacks, 19,312 replication
   changes and 8,857 restorable backups with coverage `quorum`. The three planted bugs fail at seeds 1, 39 and 298.
   The simulation models the plugin's report, so it tests the manager's use of it; the cluster tests cover the evidence.
+
+## Disk evidence that was wrong in both directions
+
+The rule: a doubt about a disk stops a node from counting, and an ordinary operation raises none. At 883ab03, these cases
+of `DiskLossIT` broke it.
+
+| Case | Cause | Now |
+| --- | --- | --- |
+| A rollback to before a keyspace existed left that keyspace `restorable` | The loss was expanded to the tables of the node's schema, which is as old as its disk | The ledger stores the loss without tables, and reports it for all. It is expanded after a majority read of the CMS |
+| A lost commit log went unseen in a compacted table | The fingerprint included `onDiskLength()`, which grows by the last, empty chunk when a restart reopens a compaction's output. Any unknown file passed for the replay's flush | It uses the uncompressed length. The replay's flush must have a commit log position that no recorded file had |
+| It also went unseen if new writes were flushed before the plugin was attached | The first flush of a process has the same kind of interval with or without a replay | The inventory has the memtable's lowest timestamp. A flush's serialization header keeps it even if the cell was overwritten, which the statistics do not |
+| Rewrites and a restart gave `files_lost` | The same fingerprint. Also, a file that is streamed whole keeps its sender's intervals, which a compaction drops, and `cleanup` and `scrub` drop even local ones and write no history | Foreign intervals are ignored. A copy is recognized by its tokens and timestamps |
+| Replacing the plugin in a running node gave `files_lost` | The writes were still in the memtable, so no flush had followed | Records of the current process are not compared |
+| A node that could not store its marks kept counting | The first successful check was final | The report checks the monitor's last run: a failure, or none for 30 s, makes it `unchecked` |
+| A node that dropped a directory under `best_effort` kept counting | Cassandra's notification equals that of a truncation | The plugin reads Cassandra's set of unreadable directories. Its size is part of the run ID, so the manager's existing check discards a snapshot that overlaps the loss |
+
+Rejected by reading, not built:
+
+- **An epoch in each disk mark**, to know when the schema has caught up without asking the CMS. A witness that was down has
+  an old mark, and a corrupt ledger has none. The price of the majority read is that no repair counts until it succeeds.
+- **The notification of dropped files**, filtered by directory. `Tracker.dropSSTables` changes the view first, and sends
+  nothing if the failed disk also rejects its transaction log.
+- **Any overlapping new file explains a missing one.** That accepts every rewrite, but also a subrange repair after a loss.
+  A copy must keep each end token that the node owns.
+- **Any compaction with enough input explains a streamed file.** With foreign intervals ignored, that rule would cover every
+  restored file, and a compaction at startup would hide their loss. The inputs must now add up to all missing files.
+
+Reading found two more false alarms, which no test reproduces. The compaction history was read once, possibly before a later
+table's compaction had ended; it is now read after all files are listed. A memtable with only empty updates is dirty, but
+its flush writes no file.
+
+Inference stays inexact for the time without a plugin, and docs/coverage.md lists both directions. Unrecorded flushes add to
+a compaction's input bytes, so they can hide a smaller streamed file. An anticompaction that shrinks streamed files by over 10%,
+and a cleanup that leaves nothing of a file whose tokens span an owned range, look like a loss.
 
 ## Cost
 

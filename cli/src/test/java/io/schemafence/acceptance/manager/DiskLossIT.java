@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -33,6 +34,8 @@ class DiskLossIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
 
+    private static final String DISK_FAILURE = "io.schemafence.testnode:type=DiskFailure";
+
     private static TestCluster cluster;
     private static GapChecks checks;
     private static CassandraNode node;
@@ -40,8 +43,8 @@ class DiskLossIT {
     @BeforeAll
     static void startCluster() {
         // The agents attach the plugin, so a node runs without it while its agent is down.
-        cluster = FIXTURE.startCluster(
-                settings -> GapChecks.configureCluster(settings).configureNodes(each -> each.pluginEnabled(false)));
+        cluster = FIXTURE.startCluster(settings -> GapChecks.configureCluster(settings)
+                .configureNodes(each -> each.pluginEnabled(false).putYaml("disk_failure_policy", "best_effort")));
         checks = new GapChecks(cluster);
         node = cluster.getNode(2);
     }
@@ -78,15 +81,109 @@ class DiskLossIT {
 
     @Test
     @Order(2)
+    void rewritesOfLocalAndStreamedFilesLeaveReplicasCounted() {
+        SequenceTable streamed = new SequenceTable(cluster, "streamed", 3);
+        node.blockVerbs("MUTATION_REQ");
+        int rowCount = streamed.appendRows(100, 8);
+        cluster.clearMessageFilters();
+        checks.runNodetool(2, "repair", "--full", "streamed");
+        Path foreignDataFile = RewrittenTables.listDataFiles(cluster.getNode(1), "streamed", "numbers")
+                .get(0);
+        RewrittenTables unobserved = new RewrittenTables(cluster, node, "unobserved", foreignDataFile);
+        new RewrittenTables(cluster, node, "observed", foreignDataFile).rewriteFiles();
+        cluster.getAgent(2).kill();
+        checks.runNodetool(2, "drain");
+        node.stop();
+        node.start();
+        cluster.awaitConnectivity();
+        node.compactTables("streamed");
+        unobserved.rewriteFiles();
+        cluster.getAgent(2).start();
+        checks.awaitNodes();
+
+        JsonNode backup = checks.callWithoutAgent(
+                3, () -> cluster.runCli("backup", "--json").parseJson());
+
+        assertThat(backup.path("uncounted_replicas")).isEmpty();
+        GapChecks.assertQuorum(backup);
+        streamed.assertRestoresRows(cluster, backup, rowCount);
+    }
+
+    @Test
+    @Order(3)
+    void replacedPluginDoesNotTakeUnflushedWritesForALoss() throws IOException {
+        SequenceTable table = createTable("unflushed");
+        Path socket = cluster.getAgent(2).getStateDirectory().resolve("plugin.sock");
+        awaitWitnesses();
+
+        cluster.getAgent(2).kill();
+        Files.delete(socket);
+        cluster.getAgent(2).start();
+        Polling.waitUntil("the agent has attached a new plugin", () -> Files.exists(socket));
+        checks.awaitNodes();
+
+        GapChecks.assertQuorum(checks.backUpWithoutAgent(3, table));
+    }
+
+    @Test
+    @Order(4)
+    void nodeDoesNotCountWhileItsDiskMonitorFails() throws IOException {
+        SequenceTable table = new SequenceTable(cluster, "unmonitored", 3);
+        Path temporaryFile = node.getDataDirectory().resolve("schemafence-plugin/disk-history.new");
+        Polling.waitUntil("a directory has replaced " + temporaryFile, temporaryFile.toFile()::mkdir);
+        try {
+            awaitWitnesses();
+            checks.assertUncounted(checks.backUpWithoutAgent(3, table), 2, "unchecked");
+        } finally {
+            Files.delete(temporaryFile);
+        }
+
+        GapChecks.assertQuorum(checks.backUpWithoutAgent(3, table));
+    }
+
+    @Test
+    @Order(5)
+    void nodeThatDropsUnreadableFilesNeedsALaterRepair() {
+        SequenceTable table = createTable("unreadable");
+        SequenceTable other = createTable("readable");
+        checks.runNodetool(2, "repair", "--full", "unreadable");
+        Path dataFile =
+                RewrittenTables.listDataFiles(node, "unreadable", "numbers").get(0);
+        node.getJmx().createMBean(DISK_FAILURE, "io.schemafence.testnode.DiskFailure");
+
+        node.getJmx().invoke(DISK_FAILURE, "reportReadError", dataFile.toString());
+
+        checks.assertUncounted(checks.backUpWithoutAgent(3, table), 2, "files_lost");
+        GapChecks.assertQuorum(checks.backUpWithoutAgent(3, other));
+        // Cassandra writes to the table's only directory again after a restart.
+        node.stop();
+        node.start();
+        cluster.awaitConnectivity();
+        checks.awaitNodes();
+        assertThat(checks.getCauses(cluster.runJson("backup", "--include", table.getName()), 2))
+                .contains("files_lost");
+        checks.runNodetool(2, "repair", "--full", "unreadable");
+        GapChecks.assertQuorum(checks.backUpWithoutAgent(3, table));
+    }
+
+    @Test
+    @Order(6)
     void nodeThatLostFilesCountsAgainAfterARepair() {
         SequenceTable intact = createTable("intact");
         SequenceTable lostAll = createTable("lost_all");
         SequenceTable lostOne = createTable("lost_one");
         SequenceTable lostLog = createTable("lost_log");
+        SequenceTable compacted = new SequenceTable(cluster, "compacted", 3);
+        compacted.appendRows(100, 8);
+        compacted.flushMemtables();
+        node.compactTables("compacted");
+        compacted.appendRows(100, 8);
+        SequenceTable flushedLater = createTable("flushed_later");
         List.of("intact", "lost_all").forEach(node::flushTables);
         awaitWitnesses();
         List<Path> olderFiles = listFiles(node.getDataDirectory().resolve("lost_one"));
         node.flushTables("lost_one");
+        cluster.getAgent(2).kill();
         node.kill();
         Directories.deleteRecursively(node.getDataDirectory().resolve("lost_all"));
         listFiles(node.getDataDirectory().resolve("lost_one")).stream()
@@ -94,12 +191,16 @@ class DiskLossIT {
                 .forEach(file -> Unchecked.run(() -> Files.delete(file)));
         Directories.deleteRecursively(node.getStorageDirectory().resolve("commitlog"));
         node.start();
+        cluster.awaitConnectivity();
+        flushedLater.appendRows(100, 8);
+        flushedLater.flushMemtables();
+        cluster.getAgent(2).start();
         checks.awaitNodes();
 
-        JsonNode backup = checks.backUpWithoutAgent(3, intact, lostAll, lostOne, lostLog);
+        JsonNode backup = checks.backUpWithoutAgent(3, intact, lostAll, lostOne, lostLog, compacted, flushedLater);
         checks.assertUncounted(backup, 2, "files_lost");
         assertThat(backup.path("reason").asText())
-                .contains("lost_all", "lost_one", "lost_log")
+                .contains("lost_all", "lost_one", "lost_log", "compacted", "flushed_later")
                 .doesNotContain("intact");
         GapChecks.assertQuorum(checks.backUpWithoutAgent(2, lostAll));
 
@@ -110,7 +211,7 @@ class DiskLossIT {
     }
 
     @Test
-    @Order(3)
+    @Order(7)
     void rolledBackDiskIsDetectedByANodeWhoseAgentIsDown() {
         SequenceTable table = new SequenceTable(cluster, "rolled_back", 3);
         table.appendRows(100, 8);
@@ -122,6 +223,13 @@ class DiskLossIT {
         copyDirectory(node.getStorageDirectory(), image);
         node.resume();
         int rowCount = table.appendRows(100, 8);
+        cluster.getNode(1).start();
+        cluster.awaitConnectivity();
+        // The restarted node applies these entries while its plugin is already running.
+        cluster.executeDdl(IntStream.range(0, 60)
+                .mapToObj(index -> "ALTER TABLE " + table.getName() + " ADD column_" + index + " int")
+                .toArray(String[]::new));
+        SequenceTable recent = createTable("recent");
         awaitWitnesses();
         node.kill();
         Directories.deleteRecursively(node.getStorageDirectory());
@@ -140,6 +248,7 @@ class DiskLossIT {
         JsonNode repaired = checks.backUpWithoutAgent(3, table);
         GapChecks.assertQuorum(repaired);
         table.assertRestoresRows(cluster, repaired, rowCount);
+        checks.assertUncounted(checks.backUpWithoutAgent(3, recent), 2, "disk_rolled_back");
     }
 
     /** Returns a table with 100 flushed rows on all nodes, and 100 unflushed ones that node 1 has mostly missed. */

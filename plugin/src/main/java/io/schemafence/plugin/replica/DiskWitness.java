@@ -107,7 +107,7 @@ final class DiskWitness implements AutoCloseable {
                     .getMarksMap()
                     .values()) {
                 if (!DiskMarks.contains(history.getMarks(), mark)) {
-                    ledger.recordDiskLoss(metadata, DataGap.Cause.DISK_ROLLED_BACK);
+                    ledger.recordDiskLoss(DataGap.Cause.DISK_ROLLED_BACK);
                     history.adoptMark(mark);
                 }
             }

@@ -14,10 +14,13 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.cassandra.schema.DistributedSchema;
 import org.apache.cassandra.schema.TableId;
+import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.tcm.ClusterMetadata;
 
 /** The node's open gaps, and the summary of the metadata log that they reflect. Thread-safe. */
@@ -26,8 +29,10 @@ final class GapLedger {
     /** Thousands of tables usually have one gap. */
     private final Interner<TableGap> interner = Interners.newWeakInterner();
 
+    private final AtomicInteger lossCount = new AtomicInteger();
     private final Path file;
     private LogSummary log = LogSummary.getDefaultInstance();
+    private Optional<DataGap.Cause> pendingDiskLoss = Optional.empty();
     private boolean changed;
     private long lossId;
 
@@ -40,10 +45,13 @@ final class GapLedger {
         GapLedger ledger = new GapLedger(directory.resolve("data-gaps"));
         Optional<GapLedgerFile> content = LedgerFiles.readMessage(ledger.file, GapLedgerFile.parser());
         if (content.isEmpty()) {
-            ledger.recordDiskLoss(ClusterMetadata.current(), DataGap.Cause.FILES_LOST);
+            ledger.recordDiskLoss(DataGap.Cause.FILES_LOST);
             return ledger;
         }
         ledger.log = content.get().getLog();
+        if (content.get().hasPendingDiskLoss()) {
+            ledger.pendingDiskLoss = Optional.of(content.get().getPendingDiskLoss());
+        }
         for (StoredTableGap stored : content.get().getGapsList()) {
             TableGap gap = TableGap.fromStored(stored);
             stored.getTableIdsList().forEach(id -> ledger.gaps.put(TableId.fromString(id), gap));
@@ -75,16 +83,50 @@ final class GapLedger {
     }
 
     synchronized boolean hasLostData() {
-        return gaps.values().stream()
-                .anyMatch(gap -> gap.dataLost() && !gap.ranges().isEmpty());
+        return pendingDiskLoss.isPresent()
+                || gaps.values().stream()
+                        .anyMatch(gap -> gap.dataLost() && !gap.ranges().isEmpty());
     }
 
-    /** Durably opens a gap in all of the node's tables. */
-    void recordDiskLoss(ClusterMetadata metadata, DataGap.Cause cause) throws IOException {
+    /** Returns how often this instance has recorded losses, without waiting for the disk. */
+    int getLossCount() {
+        return lossCount.get();
+    }
+
+    /** Durably records a loss of every table. The node's schema may be as old as its disk, so no table is named yet. */
+    synchronized void recordDiskLoss(DataGap.Cause cause) throws IOException {
+        pendingDiskLoss = Optional.of(cause);
+        lossCount.incrementAndGet();
+        changed = true;
+        saveChanges();
+    }
+
+    synchronized Optional<DataGap.Cause> getPendingDiskLoss() {
+        return pendingDiskLoss;
+    }
+
+    /**
+     * Replaces the pending disk loss by a gap in each table.
+     *
+     * @param metadata includes each log entry that was committed before this process started
+     */
+    synchronized void resolveDiskLoss(ClusterMetadata metadata) throws IOException {
+        recordTableLosses(metadata, table -> true, pendingDiskLoss.orElseThrow(), 0);
+        pendingDiskLoss = Optional.empty();
+        changed = true;
+    }
+
+    /** Durably opens gaps in the selected tables, which no repair closes that started before {@code lossMillis}. */
+    void recordTableLosses(
+            ClusterMetadata metadata, Predicate<TableMetadata> isLost, DataGap.Cause cause, long lossMillis)
+            throws IOException {
         Function<String, ImmutableRangeSet<Long>> ownedRanges = LocalReplica.indexSharedRanges(metadata);
         recordLosses(LocalReplica.streamTables(metadata)
-                .collect(Collectors.toMap(
-                        table -> table.id, table -> TableGap.forLoss(cause, ownedRanges.apply(table.keyspace), true))));
+                .filter(isLost)
+                .collect(Collectors.toMap(table -> table.id, table -> {
+                    ImmutableRangeSet<Long> ranges = ownedRanges.apply(table.keyspace);
+                    return new TableGap(cause, ranges, ranges, false, lossMillis, true);
+                })));
     }
 
     /** Durably opens gaps. */
@@ -93,6 +135,7 @@ final class GapLedger {
             renewLossId();
         }
         losses.forEach(this::openGap);
+        lossCount.incrementAndGet();
         saveChanges();
     }
 
@@ -122,6 +165,7 @@ final class GapLedger {
             gaps.forEach(
                     (id, gap) -> groups.computeIfAbsent(gap, TableGap::toStored).addTableIds(id.toString()));
             GapLedgerFile.Builder content = GapLedgerFile.newBuilder().setLog(log);
+            pendingDiskLoss.ifPresent(content::setPendingDiskLoss);
             groups.values().forEach(content::addGaps);
             content.setLossId(lossId);
             LedgerFiles.writeMessage(file, content.build());

@@ -7,6 +7,7 @@ import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Streams;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.schemafence.plugin.node.PluginThreads;
+import io.schemafence.plugin.transaction.TransactionFinisher;
 import io.schemafence.protocol.format.DataGap;
 import io.schemafence.protocol.plugin.InventoryChange;
 import java.io.BufferedInputStream;
@@ -14,17 +15,20 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.cassandra.cql3.QueryProcessor;
 import org.apache.cassandra.cql3.UntypedResultSet;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.SystemKeyspace;
 import org.apache.cassandra.db.lifecycle.SSTableSet;
 import org.apache.cassandra.schema.TableId;
+import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.utils.FBUtilities;
 
@@ -32,32 +36,53 @@ import org.apache.cassandra.utils.FBUtilities;
 final class InventoryCheck {
     private static final int PAGE_ROW_COUNT = 1_000;
 
+    private record TableState(TableId id, TableInventory recorded, TableInventory.LiveTable live) {}
+
     private InventoryCheck() {}
 
-    /** Returns a gap for each table that has lost data. */
+    /**
+     * Returns a gap for each table that has lost data since an earlier process recorded it.
+     *
+     * @throws IOException also if {@code metadata} is older than a recorded table
+     */
     static Map<TableId, TableGap> findLosses(Path file, ClusterMetadata metadata) throws IOException {
-        Function<String, ImmutableRangeSet<Long>> ownedRanges = LocalReplica.indexSharedRanges(metadata);
+        Function<String, ImmutableRangeSet<Long>> ownedRanges = LocalReplica.indexRanges(metadata, 1);
+        Function<String, ImmutableRangeSet<Long>> sharedRanges = LocalReplica.indexSharedRanges(metadata);
+        List<TableState> tables = new ArrayList<>();
+        for (Map.Entry<TableId, TableInventory> entry : readInventories(file).entrySet()) {
+            TableId id = entry.getKey();
+            TableInventory inventory = entry.getValue();
+            ColumnFamilyStore store = ColumnFamilyStore.getIfExists(id);
+            if (store == null || metadata.schema.getTableMetadata(id) == null) {
+                if (inventory.getEpoch() > metadata.epoch.getEpoch()) {
+                    throw new IOException("File %s holds table %s of epoch %d, but the node is at epoch %d"
+                            .formatted(file, id, inventory.getEpoch(), metadata.epoch.getEpoch()));
+                }
+            } else if (!inventory.isRecordedByProcess(TransactionFinisher.getProcessStartMillis())) {
+                tables.add(new TableState(
+                        id,
+                        inventory,
+                        new TableInventory.LiveTable(
+                                listLiveSstables(store),
+                                ownedRanges.apply(store.getKeyspaceName()),
+                                SystemKeyspace.getTruncatedAt(id),
+                                store.gcBefore(FBUtilities.nowInSeconds()))));
+            }
+        }
+        // Read after the files of all tables, so that it has each compaction that has replaced one of them.
         Supplier<ListMultimap<String, TableInventory.Compaction>> compactions =
                 Suppliers.memoize(() -> readCompactions(file.toFile().lastModified()));
-        Map<TableId, TableGap> losses = new HashMap<>();
-        readInventories(file).forEach((id, inventory) -> {
-            ColumnFamilyStore store = ColumnFamilyStore.getIfExists(id);
-            if (store != null
-                    && metadata.schema.getTableMetadata(id) != null
-                    && inventory.hasLostData(
-                            listLiveSstables(store),
-                            SystemKeyspace.getTruncatedAt(id),
-                            store.gcBefore(FBUtilities.nowInSeconds()),
-                            () -> compactions.get().get(store.getKeyspaceName() + "." + store.name))) {
-                losses.put(
-                        id,
-                        TableGap.forLoss(
+        return tables.stream()
+                .filter(table -> table.recorded().hasLostData(table.live(), () -> {
+                    TableMetadata schema = metadata.schema.getTableMetadata(table.id());
+                    return compactions.get().get(schema.keyspace + "." + schema.name);
+                }))
+                .collect(Collectors.toMap(
+                        TableState::id,
+                        table -> TableGap.forLoss(
                                 DataGap.Cause.FILES_LOST,
-                                ownedRanges.apply(store.getKeyspaceName()),
-                                inventory.hasRepairedData()));
-            }
-        });
-        return losses;
+                                sharedRanges.apply(metadata.schema.getTableMetadata(table.id()).keyspace),
+                                table.recorded().hasRepairedData())));
     }
 
     /** Ignores a last record that a crash or a full disk has cut short. */
@@ -80,7 +105,10 @@ final class InventoryCheck {
     private static List<TableInventory.LiveSstable> listLiveSstables(ColumnFamilyStore store) {
         return Streams.stream(store.getSSTables(SSTableSet.CANONICAL))
                 .map(sstable -> new TableInventory.LiveSstable(
-                        SstableInventory.summarizeSstable(sstable), sstable.getSSTableMetadata().commitLogIntervals))
+                        SstableInventory.summarizeSstable(sstable),
+                        SstableInventory.isWrittenLocally(sstable),
+                        SstableInventory.getLocalIntervals(sstable),
+                        sstable.header.stats().minTimestamp))
                 .toList();
     }
 

@@ -39,12 +39,17 @@ final class LocalReplica {
 
     /** Returns a cached lookup, by keyspace name, of the ranges that this node shares with another replica. A sole replica has whatever the cluster has, and Cassandra does not repair it. */
     static Function<String, ImmutableRangeSet<Long>> indexSharedRanges(ClusterMetadata metadata) {
+        return indexRanges(metadata, 2);
+    }
+
+    /** Returns a cached lookup, by keyspace name, of this node's ranges that have at least {@code minReplicaCount} replicas. */
+    static Function<String, ImmutableRangeSet<Long>> indexRanges(ClusterMetadata metadata, int minReplicaCount) {
         Map<ReplicationParams, ImmutableRangeSet<Long>> cache = new HashMap<>();
         return keyspace -> cache.computeIfAbsent(
                 metadata.schema.getKeyspaceMetadata(keyspace).params.replication,
                 replication -> findRanges(
                         metadata.placement(replication).writes.endpoints.stream()
-                                .filter(replicas -> replicas.size() > 1),
+                                .filter(replicas -> replicas.size() >= minReplicaCount),
                         FBUtilities.getBroadcastAddressAndPort()));
     }
 

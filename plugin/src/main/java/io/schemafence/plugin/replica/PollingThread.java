@@ -23,6 +23,8 @@ final class PollingThread implements AutoCloseable {
     private final AtomicReference<CountDownLatch> nextRun = new AtomicReference<>(new CountDownLatch(1));
     private final Thread thread;
     private volatile boolean closed;
+    private volatile boolean isFailing;
+    private volatile long lastSuccessNanos = System.nanoTime();
 
     PollingThread(String purpose, Task task) {
         thread = PluginThreads.createFactory(purpose).newThread(() -> repeatTask(task));
@@ -30,6 +32,11 @@ final class PollingThread implements AutoCloseable {
 
     void start() {
         thread.start();
+    }
+
+    /** Returns false if the last run failed, or if none has ended for {@code timeout} because the thread hangs or has died. */
+    boolean isHealthy(Duration timeout) {
+        return !isFailing && System.nanoTime() - lastSuccessNanos < timeout.toNanos();
     }
 
     /** Returns a latch that opens at the end of a run that starts after this call. */
@@ -48,12 +55,12 @@ final class PollingThread implements AutoCloseable {
     }
 
     private void repeatTask(Task task) {
-        boolean isFailing = false;
         while (!closed) {
             CountDownLatch run = Objects.requireNonNull(nextRun.getAndSet(new CountDownLatch(1)));
             try {
                 try {
                     task.run();
+                    lastSuccessNanos = System.nanoTime();
                     isFailing = false;
                 } catch (IOException | RuntimeException | AssertionError e) {
                     if (!isFailing) {

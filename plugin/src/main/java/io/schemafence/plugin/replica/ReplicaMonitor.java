@@ -1,6 +1,7 @@
 package io.schemafence.plugin.replica;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.schemafence.plugin.metadata.SchemaBarrier;
 import io.schemafence.protocol.format.DataGap;
 import io.schemafence.protocol.format.DataGapReport;
 import io.schemafence.protocol.plugin.DiskMark;
@@ -25,6 +26,7 @@ public final class ReplicaMonitor implements AutoCloseable {
     /** A check that has not succeeded for this long is reported as a gap, so that the status names it. */
     private static final Duration UNCHECKED_ALERT_DELAY = Duration.ofMinutes(1);
 
+    private static final Duration DISK_MONITOR_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration LOG_PAGE_DELAY = Duration.ofMillis(5);
     /** After a restart, at most this many entries are read again. */
     private static final long MAX_UNSAVED_ENTRY_COUNT = 10_000;
@@ -37,9 +39,13 @@ public final class ReplicaMonitor implements AutoCloseable {
     private final GapLedger ledger;
     private final DiskWitness witness;
     private final SstableInventory inventory;
+    private final UnreadableDirectories unreadableDirectories;
     private final CatchUpEvidence evidence;
 
     private volatile DataGapReport report;
+    /** {@code report} includes at least this many of the ledger's losses. */
+    private volatile int reportedLossCount;
+
     private volatile boolean inventoryChecked;
     private volatile long lastCheckNanos = System.nanoTime();
 
@@ -57,6 +63,7 @@ public final class ReplicaMonitor implements AutoCloseable {
         inventoryFile = directory.resolve("sstable-inventory");
         witness = new DiskWitness(history, ledger);
         inventory = new SstableInventory(inventoryFile);
+        unreadableDirectories = new UnreadableDirectories(ledger);
         evidence = new CatchUpEvidence(ledger);
         log = ledger.getLog();
         report = createReport(false);
@@ -84,12 +91,23 @@ public final class ReplicaMonitor implements AutoCloseable {
      * at once; any other first waits briefly for the newest log entries and repairs.
      */
     public DataGapReport readReport() {
+        boolean isDiskReported = isDiskReported();
         DataGapReport known = report;
-        if (!known.getChecking() && known.getGapsCount() == 0 && known.getEpoch() >= lastPlacementEpoch.getAsLong()) {
+        if (isDiskReported
+                && !known.getChecking()
+                && known.getGapsCount() == 0
+                && known.getEpoch() >= lastPlacementEpoch.getAsLong()) {
             return known;
         }
         boolean isCurrent = Uninterruptibles.awaitUninterruptibly(gapThread.requestRun(), REFRESH_TIMEOUT);
+        isDiskReported = isDiskReported();
         DataGapReport.Builder current = report.toBuilder();
+        if (!isDiskReported) {
+            current.setHasLostData(current.getHasLostData() || unreadableDirectories.countDirectories() > 0)
+                    .setRunId(getRunId())
+                    .setEpoch(0)
+                    .setChecking(true);
+        }
         if (System.nanoTime() - lastCheckNanos > UNCHECKED_ALERT_DELAY.toNanos()) {
             current.addGapsBuilder().setCause(DataGap.Cause.UNCHECKED);
         }
@@ -109,6 +127,7 @@ public final class ReplicaMonitor implements AutoCloseable {
             ledger.recordLosses(InventoryCheck.findLosses(inventoryFile, metadata));
             inventoryChecked = true;
         }
+        unreadableDirectories.recordLosses();
         witness.checkOwnDisk(metadata);
         inventory.refreshInventory(metadata);
         witness.publishMark();
@@ -116,11 +135,15 @@ public final class ReplicaMonitor implements AutoCloseable {
 
     private void updateGaps() throws IOException, InterruptedException {
         try {
+            if (ledger.getPendingDiskLoss().isPresent()) {
+                SchemaBarrier.applyAcknowledgedEpochs();
+                ledger.resolveDiskLoss(ClusterMetadata.current());
+            }
             ClusterMetadata metadata = followLog();
             if (isDiskChecked()) {
                 lastCheckNanos = System.nanoTime();
+                ledger.removeDroppedTables();
             }
-            ledger.removeDroppedTables();
             evidence.applyRebuilds(metadata);
             evidence.applyOwnRepairs(metadata);
             if (needsRepairHistory && ledger.getGaps().values().stream().anyMatch(gap -> !gap.dataLost())) {
@@ -129,7 +152,9 @@ public final class ReplicaMonitor implements AutoCloseable {
             }
             needsRepairHistory = false;
         } finally {
+            int lossCount = ledger.getLossCount();
             report = createReport(false);
+            reportedLossCount = lossCount;
         }
         ledger.saveChanges();
     }
@@ -166,18 +191,34 @@ public final class ReplicaMonitor implements AutoCloseable {
     }
 
     private boolean isDiskChecked() {
-        return inventoryChecked && witness.isConfirmed();
+        return inventoryChecked
+                && witness.isConfirmed()
+                && diskThread.isHealthy(DISK_MONITOR_TIMEOUT)
+                && !unreadableDirectories.hasUnrecordedLoss();
+    }
+
+    /** Returns whether {@code report} still holds for the disk. Waits for neither thread, since either may hang. */
+    private boolean isDiskReported() {
+        return isDiskChecked() && reportedLossCount == ledger.getLossCount();
+    }
+
+    /** A manager discards a snapshot during which this has changed. */
+    private long getRunId() {
+        return witness.getRunId() + unreadableDirectories.countDirectories();
     }
 
     private DataGapReport createReport(boolean isReadingRepairs) {
         // Read before the gaps, which then include those that the checks have found.
-        boolean isDiskChecked = isDiskChecked();
+        boolean isDiskChecked = isDiskChecked() && ledger.getPendingDiskLoss().isEmpty();
         return DataGapReport.newBuilder()
-                .setRunId(witness.getRunId())
+                .setRunId(getRunId())
                 .setHasLostData(ledger.hasLostData())
                 .setLossId(ledger.getLossId())
                 .setEpoch(isDiskChecked ? log.getEpoch() : 0)
                 .setChecking(isReadingRepairs || !isDiskChecked)
+                .addAllGaps(ledger.getPendingDiskLoss().stream()
+                        .map(cause -> DataGap.newBuilder().setCause(cause).build())
+                        .toList())
                 .addAllGaps(GapDescriptions.describeGaps(ledger.getGaps(), ClusterMetadata.current()))
                 .build();
     }

@@ -3,6 +3,7 @@ package io.schemafence.plugin.replica;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import io.schemafence.plugin.node.PluginThreads;
+import io.schemafence.plugin.transaction.TransactionFinisher;
 import io.schemafence.protocol.plugin.InventoryChange;
 import io.schemafence.protocol.plugin.SstableSummary;
 import java.io.FileOutputStream;
@@ -15,11 +16,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.apache.cassandra.db.ColumnFamilyStore;
+import org.apache.cassandra.db.commitlog.CommitLogPosition;
+import org.apache.cassandra.db.commitlog.IntervalSet;
 import org.apache.cassandra.db.lifecycle.SSTableSet;
 import org.apache.cassandra.db.lifecycle.Tracker;
+import org.apache.cassandra.db.memtable.Memtable;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.io.util.FileUtils;
 import org.apache.cassandra.notifications.INotification;
@@ -28,6 +33,7 @@ import org.apache.cassandra.notifications.MemtableRenewedNotification;
 import org.apache.cassandra.notifications.SSTableAddedNotification;
 import org.apache.cassandra.notifications.SSTableListChangedNotification;
 import org.apache.cassandra.notifications.SSTableRepairStatusChanged;
+import org.apache.cassandra.service.StorageService;
 import org.apache.cassandra.tcm.ClusterMetadata;
 
 /**
@@ -49,10 +55,14 @@ final class SstableInventory implements INotificationConsumer, AutoCloseable {
 
     private static final class WatchedTable {
         final ColumnFamilyStore store;
+        final long epoch;
         boolean unflushed;
         OptionalLong dirtySinceNanos = OptionalLong.empty();
+        /** The memtable's at {@code dirtySinceNanos}. */
+        long minTimestamp;
 
-        WatchedTable(ColumnFamilyStore store) {
+        WatchedTable(ColumnFamilyStore store, long epoch) {
+            this.epoch = epoch;
             this.store = store;
         }
     }
@@ -69,7 +79,7 @@ final class SstableInventory implements INotificationConsumer, AutoCloseable {
                 .filter(Objects::nonNull)
                 .flatMap(keyspace -> keyspace.getColumnFamilyStores().stream())
                 .filter(store -> !tables.containsKey(store.getTracker()))
-                .forEach(this::watchTable);
+                .forEach(store -> watchTable(store, metadata.epoch.getEpoch()));
         tables.values().forEach(this::checkMemtable);
         if (needsRewrite()) {
             rewriteFile();
@@ -108,30 +118,42 @@ final class SstableInventory implements INotificationConsumer, AutoCloseable {
                 .setFirstToken(sstable.getFirst().getToken().getLongValue())
                 .setLastToken(sstable.getLast().getToken().getLongValue())
                 .setMaxLocalDeletionSeconds(sstable.getMaxLocalDeletionTime())
-                .setRepaired(sstable.isRepaired() || sstable.isPendingRepair());
+                .setRepaired(sstable.isRepaired() || sstable.isPendingRepair())
+                .setMinTimestamp(sstable.getMinTimestamp())
+                .setMaxTimestamp(sstable.getMaxTimestamp());
         // The upper bound itself is also the lower bound of the next flush.
-        sstable.getSSTableMetadata()
-                .commitLogIntervals
+        getLocalIntervals(sstable)
                 .upperBound()
                 .ifPresent(bound -> summary.setCommitLogSegment(bound.segmentId)
                         .setCommitLogOffset(Math.max(0, bound.position - 1)));
         return summary.build();
     }
 
-    /** Cassandra uses the ID of a deleted SSTable again after a restart. */
+    /** Cassandra's offline tools record no host ID. */
+    static boolean isWrittenLocally(SSTableReader sstable) {
+        UUID origin = sstable.getSSTableMetadata().originatingHostId;
+        return origin == null || origin.equals(StorageService.instance.getLocalHostUUID());
+    }
+
+    /** A file that was streamed whole or imported has another node's intervals, which a compaction drops. */
+    static IntervalSet<CommitLogPosition> getLocalIntervals(SSTableReader sstable) {
+        return isWrittenLocally(sstable) ? sstable.getSSTableMetadata().commitLogIntervals : IntervalSet.empty();
+    }
+
+    /** After a restart, Cassandra uses the ID of a deleted SSTable again, and {@code onDiskLength()} can differ. */
     private static long computeFingerprint(SSTableReader sstable) {
         return Hashing.murmur3_128()
                 .newHasher()
                 .putUnencodedChars(sstable.descriptor.id.toString())
-                .putLong(sstable.onDiskLength())
+                .putLong(sstable.uncompressedLength())
                 .putLong(sstable.getMinTimestamp())
                 .putLong(sstable.getMaxTimestamp())
                 .hash()
                 .asLong();
     }
 
-    private void watchTable(ColumnFamilyStore store) {
-        WatchedTable table = new WatchedTable(store);
+    private void watchTable(ColumnFamilyStore store, long epoch) {
+        WatchedTable table = new WatchedTable(store, epoch);
         tables.put(store.getTracker(), table);
         store.getTracker().subscribe(this);
         appendTable(table);
@@ -147,10 +169,13 @@ final class SstableInventory implements INotificationConsumer, AutoCloseable {
         if (table.unflushed || table.store.metadata().requiresAccordSupport()) {
             return;
         }
-        if (table.store.getCurrentMemtable().isClean()) {
+        Memtable memtable = table.store.getCurrentMemtable();
+        // Empty updates make a memtable dirty, but its flush writes no file.
+        if (memtable.operationCount() == 0) {
             table.dirtySinceNanos = OptionalLong.empty();
         } else if (table.dirtySinceNanos.isEmpty()) {
             table.dirtySinceNanos = OptionalLong.of(System.nanoTime());
+            table.minTimestamp = memtable.getMinTimestamp();
         } else if (System.nanoTime() - table.dirtySinceNanos.getAsLong() >= UNFLUSHED_DELAY.toNanos()) {
             table.unflushed = true;
             appendChange(table, List.of(), List.of());
@@ -190,7 +215,12 @@ final class SstableInventory implements INotificationConsumer, AutoCloseable {
         InventoryChange.Builder change = InventoryChange.newBuilder()
                 .setTableId(table.store.metadata.id.toString())
                 .setTimeMillis(System.currentTimeMillis())
+                .setProcessStartMillis(TransactionFinisher.getProcessStartMillis())
+                .setEpoch(table.epoch)
                 .setUnflushed(table.unflushed);
+        if (table.unflushed && table.minTimestamp != Memtable.NO_MIN_TIMESTAMP) {
+            change.setUnflushedMinTimestamp(table.minTimestamp);
+        }
         // The notification of a compaction can overtake that of the flush which wrote its input.
         Streams.stream(added)
                 .filter(sstable -> !sstable.isMarkedCompacted())

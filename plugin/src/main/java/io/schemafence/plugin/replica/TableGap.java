@@ -13,7 +13,7 @@ import io.schemafence.protocol.plugin.StoredTableGap;
  * @param cause that of the newest event
  * @param ranges where any write may be missing
  * @param repairedDataRanges where SSTables that other replicas have marked as repaired may be missing
- * @param eventMillis when the newest event of the metadata log was committed, or 0 without one
+ * @param eventMillis when the newest event of the metadata log was committed or the running node lost files, or 0
  * @param dataLost whether files were lost, which only a repair during the current process is known to follow
  */
 record TableGap(

@@ -1,7 +1,10 @@
 package io.schemafence.plugin.replica;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import io.schemafence.protocol.plugin.InventoryChange;
 import io.schemafence.protocol.plugin.SstableSummary;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,51 +14,74 @@ import org.apache.cassandra.db.commitlog.IntervalSet;
 
 /** The recorded files of one table, and the decision whether Cassandra itself can have deleted those that are gone. */
 final class TableInventory {
-    /** An SSTable that exists now. */
-    record LiveSstable(SstableSummary summary, IntervalSet<CommitLogPosition> commitLogIntervals) {}
+    /** Some of Cassandra's lengths of a data file leave out its last, empty chunk. */
+    private static final long MAX_EMPTY_CHUNK_BYTES = 20;
+    /** Output bytes per input byte. The same rows compress differently in other chunks. */
+    private static final double MIN_ANTICOMPACTION_RATIO = 0.9;
+
+    /**
+     * An SSTable that exists now.
+     *
+     * @param commitLogIntervals those of this node's commit log
+     * @param headerMinTimestamp after a flush, the lowest timestamp that the memtable received, even if overwritten
+     */
+    record LiveSstable(
+            SstableSummary summary,
+            boolean writtenLocally,
+            IntervalSet<CommitLogPosition> commitLogIntervals,
+            long headerMinTimestamp) {}
+
+    /**
+     * The table's current state.
+     *
+     * @param purgeableSeconds data that was deleted or had expired before this time may be dropped
+     */
+    record LiveTable(
+            List<LiveSstable> sstables, RangeSet<Long> ownedRanges, long truncatedAtMillis, long purgeableSeconds) {}
 
     /** A row of system.compaction_history. */
     record Compaction(long timeMillis, long inputBytes, long outputBytes) {}
 
     private final Map<Long, SstableSummary> sstablesByFingerprint = new HashMap<>();
-    private long lastChangeMillis;
-    private boolean unflushed;
+    private InventoryChange lastChange = InventoryChange.getDefaultInstance();
 
     void applyChange(InventoryChange change) {
         change.getRemovedFingerprintsList().forEach(sstablesByFingerprint::remove);
         change.getAddedList().forEach(sstable -> sstablesByFingerprint.put(sstable.getFingerprint(), sstable));
-        lastChangeMillis = change.getTimeMillis();
-        unflushed = change.getUnflushed();
+        lastChange = change;
+    }
+
+    /** Returns an epoch at which the table existed. */
+    long getEpoch() {
+        return lastChange.getEpoch();
+    }
+
+    /** Returns whether the process that started at {@code processStartMillis} wrote the last record. */
+    boolean isRecordedByProcess(long processStartMillis) {
+        return lastChange.getProcessStartMillis() == 0
+                ? lastChange.getTimeMillis() > processStartMillis
+                : lastChange.getProcessStartMillis() == processStartMillis;
     }
 
     /**
-     * Returns whether recorded data is gone although no truncation, expiry or compaction since the last record explains
+     * Returns whether recorded data is gone although no truncation, expiry or rewrite since the last record explains
      * it. Those go unrecorded from the node's start until the plugin is attached.
      *
-     * @param purgeableSeconds data that was deleted or had expired before this time may be dropped
-     * @param compactions called only if the files leave a doubt
+     * @param history called only if the files leave a doubt
      */
-    boolean hasLostData(
-            List<LiveSstable> liveSstables,
-            long truncatedAtMillis,
-            long purgeableSeconds,
-            Supplier<List<Compaction>> compactions) {
-        if (truncatedAtMillis >= lastChangeMillis) {
+    boolean hasLostData(LiveTable table, Supplier<List<Compaction>> history) {
+        if (table.truncatedAtMillis() >= lastChange.getTimeMillis()) {
             return false;
         }
-        Map<Long, SstableSummary> missing = new HashMap<>(sstablesByFingerprint);
-        liveSstables.forEach(live -> missing.remove(live.summary().getFingerprint()));
-        List<LiveSstable> unrecorded = liveSstables.stream()
+        Supplier<List<Compaction>> compactions = () -> history.get().stream()
+                .filter(compaction -> compaction.timeMillis() >= lastChange.getTimeMillis())
+                .toList();
+        List<LiveSstable> unrecorded = table.sstables().stream()
                 .filter(live ->
                         !sstablesByFingerprint.containsKey(live.summary().getFingerprint()))
                 .toList();
-        // Replaying the commit log ends with a flush.
-        return (unflushed && unrecorded.isEmpty())
-                || missing.values().stream()
-                        .filter(sstable -> sstable.getMaxLocalDeletionSeconds() >= purgeableSeconds)
-                        .filter(sstable -> unrecorded.stream().noneMatch(live -> isSuccessor(live, sstable)))
-                        .anyMatch(sstable -> compactions.get().stream()
-                                .noneMatch(compaction -> mayHaveConsumed(compaction, sstable)));
+        return (lastChange.getUnflushed() && !hasReplayedCommitLog(unrecorded, compactions))
+                || hasLostFiles(table, unrecorded, compactions);
     }
 
     /** Returns whether an incremental repair had marked any recorded SSTable. */
@@ -63,19 +89,112 @@ final class TableInventory {
         return sstablesByFingerprint.values().stream().anyMatch(SstableSummary::getRepaired);
     }
 
-    /** A compaction's outputs keep the commit log intervals of all its inputs. */
-    private static boolean isSuccessor(LiveSstable live, SstableSummary missing) {
-        return missing.getCommitLogSegment() != 0
-                && live.commitLogIntervals()
-                        .contains(new CommitLogPosition(missing.getCommitLogSegment(), missing.getCommitLogOffset()))
-                && live.summary().getFirstToken() <= missing.getLastToken()
-                && missing.getFirstToken() <= live.summary().getLastToken();
+    /** A replay ends with a flush. Its header tells it from a flush of later writes, until a compaction replaces it. */
+    private boolean hasReplayedCommitLog(List<LiveSstable> unrecorded, Supplier<List<Compaction>> compactions) {
+        List<LiveSstable> flushed =
+                unrecorded.stream().filter(this::holdsUnrecordedFlush).toList();
+        return !flushed.isEmpty()
+                && (!lastChange.hasUnflushedMinTimestamp()
+                        || flushed.stream()
+                                .anyMatch(live -> live.headerMinTimestamp() <= lastChange.getUnflushedMinTimestamp())
+                        || !compactions.get().isEmpty());
     }
 
-    /** Only a streamed input, or a compaction without output, leaves no successor that can be recognized. */
-    private boolean mayHaveConsumed(Compaction compaction, SstableSummary missing) {
-        return compaction.timeMillis() >= lastChangeMillis
-                && compaction.inputBytes() >= missing.getSize()
-                && (missing.getCommitLogSegment() == 0 || compaction.outputBytes() == 0);
+    private boolean holdsUnrecordedFlush(LiveSstable live) {
+        CommitLogPosition position = getCommitLogPosition(live.summary());
+        return position.segmentId != 0
+                && sstablesByFingerprint.values().stream()
+                        .map(TableInventory::getCommitLogPosition)
+                        .noneMatch(position::equals);
+    }
+
+    private boolean hasLostFiles(LiveTable table, List<LiveSstable> unrecorded, Supplier<List<Compaction>> history) {
+        Map<Long, SstableSummary> missing = new HashMap<>(sstablesByFingerprint);
+        table.sstables().forEach(live -> missing.remove(live.summary().getFingerprint()));
+        List<SstableSummary> inputs = missing.values().stream()
+                .filter(sstable ->
+                        !isPurgeable(sstable, table) && table.ownedRanges().intersects(getTokens(sstable)))
+                .filter(sstable -> unrecorded.stream().noneMatch(live -> isCopy(live, sstable, table.ownedRanges())))
+                .toList();
+        List<SstableSummary> withoutSuccessor = inputs.stream()
+                .filter(sstable -> unrecorded.stream()
+                        .noneMatch(live -> hasIntervalOf(live, sstable) && overlaps(live.summary(), sstable)))
+                .toList();
+        if (withoutSuccessor.isEmpty()) {
+            return false;
+        }
+        List<Compaction> compactions = history.get();
+        long inputBytes = inputs.stream()
+                .mapToLong(sstable -> Math.max(1, sstable.getSize() - MAX_EMPTY_CHUNK_BYTES))
+                .sum();
+        long compactedBytes =
+                compactions.stream().mapToLong(Compaction::inputBytes).sum();
+        return inputBytes > compactedBytes + estimateAnticompactedBytes(unrecorded)
+                || (compactions.stream().noneMatch(compaction -> compaction.outputBytes() == 0)
+                        && !withoutSuccessor.stream()
+                                .allMatch(sstable -> mayLackSuccessor(sstable, missing.values(), unrecorded, table)));
+    }
+
+    /**
+     * A compaction's outputs keep the commit log intervals of all its inputs. But a streamed input has none, a later
+     * cleanup or scrub removes them, and another input's tombstones can remove all rows in the input's tokens.
+     */
+    private static boolean mayLackSuccessor(
+            SstableSummary input, Collection<SstableSummary> missing, List<LiveSstable> unrecorded, LiveTable table) {
+        return input.getCommitLogSegment() == 0
+                || unrecorded.stream().anyMatch(live -> mayBeRewrite(live) && overlaps(live.summary(), input))
+                || (unrecorded.stream().anyMatch(live -> hasIntervalOf(live, input))
+                        && missing.stream().anyMatch(other -> isPurgeable(other, table) && overlaps(other, input)));
+    }
+
+    /** An incremental repair splits files without a row in the compaction history. */
+    private long estimateAnticompactedBytes(List<LiveSstable> unrecorded) {
+        List<SstableSummary> outputs = unrecorded.stream()
+                .filter(live -> live.writtenLocally() && !holdsUnrecordedFlush(live))
+                .map(LiveSstable::summary)
+                .toList();
+        return outputs.stream().anyMatch(SstableSummary::getRepaired)
+                ? (long) (outputs.stream().mapToLong(SstableSummary::getSize).sum() / MIN_ANTICOMPACTION_RATIO)
+                : 0;
+    }
+
+    /** Cleanup, scrub and sstableupgrade copy the owned rows of one file, and leave no compaction history. */
+    private static boolean isCopy(LiveSstable live, SstableSummary original, RangeSet<Long> ownedRanges) {
+        SstableSummary copy = live.summary();
+        if (!original.hasMinTimestamp()) {
+            // The previous release recorded no timestamps, and another fingerprint.
+            return getTokens(copy).equals(getTokens(original))
+                    && Math.abs(copy.getSize() - original.getSize()) <= MAX_EMPTY_CHUNK_BYTES;
+        }
+        return mayBeRewrite(live)
+                && getTokens(original).encloses(getTokens(copy))
+                && (copy.getFirstToken() == original.getFirstToken() || !ownedRanges.contains(original.getFirstToken()))
+                && (copy.getLastToken() == original.getLastToken() || !ownedRanges.contains(original.getLastToken()))
+                && copy.getMinTimestamp() >= original.getMinTimestamp()
+                && copy.getMaxTimestamp() <= original.getMaxTimestamp();
+    }
+
+    private static boolean mayBeRewrite(LiveSstable live) {
+        return live.writtenLocally() && live.commitLogIntervals().isEmpty();
+    }
+
+    private static boolean hasIntervalOf(LiveSstable live, SstableSummary input) {
+        return input.getCommitLogSegment() != 0 && live.commitLogIntervals().contains(getCommitLogPosition(input));
+    }
+
+    private static boolean isPurgeable(SstableSummary sstable, LiveTable table) {
+        return sstable.getMaxLocalDeletionSeconds() < table.purgeableSeconds();
+    }
+
+    private static boolean overlaps(SstableSummary left, SstableSummary right) {
+        return getTokens(left).isConnected(getTokens(right));
+    }
+
+    private static Range<Long> getTokens(SstableSummary sstable) {
+        return Range.closed(sstable.getFirstToken(), sstable.getLastToken());
+    }
+
+    private static CommitLogPosition getCommitLogPosition(SstableSummary sstable) {
+        return new CommitLogPosition(sstable.getCommitLogSegment(), sstable.getCommitLogOffset());
     }
 }

@@ -66,6 +66,23 @@ class GapLedgerTest {
     }
 
     @Test
+    void diskLossWhoseTablesAreUnknownSurvivesARestart(@TempDir Path directory) throws IOException {
+        GapLedger.open(directory).recordDiskLoss(DataGap.Cause.DISK_ROLLED_BACK);
+
+        GapLedger ledger = GapLedger.open(directory);
+
+        assertThat(ledger.getPendingDiskLoss()).contains(DataGap.Cause.DISK_ROLLED_BACK);
+        assertThat(ledger.hasLostData()).isTrue();
+    }
+
+    @Test
+    void corruptLedgerIsALossOfEveryTable(@TempDir Path directory) throws IOException {
+        Files.write(directory.resolve("data-gaps"), new byte[] {-1});
+
+        assertThat(GapLedger.open(directory).getPendingDiskLoss()).contains(DataGap.Cause.FILES_LOST);
+    }
+
+    @Test
     void inventoryThatIsCutShortKeepsItsWholeRecords(@TempDir Path directory) throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         InventoryChange.newBuilder().setTableId(TABLE.toString()).build().writeDelimitedTo(bytes);

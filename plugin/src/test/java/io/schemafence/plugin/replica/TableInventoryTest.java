@@ -2,8 +2,12 @@ package io.schemafence.plugin.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
 import io.schemafence.plugin.replica.TableInventory.Compaction;
 import io.schemafence.plugin.replica.TableInventory.LiveSstable;
+import io.schemafence.plugin.replica.TableInventory.LiveTable;
+import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.plugin.InventoryChange;
 import io.schemafence.protocol.plugin.SstableSummary;
 import java.util.List;
@@ -14,6 +18,7 @@ import org.junit.jupiter.api.Test;
 
 class TableInventoryTest {
     private static final long RECORD_MILLIS = 1_000;
+    private static final long SIZE = 1_000;
     private static final long DELETION_SECONDS = 500;
     private static final LiveSstable FIRST = createSstable(1, 0, 100, 0, 50);
     private static final LiveSstable SECOND = createSstable(2, 100, 200, 0, 50);
@@ -45,33 +50,149 @@ class TableInventoryTest {
     void onlyALaterTruncationOrAnExpiryExplainsAnEmptyTable() {
         TableInventory inventory = createInventory(false, FIRST);
 
-        assertThat(inventory.hasLostData(List.of(), RECORD_MILLIS - 1, DELETION_SECONDS, List::of))
+        assertThat(hasLostAllFiles(inventory, RECORD_MILLIS - 1, DELETION_SECONDS))
                 .isTrue();
-        assertThat(inventory.hasLostData(List.of(), RECORD_MILLIS + 1, DELETION_SECONDS, List::of))
+        assertThat(hasLostAllFiles(inventory, RECORD_MILLIS + 1, DELETION_SECONDS))
                 .isFalse();
-        assertThat(inventory.hasLostData(List.of(), RECORD_MILLIS - 1, DELETION_SECONDS + 1, List::of))
+        assertThat(hasLostAllFiles(inventory, RECORD_MILLIS - 1, DELETION_SECONDS + 1))
                 .isFalse();
     }
 
     @Test
     void compactionHistoryExplainsOnlyFilesThatLeaveNoRecognizableSuccessor() {
-        LiveSstable streamed = new LiveSstable(
-                FIRST.summary().toBuilder().clearCommitLogSegment().build(), IntervalSet.empty());
-        List<Compaction> withOutput = List.of(new Compaction(RECORD_MILLIS + 1, 10, 10));
-        List<Compaction> withoutOutput = List.of(new Compaction(RECORD_MILLIS + 1, 10, 0));
+        LiveSstable streamed = createWithoutIntervals(1, 0, 50);
 
-        assertThat(createInventory(false, streamed).hasLostData(List.of(), 0, 0, List::of))
-                .isTrue();
-        assertThat(createInventory(false, streamed).hasLostData(List.of(), 0, 0, () -> withOutput))
+        assertThat(hasLostData(createInventory(false, streamed))).isTrue();
+        assertThat(hasLostDataAfterCompaction(createInventory(false, streamed), SIZE, SIZE))
                 .isFalse();
-        assertThat(createInventory(false, FIRST).hasLostData(List.of(), 0, 0, () -> withOutput))
+        assertThat(hasLostDataAfterCompaction(createInventory(false, FIRST), SIZE, SIZE))
                 .isTrue();
-        assertThat(createInventory(false, FIRST).hasLostData(List.of(), 0, 0, () -> withoutOutput))
+        assertThat(hasLostDataAfterCompaction(createInventory(false, FIRST), SIZE, 0))
                 .isFalse();
     }
 
+    @Test
+    void compactionOfOtherFilesDoesNotExplainALostStreamedFile() {
+        TableInventory inventory = createInventory(false, FIRST, SECOND, createWithoutIntervals(3, 0, 50));
+        LiveSstable output = createSstable(4, 0, 200, 0, 50);
+
+        assertThat(hasLostDataAfterCompaction(inventory, 2 * SIZE, SIZE, output))
+                .isTrue();
+        assertThat(hasLostDataAfterCompaction(inventory, 3 * SIZE, SIZE, output))
+                .isFalse();
+    }
+
+    @Test
+    void anticompactionExplainsStreamedFilesOfAboutItsSize() {
+        LiveSstable streamed = createWithoutIntervals(1, 0, 50);
+        LiveSstable output = new LiveSstable(
+                createWithoutIntervals(3, 0, 20).summary().toBuilder()
+                        .setRepaired(true)
+                        .setSize(SIZE - 50)
+                        .build(),
+                true,
+                IntervalSet.empty(),
+                0);
+
+        assertThat(hasLostData(createInventory(false, streamed), output)).isFalse();
+        assertThat(hasLostData(createInventory(false, streamed, createWithoutIntervals(2, 0, 50)), output))
+                .isTrue();
+    }
+
+    @Test
+    void purgedTombstonesExplainAnInputOutsideTheOutputsTokens() {
+        LiveSstable tombstones = new LiveSstable(
+                SECOND.summary().toBuilder().setMaxLocalDeletionSeconds(-1).build(),
+                true,
+                SECOND.commitLogIntervals(),
+                0);
+
+        assertThat(hasLostDataAfterCompaction(
+                        createInventory(false, FIRST, tombstones), 3 * SIZE, SIZE, createSstable(3, 0, 300, 51, 99)))
+                .isFalse();
+    }
+
+    @Test
+    void neitherACompactionNorAStreamedFilePassesForTheReplay() {
+        assertThat(hasLostDataAfterCompaction(
+                        createInventory(true, FIRST, SECOND), 2 * SIZE, SIZE, createSstable(3, 0, 200, 0, 50)))
+                .isTrue();
+        assertThat(hasLostData(createInventory(true, FIRST), FIRST, createWithoutIntervals(2, 0, 50)))
+                .isTrue();
+    }
+
+    @Test
+    void flushOfLaterWritesDoesNotPassForTheReplay() {
+        TableInventory inventory = new TableInventory();
+        inventory.applyChange(InventoryChange.newBuilder()
+                .setTimeMillis(RECORD_MILLIS)
+                .setUnflushed(true)
+                .setUnflushedMinTimestamp(FIRST.headerMinTimestamp())
+                .build());
+
+        assertThat(hasLostData(inventory, SECOND)).isTrue();
+        assertThat(hasLostData(inventory, FIRST, SECOND)).isFalse();
+    }
+
+    @Test
+    void rewriteMayDropOnlyTokensThatTheNodeDoesNotOwn() {
+        TableInventory inventory = createInventory(false, FIRST);
+        LiveSstable part = createWithoutIntervals(2, 0, 20);
+
+        assertThat(hasLostData(inventory, createWithoutIntervals(2, 0, 50))).isFalse();
+        assertThat(hasLostData(inventory, part)).isTrue();
+        assertThat(inventory.hasLostData(
+                        new LiveTable(List.of(part), ImmutableRangeSet.of(Range.atMost(30L)), 0, 0), List::of))
+                .isFalse();
+        assertThat(inventory.hasLostData(
+                        new LiveTable(List.of(), ImmutableRangeSet.of(Range.atLeast(51L)), 0, 0), List::of))
+                .isFalse();
+    }
+
+    @Test
+    void recordOfThePreviousReleaseMatchesItsFileUnderAnotherFingerprint() {
+        SstableSummary recorded = createWithoutIntervals(9, 0, 50).summary().toBuilder()
+                .clearMinTimestamp()
+                .setSize(SIZE - 9)
+                .build();
+        TableInventory inventory = createInventory(false, new LiveSstable(recorded, true, IntervalSet.empty(), 0));
+
+        assertThat(hasLostData(inventory, createWithoutIntervals(1, 0, 50))).isFalse();
+        assertThat(hasLostData(inventory, createWithoutIntervals(1, 0, 49))).isTrue();
+    }
+
+    @Test
+    void recordOfAnotherProcessIsRecognizedAfterTheClockWasSetBack() {
+        TableInventory inventory = new TableInventory();
+        inventory.applyChange(InventoryChange.newBuilder()
+                .setTimeMillis(RECORD_MILLIS)
+                .setProcessStartMillis(900)
+                .build());
+
+        assertThat(inventory.isRecordedByProcess(900)).isTrue();
+        assertThat(inventory.isRecordedByProcess(800)).isFalse();
+    }
+
     private static boolean hasLostData(TableInventory inventory, LiveSstable... live) {
-        return inventory.hasLostData(List.of(live), 0, 0, List::of);
+        return inventory.hasLostData(new LiveTable(List.of(live), TokenRanges.WHOLE_RING, 0, 0), List::of);
+    }
+
+    private static boolean hasLostAllFiles(TableInventory inventory, long truncatedAtMillis, long purgeableSeconds) {
+        return inventory.hasLostData(
+                new LiveTable(List.of(), TokenRanges.WHOLE_RING, truncatedAtMillis, purgeableSeconds), List::of);
+    }
+
+    private static boolean hasLostDataAfterCompaction(
+            TableInventory inventory, long inputBytes, long outputBytes, LiveSstable... live) {
+        return inventory.hasLostData(
+                new LiveTable(List.of(live), TokenRanges.WHOLE_RING, 0, 0),
+                () -> List.of(new Compaction(RECORD_MILLIS + 1, inputBytes, outputBytes)));
+    }
+
+    private static LiveSstable createWithoutIntervals(long fingerprint, long firstToken, long lastToken) {
+        SstableSummary summary =
+                createSstable(fingerprint, 0, 1, firstToken, lastToken).summary();
+        return new LiveSstable(summary.toBuilder().clearCommitLogSegment().build(), true, IntervalSet.empty(), 0);
     }
 
     private static TableInventory createInventory(boolean unflushed, LiveSstable... sstables) {
@@ -89,13 +210,16 @@ class TableInventoryTest {
         return new LiveSstable(
                 SstableSummary.newBuilder()
                         .setFingerprint(fingerprint)
-                        .setSize(10)
+                        .setSize(SIZE)
+                        .setMinTimestamp(0)
                         .setFirstToken(firstToken)
                         .setLastToken(lastToken)
                         .setCommitLogSegment(1)
                         .setCommitLogOffset(endOffset - 1)
                         .setMaxLocalDeletionSeconds(DELETION_SECONDS)
                         .build(),
-                new IntervalSet<>(new CommitLogPosition(1, startOffset), new CommitLogPosition(1, endOffset)));
+                true,
+                new IntervalSet<>(new CommitLogPosition(1, startOffset), new CommitLogPosition(1, endOffset)),
+                startOffset);
     }
 }
