@@ -84,6 +84,14 @@ final class BackupContext {
                 .reduce(parameters.requestEpoch(), Epoch::max);
     }
 
+    RestoreOverlap findRestoreOverlap(CapturedMetadata metadata, List<NodeSnapshot> snapshots) {
+        return RestoreOverlap.findOverlap(
+                metadata,
+                parameters.selection(),
+                RestoreOverlap.computeStartEpoch(getRequestEpoch(), snapshots),
+                RestoreOverlap.findPlannedTables(state, dependencies.catalog().getCachedState()));
+    }
+
     /** Returns the runs of plugins that are known to have started before this backup. */
     Set<Long> getEarlierRunIds() {
         return Set.copyOf(earlierRunIds);

@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
 final class BackupProcedure {
     private static final Logger LOGGER = LoggerFactory.getLogger(BackupProcedure.class);
     private static final int MAX_TRUNCATION_RETRY_COUNT = 10;
+    private static final int MAX_RESTORE_RETRY_COUNT = 3;
 
     private final BackupContext context;
     private final EventLoop loop;
@@ -50,6 +51,7 @@ final class BackupProcedure {
         // Each node uploads from the end of its own snapshot, in parallel with all that follows.
         nodes.addMembers(members);
         int truncationRetryCount = 0;
+        int restoreRetryCount = 0;
         while (true) {
             progress.beginStep("snapshot");
             List<NodeSnapshot> snapshots = nodes.awaitSnapshots();
@@ -81,13 +83,26 @@ final class BackupProcedure {
                 continue;
             }
 
+            RestoreOverlap restores = context.findRestoreOverlap(metadata, snapshots);
+            if (restores.needsNewSnapshots() && restoreRetryCount++ < MAX_RESTORE_RETRY_COUNT) {
+                LOGGER.info("Backup {} repeats its snapshots, because a restore may have ended since", context.id);
+                nodes.repeatSnapshots();
+                continue;
+            }
+
             progress.beginStep("schema");
             Optional<FencedSnapshots.Proof> proof =
                     proven.isPresent() ? Optional.of(storeSchema(proven.get())) : Optional.empty();
 
             progress.beginStep("upload");
             Optional<BackupOutcome> outcome = collectManifests(new FencedSnapshots(
-                    snapshots, metadata, proof, fence.getLastFailure().orElse(""), truncations, transactionAnswers));
+                    snapshots,
+                    metadata,
+                    proof,
+                    fence.getLastFailure().orElse(""),
+                    truncations,
+                    transactionAnswers,
+                    restores.restoreIdsByTable()));
             if (outcome.isPresent()) {
                 return outcome.get();
             }

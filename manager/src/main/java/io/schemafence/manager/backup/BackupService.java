@@ -138,8 +138,9 @@ public final class BackupService {
                 .sorted(Comparator.comparing(node -> node.state() == null))
                 .map(ClusterView.Node::endpoint)
                 .toList();
-        CompletableFuture<CapturedMetadata> capture =
-                dependencies.capturer().captureMetadata(loop, endpoints, new Epoch(0), new Epoch(0));
+        CompletableFuture<CapturedMetadata> capture = dependencies
+                .capturer()
+                .captureMetadata(loop, endpoints, new Epoch(0), new Epoch(0), new Epoch(Long.MAX_VALUE));
         loop.runUntil(capture::isDone);
         try {
             return capture.get();

@@ -2,6 +2,7 @@ package io.schemafence.manager.backup;
 
 import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.protocol.plugin.CaptureSchemaResponse;
 import io.schemafence.protocol.plugin.ClusterMember;
@@ -21,6 +22,11 @@ record CapturedMetadata(ClusterSchema schema, CaptureSchemaResponse response) {
         return new CapturedMetadata(
                 ClusterSchema.getDefaultInstance(),
                 CaptureSchemaResponse.newBuilder().addAllMembers(members).build());
+    }
+
+    /** Returns whether the response names every table that a restore had marked at {@code epoch} or later. */
+    boolean hasFillHistory(Epoch epoch) {
+        return response.getFillHistoryFromEpoch() <= epoch.value();
     }
 
     /** Returns the tables that a backup of {@code selection} holds. Roles and grants are always among them. */

@@ -1,5 +1,6 @@
 package io.schemafence.manager.backup;
 
+import com.google.protobuf.ByteString;
 import io.schemafence.protocol.agent.FinishAttemptRequest;
 import io.schemafence.protocol.format.BarrierProof;
 import io.schemafence.protocol.format.SchemaReference;
@@ -14,6 +15,7 @@ import java.util.Optional;
  *
  * @param proof empty if the barrier failed, for the reason in {@code barrierFailure}
  * @param transactionAnswers the result of the {@link TransactionBarrier}, which preceded the snapshots
+ * @param restoreIdsByTable the tables of the {@link RestoreOverlap}
  */
 record FencedSnapshots(
         List<NodeSnapshot> snapshots,
@@ -21,7 +23,8 @@ record FencedSnapshots(
         Optional<Proof> proof,
         String barrierFailure,
         TruncationWatch.Result truncations,
-        Map<HostId, FinishTransactionsResponse> transactionAnswers) {
+        Map<HostId, FinishTransactionsResponse> transactionAnswers,
+        Map<ByteString, String> restoreIdsByTable) {
     /** A {@link ProvenSchema} that has been stored. */
     record Proof(BarrierProof barrier, SchemaReference schema) {}
 

@@ -31,13 +31,13 @@ public final class SchemaCapturer {
     }
 
     /**
-     * Captures a metadata at or after {@code minimumEpoch}. Its placement history, from {@code historyStart}, is
-     * incomplete only if no node that was asked has a complete one.
+     * Captures a metadata at or after {@code minimumEpoch}. Its placement history, from {@code historyStart}, or
+     * its fill history, from {@code fillHistoryStart}, is incomplete only if no node that was asked has both.
      *
      * @param endpoints in order of preference, after the node of the last capture
      */
     CompletableFuture<CapturedMetadata> captureMetadata(
-            EventLoop loop, List<String> endpoints, Epoch minimumEpoch, Epoch historyStart) {
+            EventLoop loop, List<String> endpoints, Epoch minimumEpoch, Epoch historyStart, Epoch fillHistoryStart) {
         Capture known = lastCapture;
         CaptureSchemaRequest request = CaptureSchemaRequest.newBuilder()
                 .setMinimumEpoch(minimumEpoch.value())
@@ -57,11 +57,12 @@ public final class SchemaCapturer {
                         endpoint -> agents.captureSchema(endpoint, request).thenApply(response -> {
                             Capture capture = new Capture(
                                     endpoint, resolveDelta(known.metadata().schema(), response));
-                            if (!response.getPlacementHistory().getComplete()) {
+                            if (!response.getPlacementHistory().getComplete()
+                                    || !capture.metadata().hasFillHistory(fillHistoryStart)) {
                                 withoutHistory.complete(capture);
                                 throw new AgentException(
                                         AgentException.Kind.FAILED,
-                                        "node " + endpoint + " has an incomplete placement history");
+                                        "node " + endpoint + " has an incomplete placement or fill history");
                             }
                             return capture;
                         }))

@@ -112,7 +112,8 @@ final class SchemaFence {
                         context.loop,
                         snapshots.stream().map(NodeSnapshot::endpoint).toList(),
                         minimumEpoch,
-                        Collections.min(List.of(context.getRequestEpoch(), minimumEpoch)));
+                        Collections.min(List.of(context.getRequestEpoch(), minimumEpoch)),
+                        RestoreOverlap.computeStartEpoch(context.getRequestEpoch(), snapshots));
     }
 
     private void recordFailure(Throwable failure) {

@@ -44,6 +44,7 @@ final class TableProblems {
         tables.stream()
                 .filter(table -> !table.getFillingRestoreId().isEmpty())
                 .forEach(table -> found.addFillingTable(table.getId(), table.getFillingRestoreId()));
+        fenced.restoreIdsByTable().forEach(found::addFillingTable);
         fenced.truncations()
                 .mixedTables()
                 .forEach(tableId -> found.addProblem(

@@ -59,7 +59,7 @@ final class RestoreProcedure {
         this.log = log;
         this.nodes = nodes;
         id = log.getEntry().id();
-        plan = ResumptionCodec.decodePlan(log.getEntry());
+        plan = log.getEntry().decodePlan();
         loop = nodes.getLoop();
         schemaClient = new SchemaClient(nodes);
         schema = new TargetSchema(id, plan, nodes, schemaClient, this::requireOwnership);
@@ -87,6 +87,9 @@ final class RestoreProcedure {
                 progress.enterPhase(RestorePhase.IMPORTING, ByteString.EMPTY);
             } else {
                 schema.resumeTables(data::permitImport);
+            }
+            if (isBefore(RestorePhase.BUILDING)) {
+                schema.remarkFailedTables();
             }
             data.skipImports(schema.getFailedTables().listTables());
             fillReachableReplicas();

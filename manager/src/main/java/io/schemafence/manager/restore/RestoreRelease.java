@@ -3,6 +3,7 @@ package io.schemafence.manager.restore;
 import io.schemafence.manager.eventloop.LoopFutures;
 import io.schemafence.manager.restore.fill.FillRecordFormat;
 import io.schemafence.manager.restore.node.TargetNodes;
+import io.schemafence.manager.restore.plan.SchemaSteps;
 import io.schemafence.manager.restore.plan.TableName;
 import io.schemafence.manager.restore.plan.TablePlans;
 import io.schemafence.manager.restore.schema.SchemaClient;
@@ -11,6 +12,7 @@ import io.schemafence.protocol.agent.EndRestoreRequest;
 import io.schemafence.protocol.fill.FillRecord;
 import io.schemafence.protocol.format.RestorePlan;
 import io.schemafence.protocol.format.TablePlan;
+import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.repository.catalog.RestoreEntry;
 import java.util.List;
@@ -20,7 +22,7 @@ final class RestoreRelease {
     private RestoreRelease() {}
 
     static void releaseTarget(TargetNodes nodes, RestoreEntry restore) throws InterruptedException {
-        RestorePlan plan = ResumptionCodec.decodePlan(restore);
+        RestorePlan plan = restore.decodePlan();
         SchemaClient schema = new SchemaClient(nodes);
         deleteStagedFiles(nodes, restore.id());
         List<TableName> replaced = TablePlans.filterByAction(plan, TablePlan.Action.REPLACE).stream()
@@ -32,6 +34,28 @@ final class RestoreRelease {
         if (ResumptionCodec.decodeGrants(restore).hasGuard()) {
             storeFillRecord(
                     nodes, new RestoreGrants(plan, nodes, schema).finishGrants(restore, schema.readLatestEpoch()));
+        }
+        remarkTables(nodes, schema, restore, plan);
+    }
+
+    /** Marks the tables that may lack rows. An existing table is known to have had the mark only from the import on. */
+    private static void remarkTables(TargetNodes nodes, SchemaClient schema, RestoreEntry restore, RestorePlan plan)
+            throws InterruptedException {
+        List<TablePlan> tables = switch (restore.progress().phase()) {
+            case CREATING_SCHEMA -> TablePlans.filterByAction(plan, TablePlan.Action.CREATE, TablePlan.Action.REPLACE);
+            case IMPORTING ->
+                TablePlans.filterByAction(
+                        plan, TablePlan.Action.CREATE, TablePlan.Action.REPLACE, TablePlan.Action.FILL);
+            case PREPARING, BUILDING, FINISHING, FINISHED -> List.of();
+        };
+        if (!tables.isEmpty()) {
+            LoopFutures.awaitResult(
+                    nodes.getLoop(), schema.reconcileSchema(TablePlans.getKeyspaceNames(tables), current -> {
+                        SchemaSteps steps = new SchemaSteps(restore.id(), new Epoch(plan.getEpoch()), current);
+                        return tables.stream()
+                                .flatMap(table -> steps.remarkTable(table).stream())
+                                .toList();
+                    }));
         }
     }
 

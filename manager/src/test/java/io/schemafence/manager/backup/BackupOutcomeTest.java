@@ -161,7 +161,8 @@ class BackupOutcomeTest {
                         BarrierProof.newBuilder().setEpoch(10).build(), SCHEMA)),
                 "",
                 new TruncationWatch.Result(Set.of(), Set.of(), List.of()),
-                transactionAnswers);
+                transactionAnswers,
+                Map.of());
         List<StoredNode> nodes = manifests.stream()
                 .map(manifest -> new StoredNode(BlobReference.getDefaultInstance(), manifest.build()))
                 .toList();

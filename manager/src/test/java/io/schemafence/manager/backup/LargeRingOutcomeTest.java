@@ -132,7 +132,8 @@ class LargeRingOutcomeTest {
                         BarrierProof.getDefaultInstance(), SchemaReference.getDefaultInstance())),
                 "",
                 new TruncationWatch.Result(Set.of(), Set.of(), List.of()),
-                answers);
+                answers,
+                Map.of());
         RootManifest root =
                 new RootManifestAssembler(id, TableSelection.ALL, fenced).assembleManifest(nodes, Map.of(), List.of());
         return BackupOutcome.decideOutcome(root, false, fenced);

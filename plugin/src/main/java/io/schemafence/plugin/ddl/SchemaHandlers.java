@@ -5,7 +5,6 @@ import io.schemafence.plugin.node.ClusterMembers;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.plugin.MethodTable;
 import io.schemafence.protocol.schema.DescribeSchemaRequest;
-import io.schemafence.protocol.schema.FillMark;
 import io.schemafence.protocol.schema.SchemaDescription;
 import io.schemafence.protocol.schema.SchemaMethods;
 import java.util.Set;
@@ -81,7 +80,7 @@ public final class SchemaHandlers {
             return description;
         }
         for (KeyspaceMetadata keyspace : metadata.schema.getKeyspaces()) {
-            keyspace.tables.forEach(table -> FillMark.findRestoreId(table.params.comment)
+            keyspace.tables.forEach(table -> SchemaConverter.findFillingRestoreId(table)
                     .ifPresent(id -> description.putFillingRestoreIds(keyspace.name + "." + table.name, id)));
         }
         return description;

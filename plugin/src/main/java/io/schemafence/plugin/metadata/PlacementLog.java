@@ -25,11 +25,12 @@ import org.apache.cassandra.tcm.listeners.ChangeListener;
 import org.apache.cassandra.tcm.ownership.DataPlacements;
 import org.jspecify.annotations.Nullable;
 
-/** Follows the local metadata log and keeps the recent changes of placements and Accord tables. Thread-safe. */
+/** Follows the local metadata log and keeps the recent changes of placements, Accord tables and fill marks. Thread-safe. */
 public final class PlacementLog implements ChangeListener, AutoCloseable {
     private static final long MAX_RETAINED_BYTES = 8 << 20;
     private static final int BYTES_PER_NAME = 64;
 
+    private final FillHistory fills = new FillHistory();
     private final PlacementConverter converter = new PlacementConverter();
     private final Map<KeyspaceMetadata, List<ByteString>> accordTablesByKeyspace =
             new MapMaker().weakKeys().makeMap();
@@ -76,6 +77,7 @@ public final class PlacementLog implements ChangeListener, AutoCloseable {
         if (!states.isEmpty() && epoch <= lastEpoch) {
             return;
         }
+        fills.recordMetadata(metadata);
         long firstEpoch = epoch;
         long modifiedEpoch = metadata.placements().lastModified().getEpoch();
         if (states.isEmpty() || (epoch != lastEpoch + 1 && modifiedEpoch > lastEpoch)) {
@@ -126,7 +128,7 @@ public final class PlacementLog implements ChangeListener, AutoCloseable {
         return states.lastKey();
     }
 
-    /** Returns a response with the placements and Accord tables from {@code fromEpoch} up to {@code metadata}. */
+    /** Returns a response with the placements, Accord tables and fill marks from {@code fromEpoch} up to {@code metadata}. */
     synchronized CaptureSchemaResponse.Builder describeHistory(long fromEpoch, ClusterMetadata metadata)
             throws IOException {
         recordMetadata(metadata);
@@ -153,7 +155,9 @@ public final class PlacementLog implements ChangeListener, AutoCloseable {
                     .setFirstEpoch(placement.getValue())
                     .addAllKeyspaces(keyspaces.get(placement.getKey()));
         }
-        return CaptureSchemaResponse.newBuilder().setPlacementHistory(history).addAllAccordTableIds(accordTableIds);
+        return fills.describeHistory(fromEpoch, CaptureSchemaResponse.newBuilder())
+                .setPlacementHistory(history)
+                .addAllAccordTableIds(accordTableIds);
     }
 
     @Override

@@ -1,13 +1,13 @@
 package io.schemafence.plugin.restore;
 
 import io.schemafence.plugin.metadata.LogCatchUp;
+import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.ImportSstablesRequest;
 import io.schemafence.protocol.plugin.ImportSstablesResponse;
 import io.schemafence.protocol.plugin.MethodTable;
 import io.schemafence.protocol.plugin.PluginException;
 import io.schemafence.protocol.plugin.StagingMethods;
-import io.schemafence.protocol.schema.FillMark;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -48,7 +48,7 @@ public final class StagingHandlers {
     /** Keeps an agent that was paused from importing rows after the restore has ended without it. */
     private static void requireFillMark(ColumnFamilyStore table, String restoreId) {
         if (!restoreId.isEmpty()
-                && !FillMark.findRestoreId(table.metadata().params.comment).equals(Optional.of(restoreId))) {
+                && !SchemaConverter.findFillingRestoreId(table.metadata()).equals(Optional.of(restoreId))) {
             throw new PluginException(
                     CallStatus.Code.FAILED_PRECONDITION,
                     "The table " + table.metadata() + " is no longer being filled by " + restoreId);

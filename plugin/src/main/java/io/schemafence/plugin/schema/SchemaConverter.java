@@ -19,6 +19,7 @@ import io.schemafence.protocol.schema.TableDependencies;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.apache.cassandra.schema.IndexMetadata;
@@ -80,6 +81,11 @@ public final class SchemaConverter {
 
     public static ByteString convertId(org.apache.cassandra.schema.TableId id) {
         return new TableId(id.asUUID()).toBytes();
+    }
+
+    /** Returns the restore that has marked {@code table}. */
+    public static Optional<String> findFillingRestoreId(TableMetadata table) {
+        return FillMark.findRestoreId(table.params.comment, table.params.compaction.options());
     }
 
     /** Returns whether the keyspaces and their tables have the same stored form. */

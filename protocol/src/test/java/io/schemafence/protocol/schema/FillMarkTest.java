@@ -3,6 +3,7 @@ package io.schemafence.protocol.schema;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemafence.protocol.format.TableDefinition;
+import java.util.Map;
 import java.util.Optional;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -22,9 +23,14 @@ class FillMarkTest {
 
         TableDefinition encoded = FillMark.encode(table.build());
 
-        assertThat(encoded.getOptions().getCompactionMap()).containsEntry("enabled", "false");
-        assertThat(FillMark.findRestoreId(encoded.getAnnotations().getComment()))
+        assertThat(encoded.getOptions().getCompactionOrThrow("enabled")).isEqualToIgnoringCase("false");
+        assertThat(FillMark.findRestoreId(encoded.getAnnotations().getComment(), Map.of()))
                 .contains(RESTORE_ID);
         assertThat(FillMark.decode(encoded)).isEqualTo(table.build());
+        assertThat(FillMark.decode(encoded.toBuilder().clearAnnotations().build()))
+                .as("the table after a client has replaced its comment")
+                .isEqualTo(table.clearAnnotations()
+                        .setFillingRestoreId(FillMark.UNKNOWN_RESTORE_ID)
+                        .build());
     }
 }

@@ -1,8 +1,10 @@
 package io.schemafence.repository.catalog;
 
 import com.google.protobuf.ByteString;
+import io.schemafence.protocol.format.RestorePlan;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.repository.pack.Blobs;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +60,19 @@ public record RestoreEntry(
 
     public boolean isReleased() {
         return resumption == null;
+    }
+
+    /** Refuses if the restore has been released. */
+    public Resumption requireResumption() {
+        if (resumption == null) {
+            throw new CatalogRefusalException(Refusal.NOT_RUNNING, "Another manager has released " + id);
+        }
+        return resumption;
+    }
+
+    public RestorePlan decodePlan() {
+        return Blobs.parseMessage(
+                "the plan of " + id, requireResumption().plan().toByteArray(), RestorePlan.parser());
     }
 
     /** Refuses unless the restore is running. */

@@ -139,11 +139,21 @@ public final class SchemaSteps {
     /** Removes the mark, which turns compaction on. */
     public Optional<SchemaChange> unmarkTable(TablePlan plan) {
         TableDefinition table = getPlannedTable(plan);
-        return table.getFillingRestoreId().equals(id.value())
+        return List.of(id.value(), FillMark.UNKNOWN_RESTORE_ID).contains(table.getFillingRestoreId())
                 ? withStatements(
                         guardTable(table, Precondition.SAME_DEFINITION),
                         List.of(TableStatements.renderCommentAndCompaction(table)))
                 : Optional.empty();
+    }
+
+    /** Marks the planned table again if a client has removed its mark. The client's comment and compaction are kept. */
+    public Optional<SchemaChange> remarkTable(TablePlan plan) {
+        return current.findTable(TableName.of(plan.getTarget()))
+                .filter(table -> table.getId().equals(plan.getTarget().getId())
+                        && List.of("", FillMark.UNKNOWN_RESTORE_ID).contains(table.getFillingRestoreId()))
+                .flatMap(table -> withStatements(
+                        guardTable(table, Precondition.SAME_DEFINITION),
+                        List.of(TableStatements.renderCommentAndCompaction(markTable(table)))));
     }
 
     /** Returns the changes of all steps for a restore that has not started, for validation by the target. */

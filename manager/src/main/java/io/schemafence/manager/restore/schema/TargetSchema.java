@@ -140,6 +140,13 @@ public final class TargetSchema {
         listener.accept(removeFailedTables(plan.getTablesList()), epoch);
     }
 
+    /** Marks the failed tables again, which stay without rows, if a client has removed their marks. */
+    public void remarkFailedTables() throws InterruptedException {
+        if (!failedTables.listTables().isEmpty()) {
+            LoopFutures.awaitResult(loop, runTableStep(failedTables.listTables(), SchemaSteps::remarkTable));
+        }
+    }
+
     /** Returns the newest epoch. A table that then lacks this restore's mark has failed. */
     public Epoch checkMarks() throws InterruptedException {
         return checkTables(SchemaSteps::requireMark);
