@@ -34,3 +34,30 @@ say which placement acknowledged a write, and a schedule retries after 5 s.
 A corrupt SSTable removes its node from that table's coverage only; two intact replicas keep the backup restorable with
 `quorum`. A table that a restore is filling is marked but does not change the status. Otherwise a 12-hour restore of one
 table would leave the whole cluster without a restorable backup for 12 hours.
+
+## Crashes
+
+At 883ab03, all three nodes were killed under writes and restarted, and one agent was stopped. The backup was `restorable`
+and lacked 5 to 61 acknowledged writes that the third node still held. With periodic sync each node loses a different
+suffix of its writes, so a write can end up on one replica. `CrashIT` got `restorable` there too.
+
+A coordinator sends each write to every live replica, so one that kept running has what the crashed one lost. Hence the
+rule: until a repair, a crashed replica counts only beside such a survivor. Only the chosen design was built.
+
+| Candidate | Finding |
+| --- | --- |
+| Every crash opens an ordinary gap | Exact, also if the survivor dropped the write. But each crash among 120 nodes would demand a repair |
+| Compare the times of the crashes | Rests on clocks |
+| The manager compares generations | It keeps no state, and sees none between two backups |
+| The node stores its live peers' generations, and compares them after a crash | Chosen. The file changes only when a peer does |
+
+- A generation also changes at a drained restart and at `enablegossip`, so a rolling restart while one node was dead would
+  have left no survivor. Each plugin therefore gossips its first generation since its last crash.
+- "Alive in the same generation" was the first guess at survival. But a third node can pass on a state from before the
+  crash, and any process at that address can answer the echo request. A survivor's heartbeat must advance, or its state
+  must name the new generation of the crashed node.
+- A range closes for good once all of its other replicas, two at least, are survivors. A single crash then leaves nothing
+  in reports, and a node that joins later needs no rule. One that streams a range which is still open inherits a gap.
+- A survivor must be in the same datacenter, since writes to others were in flight on the nodes that crashed. If all of a
+  datacenter's replicas are saved, no survivor is needed; otherwise one crash at RF 1 there would cost a repair.
+- The root manifest stores the rule as further quorums of one, so a restore that skips an unreadable node obeys it unchanged.

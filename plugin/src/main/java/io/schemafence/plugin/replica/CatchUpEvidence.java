@@ -46,14 +46,16 @@ final class CatchUpEvidence {
 
     private final Set<TimeUUID> finishedRepairIds = new HashSet<>();
     private final GapLedger ledger;
+    private final CrashLedger crashes;
 
-    CatchUpEvidence(GapLedger ledger) {
+    CatchUpEvidence(GapLedger ledger, CrashLedger crashes) {
         this.ledger = ledger;
+        this.crashes = crashes;
     }
 
     /** Applies the repairs in which this process has taken part. Cassandra remembers them for three days. */
     void applyOwnRepairs(ClusterMetadata metadata) {
-        Set<TableId> openTables = ledger.getGaps().keySet();
+        Set<TableId> openTables = Sets.union(ledger.getGaps().keySet(), crashes.getTableIds());
         Set<TimeUUID> repairIds = openTables.isEmpty()
                 ? Set.of()
                 : ActiveRepairService.instance().participates().stream()
@@ -121,6 +123,12 @@ final class CatchUpEvidence {
                 .complement()
                 .union(repair.successfulRanges()));
         for (TableMetadata table : keyspace.tablesAndViews()) {
+            if (isOwnRepair
+                    && crashes.hasGap(table.id)
+                    && repair.tables().contains(table.name)
+                    && !participants.get().isEmpty()) {
+                crashes.closeRanges(table.id, repair.successfulRanges());
+            }
             ledger.findGap(table.id)
                     .filter(gap -> repair.tables().contains(table.name)
                             && (isOwnRepair || !gap.dataLost())

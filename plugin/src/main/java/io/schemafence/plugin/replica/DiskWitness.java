@@ -66,17 +66,23 @@ final class DiskWitness implements AutoCloseable {
 
     /** Returns whether a peer has published that it lost data and has not been repaired. */
     static boolean hasLostData(InetAddressAndPort peer) {
-        return readState(getGossipState(peer), WITNESS_STATE, WitnessState.parser())
-                .filter(WitnessState::getHasLostData)
+        return getGossipState(peer)
+                .filter(state -> readWitnessState(state).getHasLostData())
                 .isPresent();
+    }
+
+    /** Returns the empty message for a node whose plugin has published none. */
+    static WitnessState readWitnessState(EndpointState state) {
+        return readState(Optional.of(state), WITNESS_STATE, WitnessState.parser())
+                .orElse(WitnessState.getDefaultInstance());
     }
 
     void publishMark() throws IOException {
         publishState(MARK_STATE, history.advanceCounter());
     }
 
-    /** Records the current marks of the nodes that this one witnesses, and publishes those of their ended runs. */
-    void witnessPeers(ClusterMetadata metadata) {
+    /** Records the current marks of the nodes that this one witnesses, and publishes those of their ended runs with {@code crashState}. */
+    void witnessPeers(ClusterMetadata metadata, WitnessState crashState) {
         Map<Integer, WitnessedNode> peers = new TreeMap<>();
         WitnessState.Builder published = WitnessState.newBuilder().setHasLostData(ledger.hasLostData());
         for (NodeId peer : selectNeighbors(metadata, Comparator.naturalOrder())) {
@@ -89,7 +95,7 @@ final class DiskWitness implements AutoCloseable {
                     witnessed.toBuilder().removeMarks(witnessed.getGeneration()).build());
         }
         history.setPeers(peers);
-        publishState(WITNESS_STATE, published.build());
+        publishState(WITNESS_STATE, published.mergeFrom(crashState).build());
     }
 
     /** Records a gap in every table if a witness has seen a mark that the disk lacks. */
@@ -145,7 +151,7 @@ final class DiskWitness implements AutoCloseable {
                 .toList();
     }
 
-    private static Optional<EndpointState> getGossipState(InetAddressAndPort endpoint) {
+    static Optional<EndpointState> getGossipState(InetAddressAndPort endpoint) {
         return Optional.ofNullable(Gossiper.instance.getEndpointStateForEndpoint(endpoint));
     }
 

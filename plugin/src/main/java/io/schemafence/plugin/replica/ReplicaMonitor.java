@@ -37,6 +37,7 @@ public final class ReplicaMonitor implements AutoCloseable {
     private final Path inventoryFile;
     private final DiskHistory history;
     private final GapLedger ledger;
+    private final CrashMonitor crashes;
     private final DiskWitness witness;
     private final SstableInventory inventory;
     private final UnreadableDirectories unreadableDirectories;
@@ -56,15 +57,21 @@ public final class ReplicaMonitor implements AutoCloseable {
 
     private boolean needsRepairHistory = true;
 
-    private ReplicaMonitor(Path directory, DiskHistory history, GapLedger ledger, LongSupplier lastPlacementEpoch) {
+    private ReplicaMonitor(
+            Path directory,
+            DiskHistory history,
+            GapLedger ledger,
+            CrashMonitor crashes,
+            LongSupplier lastPlacementEpoch) {
         this.lastPlacementEpoch = lastPlacementEpoch;
         this.history = history;
         this.ledger = ledger;
+        this.crashes = crashes;
         inventoryFile = directory.resolve("sstable-inventory");
         witness = new DiskWitness(history, ledger);
         inventory = new SstableInventory(inventoryFile);
         unreadableDirectories = new UnreadableDirectories(ledger);
-        evidence = new CatchUpEvidence(ledger);
+        evidence = new CatchUpEvidence(ledger, crashes.getLedger());
         log = ledger.getLog();
         report = createReport(false);
     }
@@ -77,7 +84,11 @@ public final class ReplicaMonitor implements AutoCloseable {
     public static ReplicaMonitor start(Path directory, LongSupplier lastPlacementEpoch) {
         try {
             ReplicaMonitor monitor = new ReplicaMonitor(
-                    directory, DiskHistory.open(directory), GapLedger.open(directory), lastPlacementEpoch);
+                    directory,
+                    DiskHistory.open(directory),
+                    GapLedger.open(directory),
+                    CrashMonitor.open(directory),
+                    lastPlacementEpoch);
             monitor.diskThread.start();
             monitor.gapThread.start();
             return monitor;
@@ -122,7 +133,8 @@ public final class ReplicaMonitor implements AutoCloseable {
     /** The losses are durable before the inventory that shows them is replaced. */
     private void watchDisk() throws IOException {
         ClusterMetadata metadata = ClusterMetadata.current();
-        witness.witnessPeers(metadata);
+        witness.witnessPeers(metadata, crashes.getPublishedState());
+        crashes.checkPeers(metadata);
         if (!inventoryChecked) {
             ledger.recordLosses(InventoryCheck.findLosses(inventoryFile, metadata));
             inventoryChecked = true;
@@ -193,6 +205,7 @@ public final class ReplicaMonitor implements AutoCloseable {
     private boolean isDiskChecked() {
         return inventoryChecked
                 && witness.isConfirmed()
+                && crashes.isChecked()
                 && diskThread.isHealthy(DISK_MONITOR_TIMEOUT)
                 && !unreadableDirectories.hasUnrecordedLoss();
     }
@@ -220,6 +233,7 @@ public final class ReplicaMonitor implements AutoCloseable {
                         .map(cause -> DataGap.newBuilder().setCause(cause).build())
                         .toList())
                 .addAllGaps(GapDescriptions.describeGaps(ledger.getGaps(), ClusterMetadata.current()))
+                .addAllGaps(crashes.describeGaps(ClusterMetadata.current()))
                 .build();
     }
 
@@ -227,6 +241,7 @@ public final class ReplicaMonitor implements AutoCloseable {
     public void close() {
         gapThread.close();
         diskThread.close();
+        crashes.close();
         inventory.close();
         witness.close();
     }

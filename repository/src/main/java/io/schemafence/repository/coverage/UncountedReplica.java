@@ -65,6 +65,7 @@ public record UncountedReplica(
             case FILES_LOST -> "SSTables or unflushed writes were lost while it was down";
             case DISK_ROLLED_BACK -> "it restarted with an older or empty disk";
             case REPAIRED_DATA_MISSING -> "an incremental repair does not send the data that was repaired before";
+            case CRASHED -> "it crashed, and counts only beside a replica that kept running through the crash";
             case RESTORE_PENDING -> "a restore has completed without it";
             case UNRECOGNIZED -> "a newer version of schemafence has recorded the cause";
         };
