@@ -61,3 +61,18 @@ rule: until a repair, a crashed replica counts only beside such a survivor. Only
 - A survivor must be in the same datacenter, since writes to others were in flight on the nodes that crashed. If all of a
   datacenter's replicas are saved, no survivor is needed; otherwise one crash at RF 1 there would cost a repair.
 - The root manifest stores the rule as further quorums of one, so a restore that skips an unreadable node obeys it unchanged.
+
+## Evidence that is missing or slow
+
+At 883ab03 two things left a node `unchecked` for every keyspace.
+
+**A skipped epoch.** `cassandra.unsafe_boot_with_clustermetadata` advances the epoch without an entry, and the reader
+retried that epoch forever. An entry that fails to parse had the same effect. Ignoring the epoch was rejected: the reader
+cannot tell it from a lost entry, and the recovery installs whatever placements its dump holds. Both now open a gap in all
+older tables, as `assassinate` does. The repair must be newer than the CMS's next entry. The time of detection would have
+differed between nodes, and rejected a repair from before the installation.
+
+**A long repair history.** Scanning 576,000 rows took 100 s, on the thread that follows the log. So no new placement was
+checked, and after a minute the node reported itself unchecked. The scan now runs in slices of 100 ms between the other
+steps, resumes after a failure, and stops when no gap is left that it could close. A second thread was considered first. It
+would race with the opening of inherited gaps, whose events are older than the ranges that they concern.

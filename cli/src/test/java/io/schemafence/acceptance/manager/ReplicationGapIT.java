@@ -2,11 +2,20 @@ package io.schemafence.acceptance.manager;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.process.CommandResult;
+import io.schemafence.testkit.process.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -31,8 +40,8 @@ class ReplicationGapIT {
 
     @BeforeAll
     static void changeReplicationBeforeInstallation() {
-        cluster = FIXTURE.createCluster(
-                settings -> GapChecks.configureCluster(settings).configureNodes(node -> node.pluginEnabled(false)));
+        cluster = FIXTURE.createCluster(settings ->
+                GapChecks.configureCluster(settings).cmsCount(1).configureNodes(node -> node.pluginEnabled(false)));
         checks = new GapChecks(cluster);
         cluster.getNodes().forEach(CassandraNode::launch);
         cluster.getNodes().forEach(CassandraNode::awaitReady);
@@ -117,6 +126,72 @@ class ReplicationGapIT {
         cluster.executeDdl("ALTER KEYSPACE narrowed" + SequenceTable.formatReplication(2));
 
         checks.assertUncounted(checks.backUpWithoutAgent(1, table), 2, "replication_changed");
+    }
+
+    @Test
+    @Order(6)
+    void repairClosesTheEpochThatACmsRecoverySkips() throws IOException {
+        SequenceTable table = new SequenceTable(cluster, "recovered", 3);
+        table.appendRows(ROW_COUNT, 8);
+        CassandraNode node = cluster.getNode(1);
+        Object dumpFile = node.getJmx()
+                .invoke("org.apache.cassandra.tcm:type=CMSOperations", "dumpClusterMetadata")
+                .orElseThrow();
+        node.stop();
+        node.setCommandMapper(command -> {
+            List<String> recovery = new ArrayList<>(command);
+            recovery.add(1, "-Dcassandra.unsafe_boot_with_clustermetadata=" + dumpFile);
+            return recovery;
+        });
+        node.start();
+        node.setCommandMapper(UnaryOperator.identity());
+        Files.delete(Path.of(dumpFile.toString()));
+        cluster.awaitConnectivity();
+        checks.awaitNodes();
+        cluster.executeDdl("CREATE KEYSPACE after_recovery" + SequenceTable.formatReplication(3));
+        checks.assertUncounted(checks.backUpWithoutAgent(3, table), 2, "log_unreadable");
+
+        checks.runNodetool(1, "repair", "--full", "recovered");
+        JsonNode backup = checks.backUpWithoutAgent(3, table);
+
+        GapChecks.assertQuorum(backup);
+        table.assertRestoresRows(cluster, backup, ROW_COUNT);
+    }
+
+    @Test
+    @Order(7)
+    void keyspaceWithoutAGapCountsWhileTheRepairHistoryIsScanned() {
+        createTable("scanned", 1, 3);
+        int pageCount = 1_000;
+        String insert = "INSERT INTO system_distributed.parent_repair_history (parent_id) VALUES (now()); ";
+        PreparedStatement page =
+                cluster.getSession().prepare("BEGIN UNLOGGED BATCH " + insert.repeat(200) + "APPLY BATCH");
+        IntStream.range(0, pageCount)
+                .parallel()
+                .forEach(index -> cluster.getSession().execute(page.bind()));
+        cluster.getNode(2).stop();
+        cluster.getNode(2).start();
+        cluster.awaitConnectivity();
+        checks.awaitNodes();
+        Polling.waitUntil("node 2 scans the repair history", () -> countHistoryPagesRead() > 20);
+
+        SequenceTable table = new SequenceTable(cluster, "created_during_scan", 3);
+        cluster.getAgent(3).kill();
+        JsonNode backup =
+                cluster.runCli("backup", "--json", "--include", table.getName()).parseJson();
+
+        GapChecks.assertQuorum(backup);
+        assertThat(countHistoryPagesRead()).isLessThan(pageCount);
+    }
+
+    private static long countHistoryPagesRead() {
+        return cluster.executeOnNode(
+                        2,
+                        ConsistencyLevel.ONE,
+                        "SELECT count FROM system_views.coordinator_scan_latency"
+                                + " WHERE keyspace_name = 'system_distributed' AND table_name = 'parent_repair_history'")
+                .one()
+                .getLong(0);
     }
 
     private static SequenceTable createTable(String keyspace, int factorBefore, int factorAfter) {

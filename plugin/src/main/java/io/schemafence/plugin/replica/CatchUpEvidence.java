@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -40,6 +41,7 @@ import org.apache.cassandra.utils.TimeUUID;
 final class CatchUpEvidence {
     private static final int PAGE_ROW_COUNT = 200;
     private static final Duration PAGE_DELAY = Duration.ofMillis(20);
+    private static final Duration SCAN_SLICE_DURATION = Duration.ofMillis(100);
     /** After these, a repair that preceded the event cannot have included this node. */
     private static final Set<DataGap.Cause> OWN_JOIN_CAUSES =
             Set.of(DataGap.Cause.JOINED_WITHOUT_STREAMING, DataGap.Cause.REPLACED_NODE);
@@ -47,6 +49,8 @@ final class CatchUpEvidence {
     private final Set<TimeUUID> finishedRepairIds = new HashSet<>();
     private final GapLedger ledger;
     private final CrashLedger crashes;
+    /** Empty unless the repair history is being scanned. */
+    private OptionalLong lastHistoryToken = OptionalLong.of(Long.MIN_VALUE);
 
     CatchUpEvidence(GapLedger ledger, CrashLedger crashes) {
         this.ledger = ledger;
@@ -75,23 +79,37 @@ final class CatchUpEvidence {
         }
     }
 
-    /** Applies every repair in the cluster's history, which Cassandra keeps for 30 days. */
-    void applyRepairHistory(ClusterMetadata metadata, PollingThread thread) throws InterruptedException {
-        long lastToken = Long.MIN_VALUE;
-        while (true) {
+    void restartHistoryScan() {
+        lastHistoryToken = OptionalLong.of(Long.MIN_VALUE);
+    }
+
+    boolean isScanningHistory() {
+        return lastHistoryToken.isPresent();
+    }
+
+    /**
+     * Applies the next pages of the cluster's repair history, which Cassandra keeps for 30 days. The whole scan can take
+     * minutes, during which the caller must keep following the metadata log for the other keyspaces.
+     */
+    void continueHistoryScan(ClusterMetadata metadata, PollingThread thread) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        if (isScanningHistory() && ledger.getGaps().values().stream().allMatch(TableGap::dataLost)) {
+            lastHistoryToken = OptionalLong.empty();
+        }
+        while (isScanningHistory() && System.nanoTime() - startNanos < SCAN_SLICE_DURATION.toNanos()) {
+            thread.pause(PAGE_DELAY);
             UntypedResultSet page = QueryProcessor.execute(
                     RepairRecord.SELECT + " WHERE token(parent_id) > ? LIMIT " + PAGE_ROW_COUNT,
                     ConsistencyLevel.ONE,
-                    lastToken);
+                    lastHistoryToken.getAsLong());
             for (UntypedResultSet.Row row : page) {
                 RepairRecord.parseRow(row).ifPresent(repair -> applyRepair(repair, false, metadata));
-                lastToken =
-                        metadata.partitioner.getToken(row.getBytes("parent_id")).getLongValue();
+                lastHistoryToken = OptionalLong.of(
+                        metadata.partitioner.getToken(row.getBytes("parent_id")).getLongValue());
             }
-            if (page.size() < PAGE_ROW_COUNT || ledger.getGaps().isEmpty()) {
-                return;
+            if (page.size() < PAGE_ROW_COUNT) {
+                lastHistoryToken = OptionalLong.empty();
             }
-            thread.pause(PAGE_DELAY);
         }
     }
 

@@ -5,6 +5,7 @@ import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import io.schemafence.plugin.node.PluginThreads;
 import io.schemafence.protocol.format.DataGap;
 import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.plugin.LogSummary;
@@ -66,7 +67,38 @@ final class LogAnalysis {
         return metadata;
     }
 
-    void applyEntry(MetadataLogReader.LogEntry entry) throws IOException {
+    /** Skips an entry that cannot be parsed, since a retry would fail in the same way. */
+    void applyEntry(MetadataLogReader.LogEntry entry) {
+        try {
+            interpretEntry(entry);
+        } catch (IOException | RuntimeException | AssertionError e) {
+            if (localEvents.stream().noneMatch(LogAnalysis::isSkippedEntry)) {
+                PluginThreads.logFailure("Cannot parse the metadata log entry at epoch " + entry.epoch(), e);
+            }
+            skipEntries(entry.epoch());
+        }
+    }
+
+    /** Advances to {@code lastEpoch} over unknown entries, which may have left any gap. That event subsumes earlier ones of its kind. */
+    void skipEntries(long lastEpoch) {
+        localEvents.removeIf(LogAnalysis::isSkippedEntry);
+        List<RingEvent> otherEvents = summary.getEventsList().stream()
+                .filter(event -> !isSkippedEntry(event))
+                .toList();
+        summary.clearEvents().addAllEvents(otherEvents).setEpoch(lastEpoch);
+        addClusterEvent(
+                RingEvent.newBuilder()
+                        .setCause(DataGap.Cause.LOG_UNREADABLE)
+                        .setEpoch(lastEpoch)
+                        .addAllKeyspaces(selectKeyspaces(replication -> true)),
+                true);
+    }
+
+    private static boolean isSkippedEntry(RingEvent event) {
+        return event.getCause() == DataGap.Cause.LOG_UNREADABLE;
+    }
+
+    private void interpretEntry(MetadataLogReader.LogEntry entry) throws IOException {
         RingEvent.Builder event = RingEvent.newBuilder().setEpoch(entry.epoch());
         switch (entry.kind()) {
             case SCHEMA_CHANGE ->

@@ -1,17 +1,19 @@
 package io.schemafence.plugin.replica;
 
 import com.google.common.collect.Maps;
-import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.cassandra.cql3.QueryProcessor;
 import org.apache.cassandra.cql3.UntypedResultSet;
 import org.apache.cassandra.db.ConsistencyLevel;
+import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.tcm.Transformation;
 import org.apache.cassandra.utils.ByteBufferUtil;
 
@@ -29,8 +31,8 @@ final class MetadataLogReader {
 
     private MetadataLogReader() {}
 
-    /** Returns at least one entry: consecutive ones from {@code firstEpoch}, and none after {@code maxEpoch}. */
-    static List<LogEntry> readPage(long firstEpoch, long maxEpoch) throws IOException {
+    /** Returns consecutive entries from {@code firstEpoch}, and none after {@code maxEpoch}. The result is empty if neither copy has {@code firstEpoch}, as after a recovery of the CMS. */
+    static List<LogEntry> readPage(long firstEpoch, long maxEpoch) {
         long lastEpoch = Math.min(maxEpoch, firstEpoch + PAGE_ENTRY_COUNT - 1);
         for (String table : List.of(LOCAL_TABLE, CMS_TABLE)) {
             List<LogEntry> headers = selectEntries(table, "epoch, kind", firstEpoch, lastEpoch);
@@ -43,28 +45,53 @@ final class MetadataLogReader {
                 return headers.subList(0, 1);
             }
         }
-        throw new IOException("The metadata log has no entry at epoch " + firstEpoch);
+        return List.of();
     }
 
-    /** Returns when the CMS committed an entry. A node that was down or joined later wrote its own copy much later. */
+    /** Returns the end, within one page, of the run of epochs that neither copy has and that {@code firstEpoch} starts. */
+    static long findLastAbsentEpoch(long firstEpoch, long maxEpoch) {
+        long lastEpoch = Math.min(maxEpoch, firstEpoch + PAGE_ENTRY_COUNT - 1);
+        return Stream.of(LOCAL_TABLE, CMS_TABLE)
+                .flatMap(table -> selectRows(table, "epoch", firstEpoch, lastEpoch).keySet().stream())
+                .filter(epoch -> epoch > firstEpoch)
+                .mapToLong(epoch -> epoch - 1)
+                .min()
+                .orElse(lastEpoch);
+    }
+
+    /**
+     * Returns when the CMS committed an entry. A node that was down or joined later wrote its own copy much later. For an
+     * entry that the CMS lacks, returns an upper bound: the time of its next entry, or else the current time.
+     */
     static long readCommitMillis(long epoch) {
-        return TimeUnit.MICROSECONDS.toMillis(QueryProcessor.execute(
-                        "SELECT writetime(kind) AS micros FROM " + CMS_TABLE + " WHERE epoch = ?",
-                        ConsistencyLevel.QUORUM,
-                        epoch)
-                .one()
-                .getLong("micros"));
+        long maxEpoch = ClusterMetadata.current().epoch.getEpoch();
+        for (long firstEpoch = epoch; firstEpoch <= maxEpoch; firstEpoch += PAGE_ENTRY_COUNT) {
+            Map<Long, UntypedResultSet.Row> rows = selectRows(
+                    CMS_TABLE, "epoch, writetime(kind) AS micros", firstEpoch, firstEpoch + PAGE_ENTRY_COUNT - 1);
+            if (!rows.isEmpty()) {
+                return TimeUnit.MICROSECONDS.toMillis(Collections.min(rows.entrySet(), Map.Entry.comparingByKey())
+                        .getValue()
+                        .getLong("micros"));
+            }
+        }
+        return System.currentTimeMillis();
     }
 
-    /** Stops at the first absent epoch. The tables' partitioner orders epochs from the highest to the lowest. */
-    private static List<LogEntry> selectEntries(String table, String columns, long firstEpoch, long lastEpoch) {
+    /** Returns the rows by epoch. The tables' partitioner orders epochs from the highest to the lowest. */
+    private static Map<Long, UntypedResultSet.Row> selectRows(
+            String table, String columns, long firstEpoch, long lastEpoch) {
         String query =
                 "SELECT " + columns + " FROM " + table + " WHERE token(epoch) <= token(?) AND token(epoch) >= token(?)";
-        Map<Long, UntypedResultSet.Row> rows = Maps.uniqueIndex(
+        return Maps.uniqueIndex(
                 table.equals(LOCAL_TABLE)
                         ? QueryProcessor.executeInternal(query, firstEpoch, lastEpoch)
                         : QueryProcessor.execute(query, ConsistencyLevel.QUORUM, firstEpoch, lastEpoch),
                 row -> row.getLong("epoch"));
+    }
+
+    /** Stops at the first absent epoch. */
+    private static List<LogEntry> selectEntries(String table, String columns, long firstEpoch, long lastEpoch) {
+        Map<Long, UntypedResultSet.Row> rows = selectRows(table, columns, firstEpoch, lastEpoch);
         return LongStream.rangeClosed(firstEpoch, lastEpoch)
                 .takeWhile(rows::containsKey)
                 .mapToObj(epoch -> Objects.requireNonNull(rows.get(epoch)))

@@ -55,8 +55,6 @@ public final class ReplicaMonitor implements AutoCloseable {
     /** Kept after a failure, so that a long log is not read again from its start. */
     private Optional<LogAnalysis> runningAnalysis = Optional.empty();
 
-    private boolean needsRepairHistory = true;
-
     private ReplicaMonitor(
             Path directory,
             DiskHistory history,
@@ -146,6 +144,7 @@ public final class ReplicaMonitor implements AutoCloseable {
     }
 
     private void updateGaps() throws IOException, InterruptedException {
+        boolean isReadingRepairs = false;
         try {
             if (ledger.getPendingDiskLoss().isPresent()) {
                 SchemaBarrier.applyAcknowledgedEpochs();
@@ -158,15 +157,15 @@ public final class ReplicaMonitor implements AutoCloseable {
             }
             evidence.applyRebuilds(metadata);
             evidence.applyOwnRepairs(metadata);
-            if (needsRepairHistory && ledger.getGaps().values().stream().anyMatch(gap -> !gap.dataLost())) {
-                report = createReport(true);
-                evidence.applyRepairHistory(metadata, gapThread);
-            }
-            needsRepairHistory = false;
+            evidence.continueHistoryScan(metadata, gapThread);
+            isReadingRepairs = evidence.isScanningHistory();
         } finally {
             int lossCount = ledger.getLossCount();
-            report = createReport(false);
+            report = createReport(isReadingRepairs);
             reportedLossCount = lossCount;
+        }
+        if (isReadingRepairs) {
+            gapThread.requestRun();
         }
         ledger.saveChanges();
     }
@@ -181,9 +180,11 @@ public final class ReplicaMonitor implements AutoCloseable {
         runningAnalysis = Optional.of(analysis);
         long lastEpoch = analysis.getMetadata().epoch.getEpoch();
         while (analysis.getEpoch() < lastEpoch) {
-            for (MetadataLogReader.LogEntry entry : MetadataLogReader.readPage(analysis.getEpoch() + 1, lastEpoch)) {
-                analysis.applyEntry(entry);
+            List<MetadataLogReader.LogEntry> page = MetadataLogReader.readPage(analysis.getEpoch() + 1, lastEpoch);
+            if (page.isEmpty()) {
+                analysis.skipEntries(MetadataLogReader.findLastAbsentEpoch(analysis.getEpoch() + 1, lastEpoch));
             }
+            page.forEach(analysis::applyEntry);
             gapThread.pause(analysis.getEpoch() < lastEpoch ? LOG_PAGE_DELAY : Duration.ZERO);
         }
         LogSummary summary = analysis.finishAnalysis();
@@ -196,7 +197,9 @@ public final class ReplicaMonitor implements AutoCloseable {
                 || summary.getEpoch() - ledger.getLog().getEpoch() > MAX_UNSAVED_ENTRY_COUNT) {
             ledger.recordLog(summary, gaps);
         }
-        needsRepairHistory |= gaps.values().stream().anyMatch(gap -> gap.cause() == DataGap.Cause.INHERITED);
+        if (gaps.values().stream().anyMatch(gap -> gap.cause() == DataGap.Cause.INHERITED)) {
+            evidence.restartHistoryScan();
+        }
         log = summary;
         runningAnalysis = Optional.empty();
         return analysis.getMetadata();

@@ -66,6 +66,8 @@ public record UncountedReplica(
             case DISK_ROLLED_BACK -> "it restarted with an older or empty disk";
             case REPAIRED_DATA_MISSING -> "an incremental repair does not send the data that was repaired before";
             case CRASHED -> "it crashed, and counts only beside a replica that kept running through the crash";
+            case LOG_UNREADABLE ->
+                "an entry of the cluster metadata log is missing or unreadable, and may have moved ranges";
             case RESTORE_PENDING -> "a restore has completed without it";
             case UNRECOGNIZED -> "a newer version of schemafence has recorded the cause";
         };
