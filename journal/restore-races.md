@@ -55,7 +55,7 @@ Which Paxos messages to reject was decided from Cassandra's source. Only the las
 | --- | --- |
 | All proposals | The safety backup finishes acknowledged transactions by proposing them again, so it could not |
 | Commits | The same, and v1 acknowledges a commit at `ANY` without any answer |
-| Messages with an old epoch | The coordinator catches up after it has read the table's triggers |
+| Messages with an old epoch | The coordinator can catch up after it has read the table's triggers |
 | Proposals whose timestamp is their ballot's | `PaxosRepair` also resends a proposal under its original ballot |
 | **Proposals from nodes that have not drained their requests** | Costs a second round, which tells each node who has drained |
 

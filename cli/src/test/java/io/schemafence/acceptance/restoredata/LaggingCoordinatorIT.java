@@ -40,8 +40,7 @@ class LaggingCoordinatorIT {
         cluster = FIXTURE.startCluster(settings -> settings.nodeCount(4)
                 .cmsCount(1)
                 .configureEachNode((number, node) -> node.datacenter(number == 4 ? "remote" : "datacenter1")
-                        // Only v1 acknowledges a transaction before any commit, and only v2 proposes after it has
-                        // caught up.
+                        // Only v1 acknowledges a transaction before any replica has committed it.
                         .putYaml("paxos_variant", number == 1 ? "v1" : "v2")
                         .putYaml("cas_contention_timeout", "60s")
                         .putYaml("write_request_timeout", "60s")

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.process.Polling;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /** Suspends a {@code restore --replace} in its safety backup, and checks which writes it has lost. */
@@ -42,14 +43,22 @@ final class SafetyBackups {
     static void assertNoWriteIsLost(
             TestCluster cluster, String keyspace, JsonNode restore, Set<Integer> acknowledgedKeys) {
         Set<Integer> lostKeys = new HashSet<>(acknowledgedKeys);
-        cluster.executeCql("SELECT k FROM " + keyspace + ".items").forEach(row -> lostKeys.remove(row.getInt(0)));
+        readKeys(cluster, keyspace).forEach(lostKeys::remove);
         if (restore.hasNonNull("safety_backup_id")) {
             String copy = keyspace + "_replaced";
             cluster.runJson("restore", restore.get("safety_backup_id").asText(), "--rename", keyspace + "=" + copy);
-            cluster.executeCql("SELECT k FROM " + copy + ".items").forEach(row -> lostKeys.remove(row.getInt(0)));
+            readKeys(cluster, copy).forEach(lostKeys::remove);
         }
         assertThat(lostKeys.size())
                 .as("lost writes, of %s acknowledged", acknowledgedKeys.size())
                 .isZero();
+    }
+
+    private static List<Integer> readKeys(TestCluster cluster, String keyspace) {
+        // A restore does not wait for a node without an agent, which fails reads until it has the new table.
+        cluster.awaitSchemaAgreement();
+        return cluster.executeCql("SELECT k FROM " + keyspace + ".items")
+                .map(row -> row.getInt(0))
+                .all();
     }
 }
