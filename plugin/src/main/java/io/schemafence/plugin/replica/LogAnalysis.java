@@ -52,6 +52,7 @@ final class LogAnalysis {
     private final List<RingEvent> localEvents = new ArrayList<>();
     private final LogSummary.Builder summary;
     private final ClusterMetadata metadata;
+    private boolean hasMovedReads;
 
     /** No entry may be newer than {@code metadata}. */
     LogAnalysis(LogSummary summary, ClusterMetadata metadata) {
@@ -61,6 +62,11 @@ final class LogAnalysis {
 
     long getEpoch() {
         return summary.getEpoch();
+    }
+
+    /** Returns whether the result depends on the peers' current gaps, so that it must not be computed again after a restart. */
+    boolean dependsOnGossip() {
+        return hasMovedReads;
     }
 
     ClusterMetadata getMetadata() {
@@ -327,6 +333,7 @@ final class LogAnalysis {
      * gap, but passes that replica's gaps on.
      */
     private void moveReads(ApplyPlacementDeltas step, long epoch) {
+        hasMovedReads = true;
         if (step.kind() == Transformation.Kind.MID_JOIN || step.kind() == Transformation.Kind.MID_REPLACE) {
             recordJoin(step.nodeId());
         }

@@ -193,6 +193,7 @@ public final class ReplicaMonitor implements AutoCloseable {
         }
         Map<TableId, TableGap> gaps = analysis.findGaps(MetadataLogReader::readCommitMillis);
         if (!gaps.isEmpty()
+                || analysis.dependsOnGossip()
                 || summary.getEventsCount() > log.getEventsCount()
                 || summary.getEpoch() - ledger.getLog().getEpoch() > MAX_UNSAVED_ENTRY_COUNT) {
             ledger.recordLog(summary, gaps);
