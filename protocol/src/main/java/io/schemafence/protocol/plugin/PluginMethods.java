@@ -1,6 +1,10 @@
 package io.schemafence.protocol.plugin;
 
 import com.google.protobuf.Empty;
+import io.schemafence.protocol.log.CutRequest;
+import io.schemafence.protocol.log.FallbackTables;
+import io.schemafence.protocol.log.ReadLogRequest;
+import io.schemafence.protocol.log.ReadLogResponse;
 
 /**
  * The plugin's backup calls. All but {@link #GET_INFO} fail with {@code UNAVAILABLE} while the node starts, and with
@@ -71,6 +75,18 @@ public final class PluginMethods {
     public static final PluginMethod<FinishTransactionsRequest, FinishTransactionsResponse> FINISH_TRANSACTIONS =
             new PluginMethod<>(
                     "FinishTransactions", FinishTransactionsRequest.parser(), FinishTransactionsResponse.parser());
+
+    /** Returns at once, with an empty range if nothing new is readable. */
+    public static final PluginMethod<ReadLogRequest, ReadLogResponse> READ_LOG =
+            new PluginMethod<>("ReadLog", ReadLogRequest.parser(), ReadLogResponse.parser());
+
+    /** Ends the current log, and deletes its files. Idempotent. */
+    public static final PluginMethod<Empty, Empty> STOP_LOG =
+            new PluginMethod<>("StopLog", Empty.parser(), Empty.parser());
+
+    /** Considers the tables that the log selects. */
+    public static final PluginMethod<CutRequest, FallbackTables> LIST_FALLBACK_TABLES =
+            new PluginMethod<>("ListFallbackTables", CutRequest.parser(), FallbackTables.parser());
 
     private PluginMethods() {}
 }

@@ -1,0 +1,54 @@
+package io.schemafence.agent.log;
+
+import io.schemafence.protocol.format.LogCut;
+import io.schemafence.protocol.format.LogRun;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.log.ConfigureLogRequest;
+import io.schemafence.protocol.log.LogPosition;
+import io.schemafence.protocol.log.LogStatus;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The runs of the node's current log whose writes the repository has acknowledged. Thread-safe. */
+public interface StoredLog {
+    /** A run, with the length of each of its packs and of its segment, by key. */
+    record StoredRun(LogRun run, Map<String, Long> objectLengths) {}
+
+    /** Keeps the runs of one log from being dropped until it is closed. */
+    interface RunLease extends AutoCloseable {
+        String getLogId();
+
+        /** Returns the position after which every record is in a retained run, or will be in a later one. */
+        LogPosition getStart();
+
+        /** Returns the contiguous runs that were stored when the lease began. */
+        List<StoredRun> listRuns();
+
+        /**
+         * Stores the log up to {@code cut} at once, and returns {@link #listRuns} followed by the runs that reach it.
+         *
+         * @throws IOException if the log has ended before {@code cut} could be read
+         */
+        List<StoredRun> awaitRuns(LogCut cut) throws IOException, InterruptedException;
+
+        @Override
+        void close();
+    }
+
+    /** Applies the session, the selections and the rate cap of {@code request}, without waiting for an upload. */
+    void configureLog(ConfigureLogRequest request);
+
+    /** Returns empty unless a log is being stored. */
+    Optional<RunLease> leaseRuns();
+
+    /** Lets later leases omit the runs of {@code logId} that end at or before {@code position}. */
+    void dropRunsBefore(String logId, LogPosition position);
+
+    /** Returns the uncompressed bytes of each table in the runs that end after its position. A table with none is absent. */
+    Map<TableId, Long> getTableUsage(Map<TableId, LogPosition> positions);
+
+    /** Returns the fields that describe the log, and none that describes bases. */
+    LogStatus getStatus();
+}

@@ -1,0 +1,26 @@
+package io.schemafence.plugin.log;
+
+import io.schemafence.protocol.format.LogCut;
+import java.util.Optional;
+import org.apache.cassandra.schema.TableMetadata;
+
+/** The part of the commit log that the plugin retains for the agent. Thread-safe. No method blocks a client's write. */
+public interface MutationLog {
+    /** Returns the random ID of the current log, or empty if none is retained. Every gap ends a log. */
+    Optional<String> getLogId();
+
+    /** Returns whether the current log returns the records of {@code table}. The answer is constant for one log. */
+    boolean isSelected(TableMetadata table);
+
+    /**
+     * Returns the current end of the log, without I/O. Every mutation that was logged before the call is at or before it,
+     * and every mutation that is logged after the call is after it.
+     */
+    Optional<LogCut> findEnd();
+
+    /** Like {@link #findEnd}, but returns only once every record up to that position is readable. */
+    Optional<LogCut> cutLog();
+
+    /** Adds a mark with the log's current end, the time and the node's epoch. */
+    void addMark();
+}
