@@ -54,5 +54,10 @@ Cassandra's build when ours starts, and mark the view as built when ours ends. T
 and a view whose build failed without us, so `--replace` also stops the builds before the drop. If it is cancelled at that
 moment, a build that was running resumes only at the node's next start.
 
+One run in three of the new tests found a second way in which the drop harms a node. Cassandra's build had sent a row before its
+pair knew the view, so the row stayed in the batchlog, and the next `--replace` dropped the view seconds later. Each replay then
+threw `CoordinatorBehindException` at that entry, which `BatchlogManager` neither catches nor removes. Deleting the entries first would
+lose view rows if the drop did not follow, so each node waits for its batchlog instead: at most twice the write timeout plus 5 s.
+
 Marking the view as built before creating it would keep Cassandra's build from starting. It was rejected because the mark
 goes by name: left behind by a cancelled restore, it would leave a client's later view empty.

@@ -86,16 +86,7 @@ class ViewRestoreIT {
         awaitNoPendingNodes(cluster);
         awaitBuiltViews("late", 1);
         // Cassandra's build does not wait for its writes. Each stays in the batchlog until it is acknowledged.
-        Polling.waitUntil(
-                "the batchlogs are empty",
-                () -> IntStream.rangeClosed(1, 4).allMatch(number -> {
-                    cluster.getNode(number)
-                            .getJmx()
-                            .invoke("org.apache.cassandra.db:type=BatchlogManager", "forceBatchlogReplay");
-                    return cluster.executeOnNode(number, ConsistencyLevel.ONE, "SELECT id FROM system.batches")
-                                    .one()
-                            == null;
-                }));
+        awaitEmptyBatchlogs();
         assertViewKeysOnEveryNode("late", FIRST_CITY, KEYS);
     }
 
@@ -206,6 +197,20 @@ class ViewRestoreIT {
         assertViewKeysOnEveryNode("failing", FIRST_CITY, KEYS);
     }
 
+    @Test
+    void replaceLeavesNoBatchOfADroppedView() {
+        String backupId = createAndBackUpPeople("batched");
+        cluster.getNode(4).blockVerbs("MUTATION_REQ");
+        KEYS.forEach(key ->
+                cluster.executeOnNode(1, ConsistencyLevel.QUORUM, "DELETE FROM batched.people WHERE k = ?", key));
+        cluster.clearMessageFilters();
+
+        cluster.runJson("restore", backupId, "--replace", "--yes", "--skip-safety-backup");
+
+        awaitEmptyBatchlogs();
+        assertViewKeysOnEveryNode("batched", FIRST_CITY, KEYS);
+    }
+
     /** Creates the tables {@code items} and {@code people} and the view {@code by_city}, and returns their backup's ID. */
     private static String createAndBackUpPeople(String keyspace) {
         createItems(cluster, keyspace, 3);
@@ -223,6 +228,19 @@ class ViewRestoreIT {
 
     private static void executeAtAll(String statement, Object... values) {
         cluster.executeOnNode(1, ConsistencyLevel.ALL, statement, values);
+    }
+
+    private static void awaitEmptyBatchlogs() {
+        Polling.waitUntil(
+                "the batchlogs are empty",
+                () -> IntStream.rangeClosed(1, 4).allMatch(number -> {
+                    cluster.getNode(number)
+                            .getJmx()
+                            .invoke("org.apache.cassandra.db:type=BatchlogManager", "forceBatchlogReplay");
+                    return cluster.executeOnNode(number, ConsistencyLevel.ONE, "SELECT id FROM system.batches")
+                                    .one()
+                            == null;
+                }));
     }
 
     private static void awaitBuiltViews(String keyspace, int viewCount) {

@@ -40,6 +40,7 @@ public final class FillHandlers implements AutoCloseable {
         methods.register(FillMethods.STREAM_RANGES, streams::streamRanges);
         methods.register(FillMethods.STOP_VIEW_BUILDS, request -> {
             ViewWriter.findStores(request.getBaseTableIdsList()).forEach(ViewBuilds::stopBuilds);
+            ViewBuilds.drainBatchlog();
             return Empty.getDefaultInstance();
         });
         methods.register(FillMethods.WRITE_VIEW_ROWS, views::writeViewRows);

@@ -1,16 +1,37 @@
 package io.schemafence.plugin.fill;
 
+import org.apache.cassandra.batchlog.BatchlogManager;
+import org.apache.cassandra.cql3.QueryProcessor;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.SystemKeyspace;
 import org.apache.cassandra.db.view.View;
+import org.apache.cassandra.utils.TimeUUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Controls Cassandra's own builds of a table's materialized views on this node. */
 final class ViewBuilds {
     private static final Logger LOGGER = LoggerFactory.getLogger(ViewBuilds.class);
+    private static final long REPLAY_MARGIN_MILLIS = 5_000;
+    private static final long POLL_INTERVAL_MILLIS = 500;
 
     private ViewBuilds() {}
+
+    /**
+     * Waits until the batches that this node has stored so far are delivered, or at most until their replay is overdue.
+     * Unacknowledged view rows are among them, and a batch of a dropped view fails every later replay of the batchlog.
+     */
+    static void drainBatchlog() throws InterruptedException {
+        TimeUUID newestId = TimeUUID.Generator.nextTimeUUID();
+        String query = "SELECT id FROM system.batches WHERE token(id) <= token(?) LIMIT 1";
+        for (long remainingMillis = BatchlogManager.getBatchlogTimeout() + REPLAY_MARGIN_MILLIS;
+                remainingMillis > 0
+                        && !QueryProcessor.executeInternal(query, newestId).isEmpty();
+                remainingMillis -= POLL_INTERVAL_MILLIS) {
+            var unused = BatchlogManager.instance.startBatchlogReplay();
+            Thread.sleep(POLL_INTERVAL_MILLIS);
+        }
+    }
 
     /**
      * A failed build throws its exception from the first call that stops it. If that is the drop of the view, the node
