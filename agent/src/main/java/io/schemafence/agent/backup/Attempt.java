@@ -1,10 +1,12 @@
 package io.schemafence.agent.backup;
 
 import com.google.common.base.Stopwatch;
+import io.schemafence.agent.base.SnapshotPlan;
 import io.schemafence.agent.rate.RequiredRate;
 import io.schemafence.agent.rate.Throttle;
-import io.schemafence.agent.reuse.ReuseIndex;
 import io.schemafence.agent.reuse.ReuseScope;
+import io.schemafence.agent.source.NodeSnapshot;
+import io.schemafence.agent.source.SnapshotClient;
 import io.schemafence.agent.upload.UploadCounters;
 import io.schemafence.agent.upload.UploadResult;
 import io.schemafence.protocol.agent.StartAttemptRequest;
@@ -13,7 +15,9 @@ import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
-import io.schemafence.protocol.plugin.CallStatus;
+import io.schemafence.protocol.id.SessionId;
+import io.schemafence.protocol.id.WriterId;
+import io.schemafence.protocol.plugin.CreateSnapshotRequest;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
 import io.schemafence.protocol.plugin.PluginException;
 import java.io.IOException;
@@ -22,11 +26,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.DoubleSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +41,7 @@ final class Attempt {
     private final AttemptContext context;
     private final StartAttemptRequest request;
     private final AttemptId id;
+    private final BackupId backupId;
     private final ReuseScope scope;
     private final long initialReadBytes;
     private final long initialRequestCount;
@@ -53,12 +58,14 @@ final class Attempt {
         this.initialReadBytes = context.governor().getThrottle().getReadBytes();
         this.initialRequestCount = context.storeRequestCount().getAsLong();
         this.id = new AttemptId(request.getAttemptId());
+        this.backupId = BackupId.parse(request.getBackupId());
         this.scope = new ReuseScope(
                 HostId.fromBytes(request.getHostId()),
-                BackupId.parse(request.getBackupId()),
+                backupId,
                 request.getBaseManifestsList(),
-                request.getResumableBackupIdsList().stream()
-                        .map(BackupId::parse)
+                Stream.<WriterId>concat(
+                                request.getResumableBackupIdsList().stream().map(BackupId::parse),
+                                request.getSessionIdsList().stream().map(SessionId::new))
                         .toList(),
                 Set.copyOf(request.getDamagedKeysList()),
                 Duration.ofMillis(request.getRetentionMillis()),
@@ -71,6 +78,10 @@ final class Attempt {
 
     AttemptId getId() {
         return id;
+    }
+
+    BackupId getBackupId() {
+        return backupId;
     }
 
     ReuseScope getScope() {
@@ -124,7 +135,7 @@ final class Attempt {
     void logCost() {
         LOG.info(
                 "Backup {}: found {} new bytes, read {}, uploaded {} and repacked {}, with {} store requests",
-                scope.backupId(),
+                backupId,
                 counters.newBytes(),
                 context.governor().getThrottle().getReadBytes() - initialReadBytes,
                 counters.uploadedBytes(),
@@ -138,11 +149,9 @@ final class Attempt {
             try {
                 context.snapshots().renewSnapshot(id);
             } catch (PluginException e) {
-                boolean unreachable =
-                        e.getCode() == CallStatus.Code.UNAVAILABLE || e.getCode() == CallStatus.Code.DEADLINE_EXCEEDED;
                 // Files outlive a killed node, and each read is checked against the file's version, so that upload goes
                 // on.
-                if (isRunning() && !unreachable) {
+                if (isRunning() && !SnapshotClient.isUnreachable(e)) {
                     end(e);
                 }
             }
@@ -156,19 +165,13 @@ final class Attempt {
 
             LOG.warn(
                     "Backup {}: attempt {} failed: {}",
-                    scope.backupId(),
+                    backupId,
                     id,
                     CallErrors.describeFailure(reason),
                     CallErrors.classifyFailure(reason) == AgentException.Kind.INTERNAL ? reason : null);
             task.cancel(true);
         }
-        context.executor().execute(() -> {
-            try {
-                context.snapshots().endSnapshot(id);
-            } catch (PluginException e) {
-                LOG.debug("Backup {}: the snapshot {} is left to its lease", scope.backupId(), id, e);
-            }
-        });
+        context.executor().execute(() -> context.snapshots().endSnapshot(id));
     }
 
     /** Starts to write the pack copies that the upload planned, if it has succeeded. */
@@ -180,25 +183,28 @@ final class Attempt {
     }
 
     private void runToEnd() {
-        try {
-            Future<ReuseIndex> reuseIndex =
-                    context.executor().submit(() -> context.uploader().loadReuseIndex(scope));
+        try (SnapshotPlan plan = context.planner().apply(scope)) {
             // With the sample before the upload, this tells whether clients are active right now.
             context.governor().sampleLatency();
-            NodeSnapshot snapshot = context.snapshots().createSnapshot(request);
+            CreateSnapshotRequest.Builder snapshotRequest = CreateSnapshotRequest.newBuilder()
+                    .setAttemptId(id.value())
+                    .addAllIncludes(request.getIncludesList())
+                    .addAllExcludes(request.getExcludesList());
+            plan.findCutRequest().ifPresent(snapshotRequest::setCut);
+            NodeSnapshot snapshot = context.snapshots().createSnapshot(scope.hostId(), snapshotRequest);
             pinned.complete(snapshot);
             long pinnedMillis = age.elapsed().toMillis();
-            ReuseIndex loadedIndex = reuseIndex.get();
+            plan.prepareUpload(snapshot.pinned());
             long listedMillis = age.elapsed().toMillis();
             Throttle throttle = context.governor().getThrottle();
             Duration initialWaitTime = throttle.getWaitTime();
-            UploadResult result = uploadSnapshot(snapshot.pinned(), loadedIndex);
+            UploadResult result = uploadSnapshot(snapshot.pinned(), plan);
 
             uploaded.complete(result);
             LOG.info(
                     "Backup {}: pinned {} entries after {} ms, listed the repository after {} ms, uploaded {} and repacked {} bytes after {} ms"
                             + " (workers waited {} ms for the rate limit, the slowest pack took {} ms)",
-                    scope.backupId(),
+                    backupId,
                     snapshot.pinned().getHandlesCount(),
                     pinnedMillis,
                     listedMillis,
@@ -212,8 +218,8 @@ final class Attempt {
         }
     }
 
-    private UploadResult uploadSnapshot(PinnedSnapshot snapshot, ReuseIndex reuseIndex)
-            throws IOException, InterruptedException {
+    private UploadResult uploadSnapshot(PinnedSnapshot snapshot, SnapshotPlan plan)
+            throws IOException, ExecutionException, InterruptedException {
         Optional<Duration> interval = Optional.of(request.getBackupIntervalMillis())
                 .filter(millis -> millis > 0)
                 .map(Duration::ofMillis);
@@ -225,13 +231,11 @@ final class Attempt {
         context.governor().addUpload(requiredRate);
         context.governor().sampleLatency();
         try {
-            return context.uploader()
-                    .uploadSnapshot(
-                            scope,
-                            reuseIndex,
-                            context.snapshots().openSnapshot(id, snapshot),
-                            context.governor().getThrottle(),
-                            counters);
+            return plan.uploadSnapshot(
+                    snapshot,
+                    context.snapshots().openSnapshot(id, snapshot),
+                    context.governor().getThrottle(),
+                    counters);
         } finally {
             context.governor().removeUpload(requiredRate);
         }

@@ -1,8 +1,12 @@
 package io.schemafence.agent.backup;
 
+import io.schemafence.agent.base.SnapshotPlan;
 import io.schemafence.agent.rate.RateGovernor;
+import io.schemafence.agent.reuse.ReuseScope;
+import io.schemafence.agent.source.SnapshotClient;
 import io.schemafence.agent.upload.Uploader;
 import java.util.concurrent.ExecutorService;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /**
@@ -13,6 +17,7 @@ import java.util.function.LongSupplier;
 record AttemptContext(
         SnapshotClient snapshots,
         Uploader uploader,
+        Function<ReuseScope, SnapshotPlan> planner,
         RateGovernor governor,
         ExecutorService executor,
 

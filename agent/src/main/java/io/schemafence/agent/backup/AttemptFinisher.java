@@ -1,7 +1,10 @@
 package io.schemafence.agent.backup;
 
 import com.google.protobuf.ByteString;
+import io.schemafence.agent.source.NodeSnapshot;
+import io.schemafence.agent.source.SnapshotClient;
 import io.schemafence.agent.upload.UploadResult;
+import io.schemafence.agent.upload.Uploader;
 import io.schemafence.protocol.agent.FinishAttemptRequest;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.ClusterSchema;
@@ -14,7 +17,6 @@ import io.schemafence.protocol.format.TableFinding;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
 import io.schemafence.protocol.plugin.RawSchema;
-import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.store.ObjectStore;
 import java.io.IOException;
 import java.lang.ref.SoftReference;
@@ -28,11 +30,13 @@ final class AttemptFinisher {
     private final ObjectStore store;
 
     private final SnapshotClient snapshots;
+    private final Uploader uploader;
 
     /** Soft, because 9,000 parsed tables take tens of MB that an upload may need. */
     private SoftReference<SchemaCache> schemaCache = new SoftReference<>(null);
 
-    AttemptFinisher(ObjectStore store, SnapshotClient snapshots) {
+    AttemptFinisher(ObjectStore store, SnapshotClient snapshots, Uploader uploader) {
+        this.uploader = uploader;
         this.store = store;
 
         this.snapshots = snapshots;
@@ -69,17 +73,15 @@ final class AttemptFinisher {
                 .collect(Collectors.toSet()));
         manifest.addAllHeaderMismatches(cache.findMismatches(result.listDistinctHeaders(), tables));
         long uploadedBytes = manifest.getUploadedBytes() + result.uploadedBytes();
-        return NodeManifests.write(
-                store,
-                manifest.mergeFrom(result.toManifest())
-                        .setUploadedBytes(uploadedBytes)
-                        .build());
+        return uploader.writeManifest(manifest.mergeFrom(result.toManifest())
+                .setUploadedBytes(uploadedBytes)
+                .build());
     }
 
     private static NodeManifest.Builder describeSnapshot(Attempt attempt, NodeSnapshot snapshot) {
         PinnedSnapshot pinned = snapshot.pinned();
         NodeManifest.Builder manifest = NodeManifest.newBuilder()
-                .setBackupId(attempt.getScope().backupId().value())
+                .setBackupId(attempt.getBackupId().value())
                 .setAttemptId(attempt.getId().value())
                 .setHostId(attempt.getScope().hostId().toBytes())
                 .setCassandraVersion(snapshot.cassandraVersion())

@@ -41,7 +41,7 @@ final class AttemptRegistry {
     /** Returns the attempt of {@code request}, which it starts unless an earlier call did. */
     synchronized Attempt startAttempt(StartAttemptRequest request) {
         Attempt attempt = new Attempt(context, request);
-        BackupId backupId = attempt.getScope().backupId();
+        BackupId backupId = attempt.getBackupId();
         CurrentAttempt current = attempts.get(backupId);
         if (current != null && current.attempt().getId().equals(attempt.getId())) {
             return current.attempt();
@@ -112,7 +112,7 @@ final class AttemptRegistry {
             if (current.attempt().isPinning()) { // The manager is still waiting for StartAttempt.
                 current.sinceLastCall().reset().start();
             } else if (current.sinceLastCall().elapsed().compareTo(ABANDONMENT_TIMEOUT) > 0) {
-                attempts.remove(current.attempt().getScope().backupId());
+                attempts.remove(current.attempt().getBackupId());
                 current.attempt()
                         .end(Status.ABORTED
                                 .withDescription(

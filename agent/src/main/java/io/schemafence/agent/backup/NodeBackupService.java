@@ -9,7 +9,9 @@ import io.grpc.Context;
 import io.grpc.Deadline;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import io.schemafence.agent.base.PlainSnapshotPlan;
 import io.schemafence.agent.rate.RateGovernor;
+import io.schemafence.agent.source.SnapshotClient;
 import io.schemafence.agent.upload.UploadWarmUp;
 import io.schemafence.agent.upload.Uploader;
 import io.schemafence.protocol.agent.AwaitProgressRequest;
@@ -94,9 +96,15 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
         MeteredObjectStore meteredStore = new MeteredObjectStore(store);
         uploader = new Uploader(meteredStore, cacheDirectory, executor);
         attempts = new AttemptRegistry(
-                new AttemptContext(snapshots, uploader, governor, executor, meteredStore::getRequestCount),
+                new AttemptContext(
+                        snapshots,
+                        uploader,
+                        scope -> new PlainSnapshotPlan(uploader, scope, executor),
+                        governor,
+                        executor,
+                        meteredStore::getRequestCount),
                 Ticker.systemTicker());
-        finisher = new AttemptFinisher(meteredStore, snapshots);
+        finisher = new AttemptFinisher(meteredStore, snapshots, uploader);
         scheduleTask("attempt-supervision", attempts::superviseAttempts, SUPERVISION_INTERVAL);
         scheduleTask("rate-control", governor::sampleIfDue, RateGovernor.UPLOAD_SAMPLE_INTERVAL);
     }

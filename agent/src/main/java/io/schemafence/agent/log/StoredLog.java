@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** The runs of the node's current log whose writes the repository has acknowledged. Thread-safe. */
 public interface StoredLog {
@@ -48,6 +49,9 @@ public interface StoredLog {
 
     /** Returns the uncompressed bytes of each table in the runs that end after its position. A table with none is absent. */
     Map<TableId, Long> getTableUsage(Map<TableId, LogPosition> positions);
+
+    /** Returns the IDs of the sessions under which a run is being written or merged. */
+    Set<String> listWritingSessions();
 
     /** Returns the fields that describe the log, and none that describes bases. */
     LogStatus getStatus();

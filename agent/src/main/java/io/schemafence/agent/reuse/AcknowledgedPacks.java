@@ -1,9 +1,10 @@
 package io.schemafence.agent.reuse;
 
-import io.schemafence.repository.manifest.ReferencedObjects;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -32,13 +33,24 @@ final class AcknowledgedPacks {
         return cache.findValue(key + SUFFIX);
     }
 
-    /** Deletes the records that are not {@code needed}, if their packs are {@code committed} or they are old. */
-    void pruneRecords(Predicate<String> needed, ReferencedObjects committed) {
+    /**
+     * Deletes the records that are not {@code needed}, if a segment has {@code described} their packs or they are old.
+     * Returns the packs of the needed records.
+     */
+    Set<String> pruneRecords(Predicate<String> needed, Predicate<String> described) {
         Instant cutoff = Instant.now().minus(MAX_UNUSED_AGE);
+        Set<String> neededKeys = new HashSet<>();
         cache.retainKeys(recordKey -> {
+            if (!recordKey.endsWith(SUFFIX)) {
+                return false;
+            }
             String key = recordKey.replace(SUFFIX, "");
-            return recordKey.endsWith(SUFFIX)
-                    && (needed.test(key) || (!committed.contains(key) && cache.isWrittenAfter(recordKey, cutoff)));
+            if (needed.test(key)) {
+                neededKeys.add(key);
+                return true;
+            }
+            return !described.test(key) && cache.isWrittenAfter(recordKey, cutoff);
         });
+        return neededKeys;
     }
 }

@@ -5,12 +5,14 @@ import io.schemafence.agent.source.Fingerprint;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.Extent;
+import io.schemafence.protocol.format.TableBase;
 import io.schemafence.repository.manifest.DataEntries;
 import io.schemafence.repository.manifest.NumberedKey;
 import io.schemafence.repository.pack.Extents;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** What change detection keeps in memory of a stored entry: about 150 bytes, and 36 more for each further pack. */
 public record EntrySummary(
@@ -20,7 +22,8 @@ public record EntrySummary(
         long size,
         int fileCount,
         boolean validated,
-        List<PackUsage> packs) {
+        List<PackUsage> packs,
+        Optional<TableBase> base) {
 
     /** An extent's share of the pack index, which is not waste. */
     private static final int INDEX_BYTES_PER_EXTENT = 60;
@@ -63,6 +66,7 @@ public record EntrySummary(
                 DataEntries.getSize(entry),
                 entry.getFilesCount(),
                 entry.getValidated(),
-                List.copyOf(packs.values()));
+                List.copyOf(packs.values()),
+                entry.hasBase() ? Optional.of(entry.getBase()) : Optional.empty());
     }
 }

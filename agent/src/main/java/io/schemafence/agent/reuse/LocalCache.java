@@ -40,7 +40,7 @@ public final class LocalCache {
         });
     }
 
-    void putValue(String key, byte[] value) {
+    public void putValue(String key, byte[] value) {
         try {
             if (!Files.isDirectory(directory)) {
                 Files.createDirectories(
@@ -72,7 +72,7 @@ public final class LocalCache {
         return getPath(key).toFile().lastModified() > time.toEpochMilli();
     }
 
-    Optional<byte[]> findValue(String key) {
+    public Optional<byte[]> findValue(String key) {
         try (InputStream input = Files.newInputStream(getPath(key))) {
             byte[] checksum = input.readNBytes(Long.BYTES);
             byte[] value = input.readAllBytes();

@@ -2,16 +2,19 @@ package io.schemafence.agent.reuse;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import io.schemafence.agent.source.FilePosition;
 import io.schemafence.agent.source.Fingerprint;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.Extent;
+import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.PackCopy;
 import io.schemafence.protocol.format.UnusableObjects;
 import io.schemafence.repository.manifest.NumberedKey;
 import io.schemafence.repository.manifest.ObjectListing;
 import io.schemafence.repository.manifest.ReferencedObjects;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -25,6 +28,8 @@ import java.util.stream.Stream;
 
 /** Looks up stored entries and extents. It returns only what its {@link ReuseScope} permits. */
 public final class ReuseIndex {
+    private final List<NodeManifest> manifests;
+    private final Set<Segment> segments;
     private final ObjectListing listing;
     private final ResumableExtents resumableExtents;
     private final ReferencedObjects copiedPacks = new ReferencedObjects();
@@ -37,14 +42,17 @@ public final class ReuseIndex {
 
     /** Of two equal entries in {@code baseEntries}, the first is used. */
     ReuseIndex(
+            List<NodeManifest> manifests,
             List<StoredEntry> baseEntries,
             ObjectListing listing,
             ResumableExtents resumableExtents,
             List<PackCopy> storedCopies,
             List<BlobReference> unreadableBlobs) {
+        this.manifests = manifests;
+        segments = StoredEntry.groupBySegment(baseEntries).keySet();
         unusableBlobs = new HashSet<>(unreadableBlobs);
         // A cached segment is not read, so only the listing shows that it is gone.
-        StoredEntry.groupBySegment(baseEntries).keySet().stream()
+        segments.stream()
                 .map(Segment::getIndex)
                 .filter(index -> !listing.containsBlob(index))
                 .forEach(unusableBlobs::add);
@@ -63,6 +71,10 @@ public final class ReuseIndex {
         return listing;
     }
 
+    Set<String> listSegmentKeys() {
+        return segments.stream().map(segment -> segment.getIndex().getKey()).collect(Collectors.toSet());
+    }
+
     public Collection<StoredEntry> listBaseEntries() {
         return Collections.unmodifiableCollection(entriesByFingerprint.values());
     }
@@ -77,11 +89,24 @@ public final class ReuseIndex {
         return copiedPacks;
     }
 
-    /** Returns the bases' objects that cannot be reused, other than the {@code knownKeys} that the catalog has recorded. */
+    /** Returns the manifests' objects that cannot be reused, other than the {@code knownKeys} that the catalog has recorded. */
     public UnusableObjects findUnusableObjects(Set<String> knownKeys) {
-        Map<Boolean, List<String>> keysByNumbering = Stream.concat(
+        ReferencedObjects committed = new ReferencedObjects();
+        manifests.forEach(committed::addAll);
+        // No entry names the objects of a run.
+        Stream<String> unlistedKeys = manifests.stream()
+                .filter(NodeManifest::hasCut)
+                .flatMap(manifest -> ReferencedObjects.of(manifest).toSeries().stream())
+                .flatMap(series -> BitSet.valueOf(series.getNumbers().asReadOnlyByteBuffer()).stream()
+                        .mapToObj(number -> new NumberedKey(series.getKeyPrefix(), number)))
+                .filter(key -> listing.getSize(key) == 0)
+                .map(NumberedKey::toString);
+        Map<Boolean, List<String>> keysByNumbering = Streams.concat(
                         vanishedPacks.stream().map(NumberedKey::toString),
-                        unusableBlobs.stream().map(BlobReference::getKey))
+                        unusableBlobs.stream().map(BlobReference::getKey),
+                        unlistedKeys)
+                .filter(key ->
+                        NumberedKey.tryParse(key).map(committed::contains).orElse(true))
                 .filter(key -> !knownKeys.contains(key))
                 .collect(Collectors.partitioningBy(
                         key -> NumberedKey.tryParse(key).isPresent()));

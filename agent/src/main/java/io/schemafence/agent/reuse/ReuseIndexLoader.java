@@ -1,19 +1,22 @@
 package io.schemafence.agent.reuse;
 
+import com.google.common.collect.Streams;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.PackCopy;
-import io.schemafence.protocol.format.SegmentReference;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.manifest.NumberedKey;
 import io.schemafence.repository.manifest.ObjectListing;
 import io.schemafence.repository.manifest.ReferencedObjects;
-import io.schemafence.repository.manifest.SegmentReader;
 import io.schemafence.repository.pack.PackIndexes;
 import io.schemafence.repository.store.CorruptObjectException;
+import io.schemafence.repository.store.MetadataCopies;
+import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectNotFoundException;
 import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.StoredObject;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -21,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +39,7 @@ public final class ReuseIndexLoader {
     private final ObjectStore store;
     private final SegmentCache segmentCache;
     private final AcknowledgedPacks acknowledgedPacks;
+    private final ManifestCache manifestCache;
     private final Executor executor;
 
     public ReuseIndexLoader(
@@ -43,48 +47,43 @@ public final class ReuseIndexLoader {
         this.store = store;
         this.segmentCache = segmentCache;
         this.acknowledgedPacks = new AcknowledgedPacks(packIndexCache);
+        this.manifestCache = new ManifestCache(store);
         this.executor = executor;
     }
 
-    /** A missing or corrupt manifest or segment is skipped, so that its files are uploaded again. */
-    public ReuseIndex loadIndex(ReuseScope scope) {
-        List<BlobReference> unreadable = new CopyOnWriteArrayList<>();
-        List<NodeManifest> bases = scope.baseManifests().stream()
-                .distinct()
-                .flatMap(reference ->
-                        readUnlessDamaged(reference, blob -> NodeManifests.read(store, blob), unreadable).stream())
-                .filter(manifest -> manifest.getHostId().equals(scope.hostId().toBytes()))
-                .toList();
-        CompletableFuture<List<StoredEntry>> baseEntries =
-                CompletableFuture.supplyAsync(() -> listLiveEntries(bases, unreadable), executor);
+    /**
+     * A missing or corrupt manifest or segment is skipped, so that its files are uploaded again.
+     *
+     * @param savedEntries stored entries that the manifests of {@code scope} may lack
+     */
+    public ReuseIndex loadIndex(ReuseScope scope, List<StoredEntry> savedEntries) {
+        List<CompletableFuture<Boolean>> confirmations =
+                manifestCache.confirmManifests(scope.baseManifests(), executor);
+        ReuseIndex index = buildIndex(scope, savedEntries);
+        return confirmations.stream().allMatch(CompletableFuture::join) ? index : loadIndex(scope, savedEntries);
+    }
 
-        Set<String> resumablePrefixes = scope.getResumablePrefixes();
-        // An archived object that is readable now is only a temporary copy.
-        ObjectListing listing = ObjectListing.read(
-                store,
-                scope.hostId(),
-                bases,
-                resumablePrefixes,
-                object -> !object.archived() && !scope.damagedKeys().contains(object.key()),
-                executor);
+    /** Returns the undamaged objects that the pins of {@code scope} protect from cleanup, whether or not they exist. */
+    public UsableObjects readPinnedObjects(ReuseScope scope) {
+        ReferencedObjects committed = readReferencedObjects(scope.baseManifests());
+        Set<String> prefixes = scope.getResumablePrefixes();
+        UsableObjects undamaged = UsableObjects.excludeKeys(scope.damagedKeys());
+        return (key, length) -> undamaged.containsObject(key, length)
+                && (committed.contains(key) || prefixes.contains(getDirectory(key.prefix())));
+    }
 
-        List<PackCopy> storedCopies = bases.stream()
-                .flatMap(manifest -> manifest.getPackCopiesList().stream())
-                .filter(copy -> listing.getSize(NumberedKey.parse(copy.getKey())) > 0)
-                .filter(copy -> acknowledgedPacks.findIndexFrame(copy.getKey()).isPresent())
-                .toList();
-        List<String> copyKeys = storedCopies.stream().map(PackCopy::getKey).toList();
-        ReferencedObjects committed = new ReferencedObjects();
-        bases.forEach(committed::addAll);
-        acknowledgedPacks.pruneRecords(
-                key -> resumablePrefixes.stream().anyMatch(key::startsWith) || copyKeys.contains(key), committed);
-        List<NumberedKey> packs = Stream.concat(
-                        copyKeys.stream().map(NumberedKey::parse),
-                        resumablePrefixes.stream()
-                                .flatMap(prefix -> listing.streamKeys(prefix + PackIndexes.PACK_KIND)))
-                .toList();
-        ResumableExtents resumableExtents = new ResumableExtents(acknowledgedPacks, packs, executor);
-        return new ReuseIndex(baseEntries.join(), listing, resumableExtents, storedCopies, unreadable);
+    /** Returns what the readable ones of {@code manifests} reference or reserve. */
+    public ReferencedObjects readReferencedObjects(List<BlobReference> manifests) {
+        ReferencedObjects objects = new ReferencedObjects();
+        readManifests(manifests, new ArrayList<>()).forEach(objects::addAll);
+        return objects;
+    }
+
+    /** Stores {@code manifest}, and caches it for the next backup. */
+    public BlobReference writeManifest(NodeManifest manifest) {
+        BlobReference reference = NodeManifests.write(store, manifest);
+        manifestCache.putManifest(reference, manifest);
+        return reference;
     }
 
     /** Permits later attempts to reuse a pack. Call it only after the store has acknowledged the write of {@code packKey}. */
@@ -92,23 +91,88 @@ public final class ReuseIndexLoader {
         acknowledgedPacks.recordPack(packKey, frame);
     }
 
+    private ReuseIndex buildIndex(ReuseScope scope, List<StoredEntry> savedEntries) {
+        List<BlobReference> unreadable = new CopyOnWriteArrayList<>();
+        List<NodeManifest> bases = readManifests(scope.baseManifests(), unreadable)
+                .filter(manifest -> manifest.getHostId().equals(scope.hostId().toBytes()))
+                .toList();
+        CompletableFuture<List<StoredEntry>> baseEntries =
+                CompletableFuture.supplyAsync(() -> listLiveEntries(bases, unreadable), executor);
+        ReferencedObjects committed = new ReferencedObjects();
+        bases.forEach(committed::addAll);
+        ReferencedObjects saved = new ReferencedObjects();
+        StoredEntry.streamObjects(savedEntries).forEach(saved::add);
+        ObjectListing listing = listObjects(scope, bases, committed, saved);
+        List<PackCopy> storedCopies = bases.stream()
+                .flatMap(manifest -> manifest.getPackCopiesList().stream())
+                .filter(copy -> listing.getSize(NumberedKey.parse(copy.getKey())) > 0)
+                .filter(copy -> acknowledgedPacks.findIndexFrame(copy.getKey()).isPresent())
+                .toList();
+        List<String> copyKeys = storedCopies.stream().map(PackCopy::getKey).toList();
+        Set<String> resumablePrefixes = scope.getResumablePrefixes();
+        Set<String> recordedKeys = acknowledgedPacks.pruneRecords(
+                key -> (resumablePrefixes.contains(getDirectory(key)) && !saved.contains(key))
+                        || copyKeys.contains(key),
+                key -> committed.contains(key) || saved.contains(key));
+        // A session's manifests can be older than the next backup's, which would then not protect their copies.
+        List<PackCopy> adoptedCopies = scope.isBackground() ? List.of() : storedCopies;
+        List<NumberedKey> packs = Stream.concat(
+                        adoptedCopies.stream().map(copy -> NumberedKey.parse(copy.getKey())),
+                        resumablePrefixes.stream()
+                                .flatMap(prefix -> listing.streamKeys(prefix + PackIndexes.PACK_KIND))
+                                .filter(pack -> recordedKeys.contains(pack.toString())))
+                .toList();
+        ResumableExtents resumableExtents = new ResumableExtents(acknowledgedPacks, packs, executor);
+        // A saved entry that lacks a pack must not hide an equal, intact one.
+        Predicate<StoredEntry> isIntact = UsableObjects.fromListing(listing)::containsPacks;
+        List<StoredEntry> entries = Streams.concat(
+                        savedEntries.stream().filter(isIntact),
+                        baseEntries.join().stream(),
+                        savedEntries.stream().filter(isIntact.negate()))
+                .toList();
+        return new ReuseIndex(bases, entries, listing, resumableExtents, adoptedCopies, unreadable);
+    }
+
+    private ObjectListing listObjects(
+            ReuseScope scope, List<NodeManifest> bases, ReferencedObjects committed, ReferencedObjects saved) {
+        Set<String> resumablePrefixes = scope.getResumablePrefixes();
+        // An archived object that is readable now is only a temporary copy.
+        Predicate<StoredObject> isUsable =
+                object -> !object.archived() && !scope.damagedKeys().contains(object.key());
+        if (!scope.hasSessions()) {
+            return ObjectListing.read(store, scope.hostId(), bases, resumablePrefixes, isUsable, executor);
+        }
+        Set<String> prefixes = new HashSet<>(resumablePrefixes);
+        Stream.concat(committed.toSeries().stream(), scope.isBackground() ? saved.toSeries().stream() : Stream.empty())
+                .map(series -> getDirectory(series.getKeyPrefix()))
+                .filter(prefix -> prefix.startsWith(ObjectKeys.getNodePrefix(scope.hostId())))
+                .forEach(prefixes::add);
+        Predicate<StoredObject> isPinned = object -> scope.isBackground()
+                || committed.contains(MetadataCopies.getOriginalKey(object.key()))
+                || resumablePrefixes.contains(getDirectory(object.key()));
+        // The node's whole prefix is never listed, because it holds the runs of every retained backup.
+        return ObjectListing.readPrefixes(store, prefixes, isUsable.and(isPinned), executor);
+    }
+
+    private Stream<NodeManifest> readManifests(List<BlobReference> references, List<BlobReference> unreadable) {
+        return references.stream()
+                .distinct()
+                .flatMap(reference -> readUnlessDamaged(reference, manifestCache::getManifest, unreadable).stream());
+    }
+
     private List<StoredEntry> listLiveEntries(List<NodeManifest> bases, List<BlobReference> unreadable) {
-        List<SegmentReference> references = bases.stream()
+        List<StoredEntry> entries = new ArrayList<>();
+        bases.stream()
                 .flatMap(manifest -> manifest.getSegmentsList().stream())
                 .distinct()
-                .toList();
-        segmentCache.retainSegments(references.stream()
-                .map(reference -> reference.getIndex().getKey())
-                .collect(Collectors.toSet()));
-        List<StoredEntry> entries = new ArrayList<>();
-        for (SegmentReference reference : references) {
-            readUnlessDamaged(reference.getIndex(), segmentCache::getSegment, unreadable)
-                    .ifPresent(segment -> SegmentReader.getLiveEntries(
-                                    reference, segment.getEntries().size())
-                            .stream()
-                            .forEach(index -> entries.add(new StoredEntry(segment, index))));
-        }
+                .forEach(reference -> readUnlessDamaged(
+                                reference.getIndex(), index -> segmentCache.listLiveEntries(reference), unreadable)
+                        .ifPresent(entries::addAll));
         return entries;
+    }
+
+    private static String getDirectory(String key) {
+        return key.substring(0, key.lastIndexOf('/') + 1);
     }
 
     private static <T> Optional<T> readUnlessDamaged(

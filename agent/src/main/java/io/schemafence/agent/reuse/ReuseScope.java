@@ -1,8 +1,9 @@
 package io.schemafence.agent.reuse;
 
 import io.schemafence.protocol.format.BlobReference;
-import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.SessionId;
+import io.schemafence.protocol.id.WriterId;
 import io.schemafence.repository.store.ObjectKeys;
 import java.time.Duration;
 import java.util.List;
@@ -11,31 +12,40 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * What the catalog permits one node's backup to reference, besides its own objects.
+ * What the catalog permits one node's backup or upload session to reference, besides its own objects.
  *
  * @param baseManifests the node's manifests in the pinned backups, newest first
- * @param resumableBackups the backups whose partial uploads are pinned
+ * @param resumableWriters the backups whose partial uploads are pinned, and the pinned sessions
  * @param damagedKeys objects that must not be referenced although they may exist
  * @param retention about how long a backup is retained
  * @param allowsPackCopies whether the manifest may reserve keys for repacking
  */
 public record ReuseScope(
         HostId hostId,
-        BackupId backupId,
+        WriterId writerId,
         List<BlobReference> baseManifests,
-        List<BackupId> resumableBackups,
+        List<WriterId> resumableWriters,
         Set<String> damagedKeys,
         Duration retention,
         boolean allowsPackCopies) {
-    /** Returns the prefix of the backup's own objects. */
+    /** Returns whether the upload belongs to no backup. It writes no manifest, so a later cut checks what it references. */
+    public boolean isBackground() {
+        return writerId instanceof SessionId;
+    }
+
+    public boolean hasSessions() {
+        return resumableWriters.stream().anyMatch(SessionId.class::isInstance);
+    }
+
+    /** Returns the prefix of the writer's own objects. */
     public String getOwnPrefix() {
-        return ObjectKeys.getNodePrefix(hostId, backupId);
+        return ObjectKeys.getNodePrefix(hostId, writerId);
     }
 
     /** Returns the prefixes under which every pack may be referenced. */
     Set<String> getResumablePrefixes() {
-        return Stream.concat(resumableBackups.stream(), Stream.of(backupId))
-                .map(backup -> ObjectKeys.getNodePrefix(hostId, backup))
+        return Stream.concat(resumableWriters.stream(), Stream.of(writerId))
+                .map(writer -> ObjectKeys.getNodePrefix(hostId, writer))
                 .collect(Collectors.toSet());
     }
 }

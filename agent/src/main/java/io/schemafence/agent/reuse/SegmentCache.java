@@ -2,6 +2,7 @@ package io.schemafence.agent.reuse;
 
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.DataEntry;
+import io.schemafence.protocol.format.SegmentReference;
 import io.schemafence.repository.manifest.SegmentReader;
 import io.schemafence.repository.manifest.SegmentWriter;
 import io.schemafence.repository.store.ForwardingObjectStore;
@@ -53,7 +54,14 @@ public final class SegmentCache {
         return entries;
     }
 
-    Segment getSegment(BlobReference index) {
+    public List<StoredEntry> listLiveEntries(SegmentReference reference) {
+        Segment segment = getSegment(reference.getIndex());
+        return SegmentReader.getLiveEntries(reference, segment.getEntries().size()).stream()
+                .mapToObj(index -> new StoredEntry(segment, index))
+                .toList();
+    }
+
+    private Segment getSegment(BlobReference index) {
         return segments.computeIfAbsent(index, unused -> {
             SegmentReader reader = openReader(index);
             BitSet allEntries = new BitSet();
@@ -64,8 +72,9 @@ public final class SegmentCache {
         });
     }
 
-    /** Evicts every segment whose key is not in {@code keys}. */
-    void retainSegments(Set<String> keys) {
+    /** Evicts every segment that {@code reuseIndex} does not use. */
+    public void retainSegments(ReuseIndex reuseIndex) {
+        Set<String> keys = reuseIndex.listSegmentKeys();
         segments.keySet().removeIf(index -> !keys.contains(index.getKey()));
         localCache.retainKeys(keys::contains);
     }

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Compares one snapshot with the repository, and releases the pins of what is stored. An entry whose handle is known
@@ -33,6 +34,7 @@ final class ChangeDetector {
     private static final int MAX_DESCRIBED_ENTRIES = 4096;
 
     private final SnapshotSource snapshot;
+    private final List<StoredEntry> reusedEntries;
     private final ReuseIndex reuseIndex;
     private final Map<Long, Fingerprint> knownHandles;
     private final Map<Long, StoredEntry> storedEntries = new HashMap<>();
@@ -42,8 +44,13 @@ final class ChangeDetector {
     private long revalidatedBytes;
 
     /** {@code knownHandles} holds the fingerprints that earlier snapshots found, and receives the new ones. */
-    ChangeDetector(SnapshotSource snapshot, ReuseIndex reuseIndex, Map<Long, Fingerprint> knownHandles) {
+    ChangeDetector(
+            SnapshotSource snapshot,
+            List<StoredEntry> reusedEntries,
+            ReuseIndex reuseIndex,
+            Map<Long, Fingerprint> knownHandles) {
         this.snapshot = snapshot;
+        this.reusedEntries = reusedEntries;
         this.reuseIndex = reuseIndex;
         this.knownHandles = knownHandles;
     }
@@ -65,12 +72,12 @@ final class ChangeDetector {
                 .filter(handle -> !storedEntries.containsKey(handle))
                 .toList();
         return new ChangeSet(
-                List.copyOf(storedEntries.values()),
-                changedHandles,
-                changedBytes,
-                newBytes,
-                describedEntries,
-                liveBytesByPack);
+                listUnchangedEntries(), changedHandles, changedBytes, newBytes, describedEntries, liveBytesByPack);
+    }
+
+    private List<StoredEntry> listUnchangedEntries() {
+        return Stream.concat(storedEntries.values().stream(), reusedEntries.stream())
+                .toList();
     }
 
     /** Returns the handles that need a description. */
@@ -133,7 +140,7 @@ final class ChangeDetector {
 
     /** The entries of tables that are not selected stay live, or backing up one table would repack all of it. */
     private List<EntrySummary> listDeadEntries() {
-        Map<Segment, BitSet> liveEntries = StoredEntry.groupBySegment(storedEntries.values());
+        Map<Segment, BitSet> liveEntries = StoredEntry.groupBySegment(listUnchangedEntries());
         Supplier<Set<TableId>> selectedTables = Suppliers.memoize(snapshot::listTableIds);
         List<EntrySummary> deadEntries = new ArrayList<>();
         for (StoredEntry entry : reuseIndex.listBaseEntries()) {

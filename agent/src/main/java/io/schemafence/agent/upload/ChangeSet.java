@@ -9,7 +9,7 @@ import java.util.Map;
 /**
  * A snapshot's entries, divided by whether the repository holds them.
  *
- * @param unchanged the entries that the new manifest references where they are
+ * @param unchanged the entries that the new manifest references where they are, those of reused bases too
  * @param changedHandles the other entries, in the snapshot's order
  * @param changedBytes the size of their files, some of which may be stored already
  * @param newBytes the part of {@code changedBytes} that is not due to vanished packs

@@ -1,6 +1,8 @@
 package io.schemafence.agent.upload;
 
 import io.schemafence.agent.reuse.ReuseScope;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.WriterId;
 import io.schemafence.repository.manifest.NumberedKey;
 import io.schemafence.repository.store.ObjectKeys;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -11,7 +13,11 @@ public final class KeySeries {
     private final AtomicInteger nextNumber = new AtomicInteger();
 
     public KeySeries(ReuseScope scope, String kind) {
-        prefix = ObjectKeys.createNodeKey(scope.hostId(), scope.backupId(), kind) + "-";
+        this(scope.hostId(), scope.writerId(), kind);
+    }
+
+    public KeySeries(HostId hostId, WriterId writerId, String kind) {
+        prefix = ObjectKeys.createNodeKey(hostId, writerId, kind) + "-";
     }
 
     public String createKey() {

@@ -30,6 +30,9 @@ final class SnapshotUpload implements EntryUploader.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotUpload.class);
     private static final int MAX_READ_ROUNDS = 5;
 
+    /** Fewer than there are readers, encoders and pack buffers, so that a cut does not wait for a paced refresh. */
+    private static final int BACKGROUND_WORKER_COUNT = 3;
+
     private final UploadResources resources;
     private final ReuseScope scope;
     private final ReuseIndex reuseIndex;
@@ -60,10 +63,12 @@ final class SnapshotUpload implements EntryUploader.Listener {
         this.newEntries = new SegmentSink(resources.segmentCache(), segmentKeys, counters.uploadedBytes());
     }
 
-    UploadResult uploadChanges(Throttle throttle) throws IOException, InterruptedException {
-        try (WorkerGroup workers = new WorkerGroup(resources.readers())) {
+    UploadResult uploadChanges(BaseEntries baseEntries, Throttle throttle) throws IOException, InterruptedException {
+        try (WorkerGroup workers = new WorkerGroup(
+                resources.readers(), scope.isBackground() ? BACKGROUND_WORKER_COUNT : Integer.MAX_VALUE)) {
             EntryUploader uploader = new EntryUploader(resources, scope, workers, throttle, counters, this);
             readChangedEntries(uploader);
+            baseEntries.created().forEach(newEntries::addEntry);
             // The last pack and the segments are stored concurrently: only the node manifest must come after them.
             workers.submitTask(reader -> uploader.flushPacks());
             workers.submitTask(reader -> newEntries.flush());
@@ -76,11 +81,13 @@ final class SnapshotUpload implements EntryUploader.Listener {
             workers.awaitTasks();
             List<StoredEntry> changedEntries = correctNewEntries(uploader.getReplacedKeys());
             entries.addAll(changedEntries);
+            int expectedCount = snapshot.listHandles().size()
+                    + baseEntries.reused().size()
+                    + baseEntries.created().size();
             checkState(
-                    entries.size() + corruptSstables.size()
-                            == snapshot.listHandles().size(),
+                    entries.size() + corruptSstables.size() == expectedCount,
                     "the snapshot has %s entries, but %s were stored",
-                    snapshot.listHandles().size(),
+                    expectedCount,
                     entries.size());
             return new UploadResult(
                     entries,
@@ -88,7 +95,8 @@ final class SnapshotUpload implements EntryUploader.Listener {
                     counters.uploadedBytes().get(),
                     counters.repackedBytes().get() + adoption.getAdoptedBytes(),
                     RepackPlan.planCopies(scope, reuseIndex, changes.liveBytesByPack(), changedEntries),
-                    reuseIndex.findUnusableObjects(scope.damagedKeys()));
+                    reuseIndex.findUnusableObjects(scope.damagedKeys()),
+                    Optional.empty());
         }
     }
 
@@ -178,7 +186,7 @@ final class SnapshotUpload implements EntryUploader.Listener {
 
     @Override
     public void rejectEntry(SourceEntry entry, TableFinding finding) {
-        LOG.error("Backup {}: {}", scope.backupId(), finding.getDetail());
+        LOG.error("{} {}: {}", scope.isBackground() ? "Session" : "Backup", scope.writerId(), finding.getDetail());
         if (entry.description().getKind() == DataEntry.Kind.MEMTABLE_IMAGE) {
             snapshot.discardImages();
         } else {

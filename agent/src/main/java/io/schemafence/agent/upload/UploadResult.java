@@ -1,17 +1,17 @@
 package io.schemafence.agent.upload;
 
-import com.google.protobuf.ByteString;
 import io.schemafence.agent.reuse.EntrySummary;
 import io.schemafence.agent.reuse.StoredEntry;
 import io.schemafence.agent.reuse.TableHeader;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.PackCopy;
-import io.schemafence.protocol.format.SegmentReference;
 import io.schemafence.protocol.format.TableFinding;
 import io.schemafence.protocol.format.UnusableObjects;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.repository.manifest.ReferencedObjects;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** A snapshot whose files and segments are all stored. */
@@ -21,7 +21,28 @@ public record UploadResult(
         long uploadedBytes,
         long repackedBytes,
         List<PackCopy> packCopies,
-        UnusableObjects unusableObjects) {
+        UnusableObjects unusableObjects,
+        Optional<UploadedLog> log) {
+    public UploadResult withLog(UploadedLog uploadedLog) {
+        return new UploadResult(
+                entries,
+                corruptSstables,
+                uploadedBytes,
+                repackedBytes,
+                packCopies,
+                unusableObjects,
+                Optional.of(uploadedLog));
+    }
+
+    /** Returns this result with entries of kind {@code TABLE_BASE} for {@code tableIds} only. */
+    public UploadResult retainBaseEntries(Set<TableId> tableIds) {
+        List<StoredEntry> retained = entries.stream()
+                .filter(entry -> entry.getSummary().base().isEmpty()
+                        || tableIds.contains(entry.getSummary().tableHeader().tableId()))
+                .toList();
+        return new UploadResult(
+                retained, corruptSstables, uploadedBytes, repackedBytes, packCopies, unusableObjects, log);
+    }
 
     /** Returns this result without the entries and findings of {@code tableIds}. */
     public UploadResult omitTables(Set<TableId> tableIds) {
@@ -36,7 +57,8 @@ public record UploadResult(
                 uploadedBytes,
                 repackedBytes,
                 packCopies,
-                unusableObjects);
+                unusableObjects,
+                log);
     }
 
     /** Returns the headers that the schema must describe. A legacy index has its own layout, and a restore rebuilds it. */
@@ -56,20 +78,23 @@ public record UploadResult(
                 .setRepackedBytes(repackedBytes)
                 .setUnusableObjects(unusableObjects);
         ReferencedObjects objects = new ReferencedObjects();
-        StoredEntry.groupBySegment(entries).forEach((segment, entryBits) -> {
-            entryBits.flip(0, segment.getEntries().size());
-            manifest.addSegments(SegmentReference.newBuilder()
-                    .setIndex(segment.getIndex())
-                    .setDeadEntries(ByteString.copyFrom(entryBits.toByteArray())));
-            objects.add(segment.getIndex().getKey());
-        });
-
+        manifest.addAllSegments(StoredEntry.createReferences(entries));
+        StoredEntry.streamObjects(entries).forEach(objects::add);
+        List<TableId> logTableIds = new ArrayList<>();
         for (StoredEntry entry : entries) {
             EntrySummary summary = entry.getSummary();
-            summary.packs().forEach(usage -> objects.add(usage.getPack()));
+            summary.base()
+                    .ifPresent(base -> logTableIds.add(summary.tableHeader().tableId()));
 
             manifest.setTotalBytes(manifest.getTotalBytes() + summary.size())
                     .setFileCount(manifest.getFileCount() + summary.fileCount());
+        }
+        if (!logTableIds.isEmpty()) {
+            UploadedLog uploadedLog = log.orElseThrow();
+            uploadedLog.objectKeys().forEach(objects::add);
+            manifest.setCut(uploadedLog.cut())
+                    .addAllLogRuns(uploadedLog.runs())
+                    .setTotalBytes(manifest.getTotalBytes() + uploadedLog.sumBytes(logTableIds));
         }
         packCopies.forEach(copy -> objects.add(copy.getKey()));
         return manifest.addAllPackCopies(packCopies)

@@ -64,15 +64,16 @@ public final class UploadWarmUp {
                         hostId, BackupId.generate(), baseManifests, List.of(), Set.of(), Duration.ZERO, false);
                 UploadResult result = uploader.uploadSnapshot(
                         scope,
-                        uploader.loadReuseIndex(scope),
+                        uploader.loadReuseIndex(scope, List.of()),
                         new GeneratedSnapshot(directory, run * NEW_ENTRIES_PER_RUN),
+                        BaseEntries.NONE,
                         new Throttle(),
                         new UploadCounters());
                 baseManifests = List.of(NodeManifests.write(
                         store,
                         result.toManifest().toBuilder()
                                 .setHostId(hostId.toBytes())
-                                .setBackupId(scope.backupId().value())
+                                .setBackupId(scope.writerId().value())
                                 .setAttemptId(AttemptId.generate().value())
                                 .build()));
             }

@@ -1,24 +1,35 @@
 package io.schemafence.agent.upload;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.schemafence.agent.rate.Throttle;
 import io.schemafence.agent.reuse.LocalCache;
 import io.schemafence.agent.reuse.ReuseIndex;
 import io.schemafence.agent.reuse.ReuseIndexLoader;
 import io.schemafence.agent.reuse.ReuseScope;
 import io.schemafence.agent.reuse.SegmentCache;
+import io.schemafence.agent.reuse.StoredEntry;
+import io.schemafence.agent.reuse.UsableObjects;
 import io.schemafence.agent.source.Fingerprint;
 import io.schemafence.agent.source.SnapshotSource;
 import io.schemafence.agent.source.SourceReader;
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.repository.manifest.ObjectListing;
+import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /** Stores snapshots of one node incrementally, within fixed buffers. Thread-safe. */
@@ -31,6 +42,8 @@ public final class Uploader {
 
     private final UploadResources resources;
     private final Repacker repacker;
+    private final AtomicLong startedUploadCount = new AtomicLong();
+    private final AtomicLong endedUploadCount = new AtomicLong();
     private String handleScope = "";
     private Map<Long, Fingerprint> knownHandles = Map.of();
 
@@ -69,10 +82,42 @@ public final class Uploader {
         return new Uploader(store, cacheDirectory, executor, resources.readers(), resources.encoders());
     }
 
-    /** Stops any repacking and reads what the repository holds. This needs no snapshot, so it can run while one is taken. */
-    public ReuseIndex loadReuseIndex(ReuseScope scope) {
-        repacker.cancelCopies();
-        return resources.reuseIndexLoader().loadIndex(scope);
+    /**
+     * Reads what the repository holds, and for a backup stops any repacking. This needs no snapshot, so it can run while
+     * one is taken.
+     *
+     * @param savedEntries stored entries that the manifests of {@code scope} may lack
+     */
+    public ReuseIndex loadReuseIndex(ReuseScope scope, List<StoredEntry> savedEntries) {
+        if (!scope.isBackground()) {
+            repacker.cancelCopies();
+        }
+        long endedCount = endedUploadCount.get();
+        ReuseIndex reuseIndex = resources.reuseIndexLoader().loadIndex(scope, savedEntries);
+        // The index lacks the segments of a concurrent upload.
+        if (startedUploadCount.get() == endedCount) {
+            resources.segmentCache().retainSegments(reuseIndex);
+        }
+        return reuseIndex;
+    }
+
+    /** See {@link ReuseIndexLoader#readPinnedObjects}. It makes no request for a manifest that was recently read or written. */
+    public UsableObjects readPinnedObjects(ReuseScope scope) {
+        return resources.reuseIndexLoader().readPinnedObjects(scope);
+    }
+
+    /** See {@link ReuseIndexLoader#readReferencedObjects}. */
+    public ReferencedObjects readReferencedObjects(List<BlobReference> manifests) {
+        return resources.reuseIndexLoader().readReferencedObjects(manifests);
+    }
+
+    /** See {@link ReuseIndexLoader#writeManifest}. */
+    public BlobReference writeManifest(NodeManifest manifest) {
+        return resources.reuseIndexLoader().writeManifest(manifest);
+    }
+
+    public SegmentCache getSegmentCache() {
+        return resources.segmentCache();
     }
 
     /** Writes the pack copies of an ended {@code backup} in the background, until the next backup starts. Failures are logged. */
@@ -88,17 +133,24 @@ public final class Uploader {
             ReuseScope scope,
             ReuseIndex reuseIndex,
             SnapshotSource snapshot,
+            BaseEntries baseEntries,
             Throttle throttle,
             UploadCounters counters)
             throws IOException, InterruptedException {
-        resources.pagePool().adaptToEntryCount(snapshot.listHandles().size());
+        resources
+                .pagePool()
+                .adaptToEntryCount(
+                        snapshot.listHandles().size() + baseEntries.reused().size());
         ObjectListing listing = reuseIndex.getListing();
-        counters.uploadedBytes()
-                .set(listing.streamKeys(scope.getOwnPrefix())
-                        .mapToLong(listing::getSize)
-                        .sum());
-
-        ChangeSet changes = new ChangeDetector(snapshot, reuseIndex, retainKnownHandles(snapshot)).detectChanges();
+        if (!scope.isBackground()) {
+            counters.uploadedBytes()
+                    .set(listing.streamKeys(scope.getOwnPrefix())
+                            .mapToLong(listing::getSize)
+                            .sum());
+        }
+        ChangeSet changes = new ChangeDetector(
+                        snapshot, baseEntries.reused(), reuseIndex, retainKnownHandles(snapshot, baseEntries))
+                .detectChanges();
         counters.newBytes().set(changes.newBytes());
         counters.pendingBytes().set(changes.changedBytes());
         counters.totalBytes()
@@ -106,16 +158,18 @@ public final class Uploader {
                         + changes.unchanged().stream()
                                 .mapToLong(entry -> entry.getSummary().size())
                                 .sum());
+        startedUploadCount.incrementAndGet();
         try {
             return new SnapshotUpload(resources, scope, reuseIndex, snapshot, changes, counters)
-                    .uploadChanges(throttle);
+                    .uploadChanges(baseEntries, throttle);
         } finally {
+            endedUploadCount.incrementAndGet();
             resources.pagePool().clear();
         }
     }
 
-    /** Forgets the handles that {@code snapshot} lacks, and returns the fingerprints of the others. */
-    private synchronized Map<Long, Fingerprint> retainKnownHandles(SnapshotSource snapshot) {
+    /** Forgets the handles that belong neither to {@code snapshot} nor to a reused entry, and returns the others' fingerprints. */
+    private synchronized Map<Long, Fingerprint> retainKnownHandles(SnapshotSource snapshot, BaseEntries baseEntries) {
         Map<Long, Fingerprint> retained =
                 new ConcurrentHashMap<>(snapshot.listHandles().size());
         if (handleScope.equals(snapshot.getHandleScope())) {
@@ -125,6 +179,9 @@ public final class Uploader {
                     retained.put(handle, fingerprint);
                 }
             }
+            Set<Fingerprint> reused = new HashSet<>(Lists.transform(
+                    baseEntries.reused(), entry -> entry.getSummary().fingerprint()));
+            retained.putAll(Maps.filterValues(knownHandles, reused::contains));
         }
         handleScope = snapshot.getHandleScope();
         knownHandles = retained;

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Ticker;
 import com.google.protobuf.Empty;
+import io.schemafence.agent.base.PlainSnapshotPlan;
 import io.schemafence.agent.rate.RateGovernor;
+import io.schemafence.agent.source.SnapshotClient;
 import io.schemafence.agent.upload.Uploader;
 import io.schemafence.protocol.agent.StartAttemptRequest;
 import io.schemafence.protocol.agent.UploadProgress;
@@ -75,9 +77,11 @@ class AttemptRegistryTest {
                 return listing.join();
             }
         };
+        Uploader uploader = new Uploader(store, directory, executor);
         AttemptContext context = new AttemptContext(
                 new SnapshotClient(new PluginClient(socket), OptionalLong.of(0)),
-                new Uploader(store, directory, executor),
+                uploader,
+                scope -> new PlainSnapshotPlan(uploader, scope, executor),
                 new RateGovernor(ClientLatencySample::getDefaultInstance, nanos::get),
                 executor,
                 () -> 0);

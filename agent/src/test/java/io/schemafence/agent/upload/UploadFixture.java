@@ -21,8 +21,8 @@ import io.schemafence.protocol.format.StoredFile;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.id.WriterId;
 import io.schemafence.repository.manifest.NodeManifestReader;
-import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.pack.PackReader;
 import io.schemafence.repository.store.ForwardingObjectStore;
@@ -69,7 +69,7 @@ final class UploadFixture implements AutoCloseable {
     private final ExecutorService executor = Executors.newCachedThreadPool();
     private final BlockingDeque<SourceReader> readers = Uploader.createReaders();
     private final AtomicInteger remainingPutCount = new AtomicInteger(Integer.MAX_VALUE);
-    private final List<BackupId> failedBackups = new ArrayList<>();
+    private final List<WriterId> failedBackups = new ArrayList<>();
     private final MeteredObjectStore store = new MeteredObjectStore(new ForwardingObjectStore(rawStore) {
         @Override
         public synchronized void put(String key, ObjectContent content) {
@@ -146,10 +146,10 @@ final class UploadFixture implements AutoCloseable {
 
     /** Loads the reuse index for a backup that has not pinned the unfinished ones, as a concurrent backup does. */
     void startConcurrentBackup() {
-        var unused = uploader.loadReuseIndex(createScope(List.of()));
+        var unused = uploader.loadReuseIndex(createScope(List.of()), List.of());
     }
 
-    private ReuseScope createScope(List<BackupId> resumableBackups) {
+    private ReuseScope createScope(List<WriterId> resumableBackups) {
         return new ReuseScope(
                 hostId,
                 BackupId.generate(backupIdTime, random),
@@ -170,17 +170,22 @@ final class UploadFixture implements AutoCloseable {
         ReuseScope scope = createScope(List.copyOf(failedBackups));
         int readerCount = readers.size();
         writablePrefix = scope.getOwnPrefix();
-        failedBackups.add(scope.backupId());
+        failedBackups.add(scope.writerId());
         Throttle throttle = new Throttle();
         long firstRequest = store.getRequestCount();
         try {
             UploadResult result = uploader.uploadSnapshot(
-                    scope, uploader.loadReuseIndex(scope), snapshot, throttle, new UploadCounters());
+                    scope,
+                    uploader.loadReuseIndex(scope, List.of()),
+                    snapshot,
+                    BaseEntries.NONE,
+                    throttle,
+                    new UploadCounters());
             NodeManifest manifest = result.omitTables(omittedTables).toManifest().toBuilder()
                     .setHostId(hostId.toBytes())
-                    .setBackupId(scope.backupId().value())
+                    .setBackupId(scope.writerId().value())
                     .build();
-            baseManifests = List.of(NodeManifests.write(store, manifest));
+            baseManifests = List.of(uploader.writeManifest(manifest));
             failedBackups.clear();
             Backup backup = new Backup(
                     manifest,

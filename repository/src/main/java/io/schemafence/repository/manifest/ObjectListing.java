@@ -55,8 +55,14 @@ public final class ObjectListing {
             Set<String> otherPrefixes,
             Predicate<StoredObject> filter,
             Executor executor) {
+        return readPrefixes(store, selectPrefixes(hostId, manifests, otherPrefixes), filter, executor);
+    }
+
+    /** Lists the objects under each of {@code listedPrefixes}, concurrently. */
+    public static ObjectListing readPrefixes(
+            ObjectStore store, Set<String> listedPrefixes, Predicate<StoredObject> filter, Executor executor) {
         ObjectListing listing = new ObjectListing();
-        Queue<String> prefixes = new ConcurrentLinkedQueue<>(selectPrefixes(hostId, manifests, otherPrefixes));
+        Queue<String> prefixes = new ConcurrentLinkedQueue<>(listedPrefixes);
         Runnable worker = () -> {
             for (String prefix = prefixes.poll(); prefix != null; prefix = prefixes.poll()) {
                 store.list(prefix).filter(filter).forEach(listing::addObject);

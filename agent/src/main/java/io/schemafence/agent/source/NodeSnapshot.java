@@ -1,6 +1,6 @@
-package io.schemafence.agent.backup;
+package io.schemafence.agent.source;
 
 import io.schemafence.protocol.plugin.PinnedSnapshot;
 
 /** What the node pinned, and the Cassandra version that wrote it. */
-record NodeSnapshot(PinnedSnapshot pinned, String cassandraVersion) {}
+public record NodeSnapshot(PinnedSnapshot pinned, String cassandraVersion) {}

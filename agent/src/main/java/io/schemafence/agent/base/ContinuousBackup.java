@@ -1,0 +1,166 @@
+package io.schemafence.agent.base;
+
+import static io.schemafence.protocol.input.InvalidInputException.checkInput;
+
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.schemafence.agent.log.StoredLog;
+import io.schemafence.agent.rate.RateGovernor;
+import io.schemafence.agent.reuse.ReuseScope;
+import io.schemafence.agent.reuse.StoredEntry;
+import io.schemafence.agent.reuse.UsableObjects;
+import io.schemafence.agent.source.SnapshotClient;
+import io.schemafence.agent.upload.Uploader;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.SessionId;
+import io.schemafence.protocol.id.WriterId;
+import io.schemafence.protocol.log.ConfigureLogRequest;
+import io.schemafence.protocol.log.ConfigureLogResponse;
+import io.schemafence.protocol.log.LogStatus;
+import io.schemafence.repository.manifest.NumberedKey;
+import io.schemafence.repository.manifest.ReferencedObjects;
+import io.schemafence.repository.store.StoreException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The agent's side of continuous backup: it applies the manager's configuration, renews bases and plans cuts. Thread-safe. */
+public final class ContinuousBackup {
+    private static final Logger LOG = LoggerFactory.getLogger(ContinuousBackup.class);
+
+    /** A manager configures a restarted agent within about a second, which is shorter than a snapshot under load. */
+    private static final Duration CONFIGURATION_TIMEOUT = Duration.ofSeconds(2);
+
+    private final BaseContext context;
+    private final BaseRefresher refresher;
+    private final CountDownLatch configured = new CountDownLatch(1);
+
+    /** {@code directory} holds the checkpoint, and may be old or empty. */
+    public ContinuousBackup(
+            StoredLog log,
+            SnapshotClient snapshots,
+            Uploader uploader,
+            RateGovernor governor,
+            ExecutorService executor,
+            Path directory) {
+        StoredBases bases = new StoredBases(log, new BaseCheckpoint(directory, uploader.getSegmentCache()));
+        context = new BaseContext(log, bases, snapshots, uploader, governor, executor);
+        refresher = new BaseRefresher(context);
+    }
+
+    /** Applies {@code request} unless a later one has arrived, and returns the current status in either case. */
+    public ConfigureLogResponse configureLog(ConfigureLogRequest request) {
+        // Once the node is known, its sessions are reported even while it is down.
+        if (!request.getHostId().equals(refresher.getConfiguration().getHostId())) {
+            context.snapshots().requireNode(HostId.fromBytes(request.getHostId()));
+        }
+        applyConfiguration(request);
+        ConfigureLogRequest configuration = refresher.getConfiguration();
+        // Read before the lease: a write that ends in between is then part of the leased state.
+        Set<String> neededSessions = new TreeSet<>(context.log().listWritingSessions());
+        refresher.findWritingSession().ifPresent(neededSessions::add);
+        discardDamagedBases(configuration.getDamagedKeysList());
+        try (StoredBases.Lease lease = context.bases().leaseBases()) {
+            neededSessions.addAll(listReferencedSessions(lease, configuration));
+            LogStatus.Builder status =
+                    context.log().getStatus().toBuilder().setUploadedBaseBytes(refresher.getUploadedBytes());
+            TableSurvey.read(lease, context.snapshots())
+                    .ifPresent(survey -> status.setBaseCount(
+                                    survey.listValidBases().size())
+                            .addAllFallbacks(survey.fallbacks().getSummariesList()));
+            return ConfigureLogResponse.newBuilder()
+                    .addAllNeededSessionIds(neededSessions)
+                    .setStatus(status)
+                    .build();
+        }
+    }
+
+    /** Returns a cut if {@code scope} pins a session, and otherwise a plain snapshot. The caller closes it. */
+    public SnapshotPlan planSnapshot(ReuseScope scope) {
+        if (!scope.hasSessions()) {
+            return new PlainSnapshotPlan(context.uploader(), scope, context.executor());
+        }
+        boolean isLogPinned = Uninterruptibles.awaitUninterruptibly(configured, CONFIGURATION_TIMEOUT)
+                && Lists.transform(scope.resumableWriters(), WriterId::value)
+                        .contains(refresher.getConfiguration().getSessionId());
+        return new CutPlan(context, refresher, scope, isLogPinned);
+    }
+
+    /** Stores the bases and files that are due, and returns the delay before the next call. Only one thread may call it. */
+    public Duration refreshTables() throws InterruptedException {
+        return refresher.getConfiguration().getSessionId().isEmpty()
+                ? BaseRefresher.MIN_POLL_INTERVAL
+                : refresher.refreshTables();
+    }
+
+    private synchronized void applyConfiguration(ConfigureLogRequest request) {
+        if (request.getCatalogPosition() < refresher.getConfiguration().getCatalogPosition()) {
+            return;
+        }
+        if (!request.getSessionId().isEmpty()) {
+            checkInput(
+                    request.getOpenSessionIdsList().stream()
+                            .map(SessionId::new)
+                            .toList()
+                            .contains(new SessionId(request.getSessionId())),
+                    "open_session_ids must contain session_id %s",
+                    request.getSessionId());
+            checkInput(
+                    request.getMaxBaseAgeMillis() > 0,
+                    "max_base_age_millis must be positive, but is %s",
+                    request.getMaxBaseAgeMillis());
+        }
+        context.log().configureLog(request);
+        refresher.setConfiguration(request);
+        if (request.getSessionId().isEmpty()) {
+            context.bases().clearState();
+        }
+        configured.countDown();
+    }
+
+    private void discardDamagedBases(List<String> damagedKeys) {
+        if (!damagedKeys.isEmpty()) {
+            try (StoredBases.Lease lease = context.bases().leaseBases()) {
+                if (lease.findRuns().isPresent()) {
+                    lease.saveState(lease.selectUsableBases(UsableObjects.excludeKeys(damagedKeys)));
+                }
+            }
+        }
+    }
+
+    /** Returns the open sessions with an object of {@code lease} that the current session's pins do not protect. */
+    private List<String> listReferencedSessions(StoredBases.Lease lease, ConfigureLogRequest configuration) {
+        if (configuration.getOpenSessionIdsCount() <= 1
+                && !configuration.getSessionId().isEmpty()) {
+            return configuration.getOpenSessionIdsList();
+        }
+        ReferencedObjects committed;
+        try {
+            committed = context.uploader().readReferencedObjects(configuration.getBaseManifestsList());
+        } catch (StoreException e) {
+            LOG.debug("Cannot read the manifests that session {} pins", configuration.getSessionId(), e);
+            return configuration.getOpenSessionIdsList();
+        }
+        Stream<NumberedKey> runKeys = lease.findRuns().stream()
+                .flatMap(runs -> runs.listRuns().stream())
+                .flatMap(run -> run.objectLengths().keySet().stream())
+                .map(NumberedKey::parse);
+        Set<String> prefixes = Stream.concat(
+                        runKeys, StoredEntry.streamObjects(lease.getState().listEntries()))
+                .filter(key -> !committed.contains(key))
+                .map(NumberedKey::prefix)
+                .collect(Collectors.toSet());
+        return configuration.getOpenSessionIdsList().stream()
+                .filter(id -> id.equals(configuration.getSessionId())
+                        || prefixes.stream().anyMatch(prefix -> prefix.contains("/" + id + "/")))
+                .toList();
+    }
+}

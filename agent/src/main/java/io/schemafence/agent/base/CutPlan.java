@@ -1,0 +1,179 @@
+package io.schemafence.agent.base;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import io.schemafence.agent.log.StoredLog;
+import io.schemafence.agent.rate.Throttle;
+import io.schemafence.agent.reuse.ReuseIndex;
+import io.schemafence.agent.reuse.ReuseScope;
+import io.schemafence.agent.reuse.UsableObjects;
+import io.schemafence.agent.source.SnapshotSource;
+import io.schemafence.agent.upload.BaseEntries;
+import io.schemafence.agent.upload.UploadCounters;
+import io.schemafence.agent.upload.UploadResult;
+import io.schemafence.agent.upload.UploadedLog;
+import io.schemafence.protocol.error.AgentException;
+import io.schemafence.protocol.format.DataEntry;
+import io.schemafence.protocol.format.LogCut;
+import io.schemafence.protocol.format.TableBase;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.log.CutRequest;
+import io.schemafence.protocol.log.CutResult;
+import io.schemafence.protocol.log.LogPosition;
+import io.schemafence.protocol.plugin.PinnedSnapshot;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A snapshot that uses a base and the log for each table that has them, and yields a base for each other one.
+ *
+ * <p>The cut does not wait for the listing. If that lacks an object which a reused base needs, or if the log ends, the
+ * base is discarded and the attempt fails, so that the manager's next attempt takes the table's snapshot. The agent cannot
+ * repeat the snapshot by itself, because the manager may already have read its barrier (journal/bases.md).
+ */
+final class CutPlan implements SnapshotPlan {
+    private static final Logger LOG = LoggerFactory.getLogger(CutPlan.class);
+
+    private final BaseContext context;
+    private final BaseRefresher refresher;
+    private final ReuseScope scope;
+    private final UsableObjects pinnedObjects;
+    private final StoredBases.Lease lease;
+    private final SavedState offered;
+    private final Future<ReuseIndex> reuseIndex;
+    private SavedState reused = SavedState.EMPTY;
+    private Future<List<StoredLog.StoredRun>> runs = CompletableFuture.completedFuture(List.of());
+
+    /** {@code isLogPinned} tells whether the backup has pinned the session under which new runs are written. */
+    CutPlan(BaseContext context, BaseRefresher refresher, ReuseScope scope, boolean isLogPinned) {
+        this.context = context;
+        this.refresher = refresher;
+        this.scope = scope;
+        pinnedObjects = context.uploader().readPinnedObjects(scope);
+        // The listing starts after the lease, so it has every object of the leased bases and runs.
+        lease = context.bases().leaseBases();
+        SavedState state = lease.getState();
+        reuseIndex = context.executor().submit(() -> context.uploader().loadReuseIndex(scope, state.listEntries()));
+        offered = isLogPinned ? lease.selectUsableBases(pinnedObjects) : state.discardBases(tableId -> true);
+        refresher.suspendRefreshes();
+    }
+
+    @Override
+    public Optional<CutRequest> findCutRequest() {
+        return lease.findRuns().map(unused -> offered.createCutRequest());
+    }
+
+    @Override
+    public void prepareUpload(PinnedSnapshot snapshot) throws ExecutionException, InterruptedException {
+        CutResult result = snapshot.getCutResult();
+        Set<TableId> reusedIds = parseTableIds(result.getReusedTableIdsList());
+        reused = offered.retainTables(reusedIds::contains);
+        checkState(
+                reused.listBases().size() == reusedIds.size(), "the plugin reused a base that the agent did not offer");
+        if (!reusedIds.isEmpty()) {
+            runs = context.executor()
+                    .submit(() -> lease.findRuns().orElseThrow().awaitRuns(result.getCut()));
+        }
+        refresher.cancelRedundantRefresh(Sets.difference(parseTableIds(snapshot.getTableIdsList()), reusedIds));
+        LOG.info(
+                "Backup {}: uses bases and the log for {} of {} tables",
+                scope.writerId(),
+                reusedIds.size(),
+                snapshot.getTableIdsCount());
+
+        Set<TableId> lostIds = Sets.difference(
+                reusedIds,
+                lease.selectUsableBases(
+                                UsableObjects.fromListing(reuseIndex.get().getListing()))
+                        .listBases()
+                        .keySet());
+        if (!lostIds.isEmpty()) {
+            throw discardBases(lostIds, "an object that they need is missing, too short or archived");
+        }
+    }
+
+    @Override
+    public UploadResult uploadSnapshot(
+            PinnedSnapshot snapshot, SnapshotSource source, Throttle throttle, UploadCounters counters)
+            throws IOException, ExecutionException, InterruptedException {
+        List<DataEntry> created = snapshot.getCutResult().getBaseEntriesList();
+        Set<TableId> createdIds = parseTableIds(Lists.transform(created, DataEntry::getTableId));
+        BaseEntries entries =
+                new BaseEntries(reused.discardBases(createdIds::contains).listEntries(), created);
+        UploadResult upload = context.uploadSnapshot(scope, reuseIndex.get(), source, entries, throttle, counters);
+        if (snapshot.hasCutResult()) {
+            lease.saveState(lease.getState().addUpload(snapshot, upload));
+        }
+        // A new base needs no log, so the manifest describes it as a plain snapshot.
+        UploadResult result = upload.retainBaseEntries(reused.tables().keySet());
+        return reused.tables().isEmpty()
+                ? result
+                : result.withLog(awaitLog(snapshot.getCutResult().getCut()));
+    }
+
+    @Override
+    public void close() {
+        reuseIndex.cancel(false);
+        runs.cancel(true);
+        refresher.resumeRefreshes();
+        lease.close();
+    }
+
+    private UploadedLog awaitLog(LogCut cut) throws ExecutionException, InterruptedException {
+        Map<TableId, LogPosition> positions = reused.listReplayPositions();
+        List<StoredLog.StoredRun> needed;
+        try {
+            needed = RunRanges.selectRuns(
+                    runs.get(), Collections.min(positions.values()), new LogPosition(cut.getPosition()));
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof IOException logEnd) {
+                throw discardBases(positions.keySet(), String.valueOf(logEnd.getMessage()));
+            }
+            throw e;
+        }
+        if (!needed.stream().allMatch(run -> RunRanges.isUsable(run, pinnedObjects))) {
+            throw discardBases(positions.keySet(), "the log was stored under a session that the backup has not pinned");
+        }
+        return new UploadedLog(
+                cut,
+                needed.stream().map(StoredLog.StoredRun::run).toList(),
+                needed.stream()
+                        .flatMap(run -> run.objectLengths().keySet().stream())
+                        .toList(),
+                context.log().getTableUsage(positions));
+    }
+
+    private AgentException discardBases(Set<TableId> tableIds, String reason) {
+        Map<TableId, TableBase> failed = reused.retainTables(tableIds::contains).listBases();
+        // A new lease, because a refresh may have moved these bases to other segments.
+        try (StoredBases.Lease current = context.bases().leaseBases()) {
+            Set<TableId> unchangedIds = Maps.difference(
+                            failed, current.getState().listBases())
+                    .entriesInCommon()
+                    .keySet();
+            current.saveState(current.getState().discardBases(unchangedIds::contains));
+        }
+        return new AgentException(
+                AgentException.Kind.FAILED,
+                "the bases of " + tableIds.size()
+                        + " tables are discarded, and the next attempt takes their snapshots: " + reason);
+    }
+
+    private static Set<TableId> parseTableIds(List<ByteString> ids) {
+        return ids.stream().map(TableId::fromBytes).collect(Collectors.toSet());
+    }
+}

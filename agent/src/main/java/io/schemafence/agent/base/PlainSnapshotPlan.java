@@ -1,0 +1,54 @@
+package io.schemafence.agent.base;
+
+import io.schemafence.agent.rate.Throttle;
+import io.schemafence.agent.reuse.ReuseIndex;
+import io.schemafence.agent.reuse.ReuseScope;
+import io.schemafence.agent.source.SnapshotSource;
+import io.schemafence.agent.upload.BaseEntries;
+import io.schemafence.agent.upload.UploadCounters;
+import io.schemafence.agent.upload.UploadResult;
+import io.schemafence.agent.upload.Uploader;
+import io.schemafence.protocol.log.CutRequest;
+import io.schemafence.protocol.plugin.PinnedSnapshot;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+
+/** A snapshot of every selected table, which neither uses nor yields bases. */
+public final class PlainSnapshotPlan implements SnapshotPlan {
+    private final Uploader uploader;
+    private final ReuseScope scope;
+    private final Future<ReuseIndex> reuseIndex;
+
+    /** Starts to list the repository. */
+    public PlainSnapshotPlan(Uploader uploader, ReuseScope scope, ExecutorService executor) {
+        this.uploader = uploader;
+        this.scope = scope;
+        this.reuseIndex = executor.submit(() -> uploader.loadReuseIndex(scope, List.of()));
+    }
+
+    @Override
+    public Optional<CutRequest> findCutRequest() {
+        return Optional.empty();
+    }
+
+    @Override
+    public void prepareUpload(PinnedSnapshot snapshot) throws ExecutionException, InterruptedException {
+        reuseIndex.get();
+    }
+
+    @Override
+    public UploadResult uploadSnapshot(
+            PinnedSnapshot snapshot, SnapshotSource source, Throttle throttle, UploadCounters counters)
+            throws IOException, ExecutionException, InterruptedException {
+        return uploader.uploadSnapshot(scope, reuseIndex.get(), source, BaseEntries.NONE, throttle, counters);
+    }
+
+    @Override
+    public void close() {
+        reuseIndex.cancel(false);
+    }
+}

@@ -1,0 +1,48 @@
+package io.schemafence.agent.base;
+
+import io.schemafence.protocol.format.TableBase;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.log.FallbackCause;
+import java.time.Duration;
+
+/** Decides when a valid base is renewed. Times are those of the node's monotonic clock. */
+final class RefreshPolicy {
+    static final long MIN_LARGE_LOG_BYTES = 64 << 20;
+
+    /** Each refresh lists the repository, so tables are renewed in this many groups for each maximum age. */
+    static final int SLOT_COUNT = 12;
+
+    /** A base that could not be renewed, as during a pause, is discarded at this multiple of the maximum age. */
+    private static final int EXPIRY_FACTOR = 24;
+
+    private RefreshPolicy() {}
+
+    /**
+     * Returns whether the table's slot has begun since {@code base} was pinned, and the base has half of {@code maxAge}.
+     * A slot recurs every {@code maxAge}. Idle tables are renewed too, or their bases would retain every run.
+     */
+    static boolean isOld(TableId tableId, TableBase base, long nowNanos, Duration maxAge) {
+        long periodNanos = maxAge.toNanos();
+        // The generation is random, so the replicas of a table have different slots.
+        long phaseNanos =
+                periodNanos / SLOT_COUNT * Math.floorMod(tableId.hashCode() + base.getGeneration(), SLOT_COUNT);
+        long untilSlotNanos = periodNanos - Math.floorMod(base.getPinnedAtNanos() - phaseNanos, periodNanos);
+        return nowNanos - base.getPinnedAtNanos() >= Math.max(untilSlotNanos, periodNanos / 2);
+    }
+
+    static boolean isExpired(TableBase base, long nowNanos, Duration maxAge) {
+        return (nowNanos - base.getPinnedAtNanos()) / EXPIRY_FACTOR >= maxAge.toNanos();
+    }
+
+    /** Returns whether applying the log would be a large part of a restore. */
+    static boolean isLogLarge(long logBytes, long baseBytes) {
+        return logBytes > Math.max(MIN_LARGE_LOG_BYTES, baseBytes / 4);
+    }
+
+    /** Returns whether a snapshot of a table that falls back for {@code cause} yields a base. */
+    static boolean isEligible(FallbackCause cause) {
+        return cause == FallbackCause.FALLBACK_CAUSE_NO_BASE
+                || cause == FallbackCause.FALLBACK_CAUSE_LOG_GAP
+                || cause == FallbackCause.FALLBACK_CAUSE_GENERATION_CHANGED;
+    }
+}

@@ -1,0 +1,128 @@
+package io.schemafence.agent.base;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import io.schemafence.agent.reuse.StoredEntry;
+import io.schemafence.agent.reuse.UsableObjects;
+import io.schemafence.agent.upload.UploadResult;
+import io.schemafence.protocol.format.TableBase;
+import io.schemafence.protocol.format.TableFinding;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.log.CutRequest;
+import io.schemafence.protocol.log.KnownBase;
+import io.schemafence.protocol.log.LogPosition;
+import io.schemafence.protocol.plugin.PinnedSnapshot;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * What the node has stored of each table. Immutable. It is only a candidate for a cut, which has the plugin check each
+ * generation, and checks each object against its own pins and listing. So an outdated state is safe.
+ *
+ * @param logId the log to which the bases refer
+ */
+record SavedState(String logId, Map<TableId, SavedTable> tables) {
+    static final SavedState EMPTY = new SavedState("", Map.of());
+
+    SavedState {
+        tables = Map.copyOf(tables);
+    }
+
+    SavedTable getTable(TableId tableId) {
+        return tables.getOrDefault(tableId, SavedTable.EMPTY);
+    }
+
+    Map<TableId, TableBase> listBases() {
+        Map<TableId, TableBase> bases = new HashMap<>();
+        tables.forEach((tableId, table) -> table.findBase().ifPresent(base -> bases.put(tableId, base)));
+        return bases;
+    }
+
+    Map<TableId, LogPosition> listReplayPositions() {
+        return Map.copyOf(Maps.transformValues(listBases(), base -> new LogPosition(base.getReplayFrom())));
+    }
+
+    List<StoredEntry> listEntries() {
+        return tables.values().stream().flatMap(SavedTable::streamEntries).toList();
+    }
+
+    CutRequest createCutRequest() {
+        CutRequest.Builder request = CutRequest.newBuilder().setLogId(logId);
+        listBases()
+                .forEach((tableId, base) -> request.addKnownBases(
+                        KnownBase.newBuilder().setTableId(tableId.toBytes()).setBase(base)));
+        return request.build();
+    }
+
+    /** Returns this state for the log {@code currentLogId}, in which the bases of another log are invalid. */
+    SavedState switchLog(String currentLogId) {
+        return logId.equals(currentLogId)
+                ? this
+                : new SavedState(currentLogId, Maps.transformValues(tables, SavedTable::discardBase));
+    }
+
+    SavedState retainTables(Predicate<TableId> filter) {
+        return new SavedState(logId, Maps.filterKeys(tables, filter::test));
+    }
+
+    SavedState discardBases(Predicate<TableId> filter) {
+        return new SavedState(
+                logId,
+                Maps.asMap(
+                        tables.keySet(),
+                        tableId -> filter.test(tableId) ? getTable(tableId).discardBase() : getTable(tableId)));
+    }
+
+    /** Discards each base that needs a pack outside {@code objects}, or a record at or before {@code logStart}. */
+    SavedState discardUnusableBases(UsableObjects objects, LogPosition logStart) {
+        return discardBases(tableId -> getTable(tableId)
+                .findBase()
+                .filter(base -> base.getReplayFrom() < logStart.value()
+                        || !Iterables.all(getTable(tableId).dataEntries(), objects::containsPacks))
+                .isPresent());
+    }
+
+    /**
+     * Returns this state with the tables of an upload: those that {@code snapshot} has, and those whose entries it reused.
+     * A table with a corrupt file gets no base, and neither does any table of a node that was not ready.
+     */
+    SavedState addUpload(PinnedSnapshot snapshot, UploadResult upload) {
+        Map<TableId, SavedTable> uploaded = SavedTable.groupEntries(upload.entries());
+        Set<ByteString> reusedIds = Set.copyOf(snapshot.getCutResult().getReusedTableIdsList());
+        Set<ByteString> corruptIds =
+                upload.corruptSstables().stream().map(TableFinding::getTableId).collect(Collectors.toSet());
+        for (ByteString id : snapshot.getTableIdsList()) {
+            TableId tableId = TableId.fromBytes(id);
+            SavedTable table = uploaded.getOrDefault(tableId, SavedTable.EMPTY);
+            boolean isComplete = reusedIds.contains(id) || (snapshot.getReady() && !corruptIds.contains(id));
+            uploaded.put(tableId, isComplete ? table : table.discardBase());
+        }
+        tables.forEach(uploaded::putIfAbsent);
+        return new SavedState(logId, uploaded);
+    }
+
+    /**
+     * Applies the change from {@code before} to {@code after}, which are of one log, to this later state. A table is
+     * replaced only as a whole. If both have changed it, the newer base wins, and a discarded one stays discarded.
+     */
+    SavedState mergeChange(SavedState before, SavedState after) {
+        Map<TableId, SavedTable> merged = new HashMap<>(tables);
+        SavedState expected = before.switchLog(logId);
+        SavedState changed = after.switchLog(logId);
+        for (TableId tableId : Sets.union(before.tables.keySet(), after.tables.keySet())) {
+            SavedTable table = changed.getTable(tableId);
+            if (getTable(tableId).equals(expected.getTable(tableId))
+                    || (table.isNewerThan(getTable(tableId)) && table.isNewerThan(expected.getTable(tableId)))) {
+                merged.put(tableId, table);
+            }
+        }
+        merged.values().removeIf(SavedTable.EMPTY::equals);
+        return new SavedState(logId, merged);
+    }
+}

@@ -1,0 +1,58 @@
+package io.schemafence.agent.reuse;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.repository.manifest.NodeManifests;
+import io.schemafence.repository.store.CorruptObjectException;
+import io.schemafence.repository.store.ObjectNotFoundException;
+import io.schemafence.repository.store.ObjectStore;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** The node's most recent manifests, so that a backup can start its listing before it has read them. Thread-safe. */
+final class ManifestCache {
+    private static final int MAX_MANIFEST_COUNT = 6;
+
+    private final ObjectStore store;
+    private final Cache<BlobReference, NodeManifest> manifests = CacheBuilder.newBuilder()
+            .maximumSize(MAX_MANIFEST_COUNT)
+            .softValues()
+            .build();
+
+    ManifestCache(ObjectStore store) {
+        this.store = store;
+    }
+
+    void putManifest(BlobReference reference, NodeManifest manifest) {
+        manifests.put(reference, manifest);
+    }
+
+    NodeManifest getManifest(BlobReference reference) {
+        NodeManifest manifest = manifests.getIfPresent(reference);
+        if (manifest == null) {
+            manifest = NodeManifests.read(store, reference);
+            manifests.put(reference, manifest);
+        }
+        return manifest;
+    }
+
+    /** Reads each cached one of {@code references} from the store. A lost one is evicted, and its result is false. */
+    List<CompletableFuture<Boolean>> confirmManifests(List<BlobReference> references, Executor executor) {
+        return manifests.getAllPresent(references).keySet().stream()
+                .map(reference -> CompletableFuture.supplyAsync(() -> confirmManifest(reference), executor))
+                .toList();
+    }
+
+    private boolean confirmManifest(BlobReference reference) {
+        try {
+            manifests.put(reference, NodeManifests.read(store, reference));
+            return true;
+        } catch (ObjectNotFoundException | CorruptObjectException e) {
+            manifests.invalidate(reference);
+            return false;
+        }
+    }
+}
