@@ -9,6 +9,8 @@ import io.schemafence.manager.cluster.Cluster;
 import io.schemafence.manager.cluster.GrpcAgentClient;
 import io.schemafence.manager.cluster.GrpcRestoreAgentClient;
 import io.schemafence.manager.cluster.OwnerRecorder;
+import io.schemafence.manager.continuous.LogController;
+import io.schemafence.manager.continuous.SessionService;
 import io.schemafence.manager.eventloop.SystemTaskQueue;
 import io.schemafence.manager.operation.ManagerLiveness;
 import io.schemafence.manager.operation.OperationRunner;
@@ -30,11 +32,13 @@ import io.schemafence.repository.catalog.OwnershipEvents;
 import io.schemafence.repository.cleanup.Cleanup;
 import io.schemafence.repository.repair.RepositoryMonitor;
 import io.schemafence.repository.verify.DamageRecorder;
+import java.security.SecureRandom;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 
 /** A running manager. It keeps no local state, and starts even if the repository is read-only or the cluster is down. */
 public final class Manager implements AutoCloseable {
@@ -53,6 +57,7 @@ public final class Manager implements AutoCloseable {
     private final ExecutorService cleanupExecutor = createThreadPool("cleanup-%d", CLEANUP_THREAD_COUNT);
     private final BackgroundTasks backgroundTasks = new BackgroundTasks();
     private final Clock clock = Clock.systemUTC();
+    private final Supplier<Duration> monotonicClock = new SystemTaskQueue()::getTime;
     private final ManagerSettings settings;
     private final AgentChannels channels;
     private final Repository repository;
@@ -63,6 +68,7 @@ public final class Manager implements AutoCloseable {
     private final BackupService backupService;
     private final RestoreService restoreService;
     private final RetentionService retentionService;
+    private final LogController logController;
     private final RepositoryMonitor repositoryMonitor;
     private final StatusService statusService;
 
@@ -103,7 +109,15 @@ public final class Manager implements AutoCloseable {
                 new ManagerPolicy(
                         true,
                         settings.retention(),
-                        settings.schedules().stream().map(BackupSchedule::name).toList()));
+                        settings.schedules().stream().map(BackupSchedule::name).toList(),
+                        settings.log()));
+        logController = new LogController(
+                repository.getCatalog(),
+                cluster,
+                backupDependencies.ownership(),
+                agents,
+                backupDependencies.rootManifests()::readManifest,
+                monotonicClock);
         repositoryMonitor = new RepositoryMonitor(
                 repository, runner.getManagerId(), backupDependencies.ownership()::ownsRepository);
         statusService = new StatusService(
@@ -208,6 +222,7 @@ public final class Manager implements AutoCloseable {
             return CONNECTION_CHECK_INTERVAL;
         });
         backgroundTasks.startTask("pending-nodes", MAX_POLL_RETRY_DELAY, restoreService::fillPendingNodes);
+        startLogTasks();
         if (!settings.schedules().isEmpty()) {
             Catalog catalog = repository.getCatalog();
             BackupScheduler scheduler =
@@ -223,6 +238,24 @@ public final class Manager implements AutoCloseable {
 
             backgroundTasks.startTask("maintenance", MAX_MAINTENANCE_RETRY_DELAY, maintenance::runDueMaintenance);
         }
+    }
+
+    private void startLogTasks() {
+        Catalog catalog = repository.getCatalog();
+        SessionService sessions = new SessionService(
+                catalog,
+                retentionService::readPolicies,
+                runner.getManagerId(),
+                clock,
+                monotonicClock,
+                new SecureRandom());
+        backgroundTasks.startTask("log", MAX_POLL_RETRY_DELAY, logController::configureAgents);
+        backgroundTasks.startTask("sessions", MAX_POLL_RETRY_DELAY, () -> {
+            if (backupDependencies.ownership().ownsRepository(catalog.getCachedState())) {
+                sessions.rotateSessions(logController.getNodeLogs().values());
+            }
+            return OperationRunner.POLL_INTERVAL;
+        });
     }
 
     /** A manager writes nothing to another cluster's repository unless it holds a restore's lease there. */

@@ -141,6 +141,7 @@ class ManagerTest {
                 agents,
                 new BackupSettings(TIMEOUT, TIMEOUT, TIMEOUT, true),
                 List.of(),
+                null,
                 null));
     }
 

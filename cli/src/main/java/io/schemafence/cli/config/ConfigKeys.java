@@ -54,6 +54,9 @@ final class ConfigKeys {
     static final ConfigKey<Duration> BARRIER_TIMEOUT = defineDuration("backup.barrier_timeout");
     static final ConfigKey<Boolean> REQUIRE_ALL_REPLICAS = defineBoolean("backup.require_all_replicas");
 
+    static final ConfigKey<Boolean> CONTINUOUS_ENABLED = defineBoolean("continuous.enabled");
+    static final ConfigKey<Duration> BASE_AGE = defineDuration("continuous.base_age");
+
     static final ConfigKey<String> SCHEDULE_NAME = defineString("schedules.name");
     static final ConfigKey<String> SCHEDULE_CRON = defineString("schedules.cron");
     static final ConfigKey<ZoneId> SCHEDULE_TIME_ZONE = defineTimeZone("schedules.time_zone");

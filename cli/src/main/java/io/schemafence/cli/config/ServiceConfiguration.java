@@ -9,11 +9,13 @@ import io.schemafence.manager.schedule.BackupSchedule;
 import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.protocol.tls.TlsFiles;
+import io.schemafence.repository.catalog.LogPolicy;
 import io.schemafence.repository.catalog.RetentionPolicy;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -70,6 +72,9 @@ public final class ServiceConfiguration {
     public ManagerSettings getManagerSettings() {
         String name = values.buildSettings(
                 "manager", () -> values.find(ConfigKeys.MANAGER_NAME).orElseGet(this::createManagerName));
+        List<BackupSchedule> schedules = values.schedules().stream()
+                .map(ServiceConfiguration::toSchedule)
+                .toList();
         return values.buildSettings(
                 ConfigKeys.SCHEDULES,
                 () -> new ManagerSettings(
@@ -77,10 +82,18 @@ public final class ServiceConfiguration {
                         configuration.getRepositorySettings(),
                         getAgentConnectionSettings(),
                         getBackupSettings(),
-                        values.schedules().stream()
-                                .map(ServiceConfiguration::toSchedule)
-                                .toList(),
-                        findRetentionPolicy().orElse(null)));
+                        schedules,
+                        findRetentionPolicy().orElse(null),
+                        findLogPolicy(schedules).orElse(null)));
+    }
+
+    private Optional<LogPolicy> findLogPolicy(List<BackupSchedule> schedules) {
+        LogPolicy policy = values.buildSettings(
+                "continuous",
+                () -> new LogPolicy(
+                        values.find(ConfigKeys.BASE_AGE).orElse(LogPolicy.DEFAULT_BASE_AGE),
+                        schedules.stream().map(BackupSchedule::selection).toList()));
+        return values.find(ConfigKeys.CONTINUOUS_ENABLED).orElse(false) ? Optional.of(policy) : Optional.empty();
     }
 
     private AgentConnectionSettings getAgentConnectionSettings() {

@@ -58,6 +58,9 @@ final class LocalUpCommand extends ClusterCommand {
     @Nullable
     URI s3Endpoint;
 
+    @Option(names = "--continuous", description = "Turn continuous backup on.")
+    boolean continuous;
+
     @Override
     public Integer call() {
         LocalCluster cluster = LocalCluster.create(getDirectory(), buildSettings());
@@ -86,6 +89,7 @@ final class LocalUpCommand extends ClusterCommand {
                 .nodeCount(nodeCount)
                 .rackCount(rackCount)
                 .managerCount(managerCount)
+                .continuous(continuous)
                 .configureNodes(node -> {
                     node.heap(heap).addJvmFlags("-XX:ActiveProcessorCount=" + processorCount);
                     cassandraYaml.forEach((key, value) -> node.putYaml(key, parseYamlValue(key, value)));

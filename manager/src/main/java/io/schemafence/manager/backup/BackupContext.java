@@ -1,6 +1,7 @@
 package io.schemafence.manager.backup;
 
 import com.google.protobuf.ByteString;
+import io.schemafence.manager.continuous.LogRequests;
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.protocol.agent.StartAttemptRequest;
 import io.schemafence.protocol.format.BlobReference;
@@ -44,6 +45,7 @@ final class BackupContext {
     final BackupParameters parameters;
     final EventLoop loop;
     private final CatalogState state;
+    private final LogRequests logRequests;
     private final Duration remainingTime;
     private final Duration retention;
     private final Map<BackupId, Map<ByteString, BlobReference>> pinnedNodeManifests = new HashMap<>();
@@ -66,6 +68,7 @@ final class BackupContext {
         retention = estimateRetention(
                 state.listBackups(), state.getBackup(id).start().time());
         parameters = state.getBackup(id).parameters();
+        logRequests = new LogRequests(state, dependencies.rootManifests()::readManifest);
         loop = new EventLoop(dependencies.taskQueues().get());
         state.getPinnedBackups(id).forEach(this::readPinnedBackup);
     }
@@ -147,8 +150,12 @@ final class BackupContext {
 
     StartAttemptRequest createStartRequest(HostId hostId, AttemptId attemptId) {
         ReuseSources sources = state.getReuseSources(id, hostId);
-        return StartAttemptRequest.newBuilder()
-                .setBackupId(id.value())
+        StartAttemptRequest.Builder request = StartAttemptRequest.newBuilder();
+        if (logRequests.isLogEnabled()) {
+            state.getPinnedSessions(id).forEach(session -> request.addSessionIds(session.value()));
+            request.setLogConfiguration(logRequests.createRequest(hostId));
+        }
+        return request.setBackupId(id.value())
                 .setAttemptId(attemptId.value())
                 .setGeneration(state.findLease(id).orElseThrow().generation())
                 .setHostId(hostId.toBytes())

@@ -6,6 +6,7 @@ import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.SessionId;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.repository.catalog.BackupEntry;
@@ -116,7 +117,7 @@ public final class BackupLifecycle {
             progress.trackNodes(context.loop, nodes);
             BackupOutcome outcome = new BackupProcedure(context, nodes, progress).runBackup(members);
             if (holdsSameLease(state, id)) {
-                commitBackup(outcome, context.getSuspectObjects(), progress);
+                commitBackup(outcome, state.getPinnedSessions(id), context.getSuspectObjects(), progress);
             }
         } catch (CatalogRefusalException e) {
             LOGGER.info("Stopped running {}: {}", id, e.getMessage());
@@ -162,13 +163,17 @@ public final class BackupLifecycle {
         return catalog.getCachedState().findLease(id).equals(stateAtStart.findLease(id));
     }
 
-    private void commitBackup(BackupOutcome outcome, ReferencedObjects suspectObjects, BackupProgress progress) {
+    private void commitBackup(
+            BackupOutcome outcome,
+            List<SessionId> sessions,
+            ReferencedObjects suspectObjects,
+            BackupProgress progress) {
         progress.beginStep("commit");
         // This precedes the commit, because later backups reuse this one and so cannot notice the same objects.
         DamageRecorder recorder = new DamageRecorder(dependencies.store(), catalog);
         recorder.recordDamage(managerId, suspectObjects);
         BlobReference rootManifest = dependencies.rootManifests().writeManifest(outcome.manifest());
-        recorder.appendCommit(outcome.createCommit(managerId, rootManifest));
+        recorder.appendCommit(outcome.createCommit(managerId, rootManifest, sessions));
         progress.beginStep("done");
         LOGGER.info(
                 "Backup {} is {} ({})",

@@ -9,6 +9,7 @@ import io.schemafence.protocol.format.SavedNode;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.SessionId;
 import io.schemafence.repository.backup.BackupViews;
 import io.schemafence.repository.catalog.BackupEvents;
 import io.schemafence.repository.catalog.BackupResult;
@@ -60,7 +61,7 @@ record BackupOutcome(
         return !lacksCoverage(requireAllReplicas) && !unrestorableTables.hasTransientReason();
     }
 
-    BackupEvents.BackupCommitted createCommit(String managerId, BlobReference rootManifest) {
+    BackupEvents.BackupCommitted createCommit(String managerId, BlobReference rootManifest, List<SessionId> sessions) {
         List<SavedNode> nodes = manifest.getNodesList();
         BackupResult result = new BackupResult(
                 rootManifest,
@@ -87,7 +88,8 @@ record BackupOutcome(
                 reason,
                 nodes.stream()
                         .map(node -> HostId.fromBytes(node.getNode().getHostId()))
-                        .toList());
+                        .toList(),
+                sessions);
     }
 
     private boolean lacksRoles() {

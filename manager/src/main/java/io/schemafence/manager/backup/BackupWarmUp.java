@@ -7,6 +7,7 @@ import io.schemafence.repository.schema.SchemaStore;
 import io.schemafence.repository.store.MemoryObjectStore;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * Runs the backup procedure against a repository in memory, without snapshots. That moves class loading
@@ -51,6 +52,7 @@ public final class BackupWarmUp {
                 .catalog()
                 .append(
                         ACTOR,
-                        outcome.createCommit(ACTOR, dependencies.rootManifests().writeManifest(outcome.manifest())));
+                        outcome.createCommit(
+                                ACTOR, dependencies.rootManifests().writeManifest(outcome.manifest()), List.of()));
     }
 }

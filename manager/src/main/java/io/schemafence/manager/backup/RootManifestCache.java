@@ -17,7 +17,7 @@ public final class RootManifestCache {
         this.store = store;
     }
 
-    RootManifest readManifest(BlobReference reference) {
+    public RootManifest readManifest(BlobReference reference) {
         RootManifest manifest = manifests.getIfPresent(reference);
         if (manifest == null) {
             manifest = RootManifests.read(store, reference);

@@ -10,6 +10,8 @@ import io.schemafence.protocol.agent.StartAttemptRequest;
 import io.schemafence.protocol.agent.StartAttemptResponse;
 import io.schemafence.protocol.agent.UploadProgress;
 import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.protocol.log.ConfigureLogRequest;
+import io.schemafence.protocol.log.ConfigureLogResponse;
 import io.schemafence.protocol.plugin.CaptureSchemaRequest;
 import io.schemafence.protocol.plugin.CaptureSchemaResponse;
 import io.schemafence.protocol.plugin.FinishTransactionsRequest;
@@ -64,6 +66,11 @@ final class WarmUpAgentClient implements AgentClient {
     @Override
     public CompletableFuture<ReadRolesResponse> readRoles(String endpoint, ReadRolesRequest request) {
         return agents.readRoles(endpoint, request);
+    }
+
+    @Override
+    public CompletableFuture<ConfigureLogResponse> configureLog(String endpoint, ConfigureLogRequest request) {
+        throw new UnsupportedOperationException("The warm-up has no upload session");
     }
 
     @Override

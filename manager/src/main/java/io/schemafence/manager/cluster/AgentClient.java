@@ -8,6 +8,8 @@ import io.schemafence.protocol.agent.StartAttemptRequest;
 import io.schemafence.protocol.agent.StartAttemptResponse;
 import io.schemafence.protocol.agent.UploadProgress;
 import io.schemafence.protocol.error.AgentException;
+import io.schemafence.protocol.log.ConfigureLogRequest;
+import io.schemafence.protocol.log.ConfigureLogResponse;
 import io.schemafence.protocol.plugin.CaptureSchemaRequest;
 import io.schemafence.protocol.plugin.CaptureSchemaResponse;
 import io.schemafence.protocol.plugin.FinishTransactionsRequest;
@@ -41,6 +43,8 @@ public interface AgentClient {
     CompletableFuture<UploadProgress> awaitProgress(String endpoint, AwaitProgressRequest request);
 
     CompletableFuture<FinishAttemptResponse> finishAttempt(String endpoint, FinishAttemptRequest request);
+
+    CompletableFuture<ConfigureLogResponse> configureLog(String endpoint, ConfigureLogRequest request);
 
     /** Has no result, because an agent that misses the call ends the backup by itself later. */
     void endBackup(String endpoint, EndBackupRequest request);

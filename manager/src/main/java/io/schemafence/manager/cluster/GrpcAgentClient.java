@@ -19,6 +19,8 @@ import io.schemafence.protocol.agent.StartAttemptResponse;
 import io.schemafence.protocol.agent.UploadProgress;
 import io.schemafence.protocol.error.AgentErrors;
 import io.schemafence.protocol.error.AgentException;
+import io.schemafence.protocol.log.ConfigureLogRequest;
+import io.schemafence.protocol.log.ConfigureLogResponse;
 import io.schemafence.protocol.plugin.CaptureSchemaRequest;
 import io.schemafence.protocol.plugin.CaptureSchemaResponse;
 import io.schemafence.protocol.plugin.FinishTransactionsRequest;
@@ -92,6 +94,11 @@ public final class GrpcAgentClient implements AgentClient {
     @Override
     public CompletableFuture<ReadRolesResponse> readRoles(String endpoint, ReadRolesRequest request) {
         return callAgent(endpoint, NodeBackupGrpc.getReadRolesMethod(), request, CALL_TIMEOUT);
+    }
+
+    @Override
+    public CompletableFuture<ConfigureLogResponse> configureLog(String endpoint, ConfigureLogRequest request) {
+        return callAgent(endpoint, NodeBackupGrpc.getConfigureLogMethod(), request, CALL_TIMEOUT);
     }
 
     @Override

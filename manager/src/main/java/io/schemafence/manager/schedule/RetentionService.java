@@ -140,7 +140,8 @@ public final class RetentionService {
                 && ownsRepository.test(state);
     }
 
-    private Map<String, ManagerPolicy> readPolicies(CatalogState state) {
+    /** Returns the policies of {@code state} by name, with an unpublished one for each other manager that has a heartbeat. */
+    public Map<String, ManagerPolicy> readPolicies(CatalogState state) {
         Map<String, ManagerPolicy> policies = new TreeMap<>(state.managerPolicies());
         policies.putIfAbsent(managerName, policy);
         heartbeats.readVersions().keySet().stream()

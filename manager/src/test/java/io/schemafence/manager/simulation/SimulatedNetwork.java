@@ -9,6 +9,8 @@ import io.schemafence.protocol.agent.StartAttemptRequest;
 import io.schemafence.protocol.agent.StartAttemptResponse;
 import io.schemafence.protocol.agent.UploadProgress;
 import io.schemafence.protocol.error.AgentException;
+import io.schemafence.protocol.log.ConfigureLogRequest;
+import io.schemafence.protocol.log.ConfigureLogResponse;
 import io.schemafence.protocol.plugin.CaptureSchemaRequest;
 import io.schemafence.protocol.plugin.CaptureSchemaResponse;
 import io.schemafence.protocol.plugin.FinishTransactionsRequest;
@@ -67,6 +69,11 @@ final class SimulatedNetwork implements AgentClient {
     @Override
     public CompletableFuture<ReadRolesResponse> readRoles(String endpoint, ReadRolesRequest request) {
         throw new UnsupportedOperationException("The simulated cluster has no system_auth");
+    }
+
+    @Override
+    public CompletableFuture<ConfigureLogResponse> configureLog(String endpoint, ConfigureLogRequest request) {
+        throw new UnsupportedOperationException("The simulated nodes have no log");
     }
 
     @Override

@@ -182,9 +182,18 @@ public record CatalogState(
         return !leases.containsKey(last.backupId()) && (isRetry || slot.time().isAfter(last.time()));
     }
 
-    /** Returns the pins that let a new backup of {@code selection} reuse each node's newest stored files. */
+    /** Returns the pins that let a new backup of {@code selection} reuse each node's newest stored files and its log. */
     public Pins selectPins(TableSelection selection) {
-        return reuse.selectPins(backups.values(), selection);
+        return reuse.selectPins(backups.values(), selection, sessions.open().keySet());
+    }
+
+    /** Returns the backups that new backups of {@code selections} would pin, newest first. */
+    public List<BackupEntry> selectBaseBackups(List<TableSelection> selections) {
+        return ReuseState.sortNewestFirst(selections.stream()
+                .flatMap(selection -> selectPins(selection).backups().stream())
+                .distinct()
+                .map(this::getBackup)
+                .toList());
     }
 
     /** Returns the backups that a running backup has pinned, newest first. */
@@ -192,6 +201,11 @@ public record CatalogState(
         return ReuseState.sortNewestFirst(reuse.getPins(runningId).backups().stream()
                 .map(this::getBackupIncludingExpired)
                 .toList());
+    }
+
+    /** Returns the upload sessions that a running backup has pinned. */
+    public List<SessionId> getPinnedSessions(BackupId runningId) {
+        return reuse.getPins(runningId).sessions();
     }
 
     /** Returns what one node may reuse in a running backup. */

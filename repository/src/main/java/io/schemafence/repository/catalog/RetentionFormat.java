@@ -32,11 +32,13 @@ final class RetentionFormat {
     static final StoredType<ManagerPolicy> MANAGER_POLICY = StoredType.ofObject(
             (policy, fields) -> fields.put("published", BOOLEAN, policy.published())
                     .put("retention", RETENTION, policy.retention())
-                    .put("schedule_names", listOf(TEXT), policy.scheduleNames()),
+                    .put("schedule_names", listOf(TEXT), policy.scheduleNames())
+                    .put("continuous", SessionFormat.LOG_POLICY, policy.log()),
             fields -> new ManagerPolicy(
                     fields.get("published", BOOLEAN),
                     fields.getOrNull("retention", RETENTION),
-                    fields.get("schedule_names", listOf(TEXT))));
+                    fields.get("schedule_names", listOf(TEXT)),
+                    fields.getOrNull("continuous", SessionFormat.LOG_POLICY)));
 
     static final List<EventType<?>> EVENT_TYPES = List.of(
             new EventType<>(

@@ -2,6 +2,7 @@ package io.schemafence.repository.catalog;
 
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.SessionId;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.store.ObjectKeys;
 import java.util.ArrayList;
@@ -57,7 +58,7 @@ public record ReuseState(
         return result;
     }
 
-    Pins selectPins(Collection<BackupEntry> backups, TableSelection selection) {
+    Pins selectPins(Collection<BackupEntry> backups, TableSelection selection, Set<SessionId> sessions) {
         List<BackupEntry> candidates = sortNewestFirst(
                 backups.stream().filter(BackupEntry::isCommitted).toList());
         List<BackupId> bases = memberSince.keySet().stream()
@@ -65,7 +66,7 @@ public record ReuseState(
                 .map(BackupEntry::id)
                 .distinct()
                 .toList();
-        return new Pins(bases, partialUploads, List.of());
+        return new Pins(bases, partialUploads, List.copyOf(sessions));
     }
 
     ReuseSources getSources(BackupEntry running, List<BackupEntry> pinnedBackups, HostId hostId) {
@@ -74,13 +75,26 @@ public record ReuseState(
                 .map(PartialUpload::backupId)
                 .collect(Collectors.toCollection(ArrayList::new));
         Collections.reverse(uploads);
-        String prefix = ObjectKeys.getNodePrefix(hostId);
         return new ReuseSources(
                 selectBases(pinnedBackups, hostId, running.parameters().selection()),
                 List.copyOf(uploads),
-                damagedKeys.keySet().stream()
-                        .filter(key -> key.startsWith(prefix))
-                        .toList());
+                listDamagedKeys(hostId));
+    }
+
+    /** Returns what the next backups of {@code selections} would let one node reuse of {@code newestFirst}. */
+    public ReuseSources selectSources(List<BackupEntry> newestFirst, List<TableSelection> selections, HostId hostId) {
+        List<BackupEntry> bases = selections.stream()
+                .flatMap(selection -> selectBases(newestFirst, hostId, selection).stream())
+                .distinct()
+                .toList();
+        return new ReuseSources(sortNewestFirst(bases), List.of(), listDamagedKeys(hostId));
+    }
+
+    private List<String> listDamagedKeys(HostId hostId) {
+        String prefix = ObjectKeys.getNodePrefix(hostId);
+        return damagedKeys.keySet().stream()
+                .filter(key -> key.startsWith(prefix))
+                .toList();
     }
 
     static List<BackupEntry> sortNewestFirst(List<BackupEntry> backups) {

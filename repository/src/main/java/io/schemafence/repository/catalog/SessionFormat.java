@@ -19,6 +19,13 @@ final class SessionFormat {
                     fields.get("closed", mapOf(SESSION_ID, LONG)),
                     fields.get("removed", listOf(SESSION_ID))));
 
+    static final StoredType<LogPolicy> LOG_POLICY = StoredType.ofObject(
+            (policy, fields) -> fields.put("base_age", CommonFormat.DURATION, policy.baseAge())
+                    .put("selections", listOf(CommonFormat.SELECTION), policy.selections()),
+            fields -> new LogPolicy(
+                    fields.get("base_age", CommonFormat.DURATION),
+                    fields.get("selections", listOf(CommonFormat.SELECTION))));
+
     static final List<EventType<?>> EVENT_TYPES = List.of(
             new EventType<>(
                     "session_opened",

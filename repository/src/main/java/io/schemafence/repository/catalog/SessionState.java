@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -25,6 +26,16 @@ public record SessionState(Map<SessionId, Pins> open, Map<SessionId, Long> close
         open = Collections.unmodifiableMap(new TreeMap<>(open));
         closed = Collections.unmodifiableMap(new TreeMap<>(closed));
         removed = List.copyOf(removed);
+    }
+
+    /** Returns whether no session was ever opened. */
+    public boolean isEmpty() {
+        return equals(EMPTY);
+    }
+
+    /** Returns the open session under which agents write: the one with the highest ID. */
+    public Optional<SessionId> findNewest() {
+        return open.keySet().stream().reduce((older, newer) -> newer);
     }
 
     /** Returns everything from which a commit with {@code pins} that names {@code referenced} can have taken objects. */

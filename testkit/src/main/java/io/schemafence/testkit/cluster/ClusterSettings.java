@@ -33,6 +33,8 @@ public record ClusterSettings(
         JvmProfile profile,
         Map<String, Object> config,
         Map<String, String> environment) {
+    public static final String CONTINUOUS_KEY = "continuous.enabled";
+
     private static final int MAX_ADDRESS_COUNT = 250;
 
     public ClusterSettings {
@@ -49,7 +51,7 @@ public record ClusterSettings(
     }
 
     public static Builder builder() {
-        return new Builder();
+        return new Builder().continuous(Boolean.parseBoolean(System.getenv("SCHEMAFENCE_TEST_CONTINUOUS")));
     }
 
     ClusterSettings withNode(NodeSettings node) {
@@ -127,6 +129,13 @@ public record ClusterSettings(
 
         public Builder s3Endpoint(URI endpoint) {
             return putConfig("repository.s3.endpoint", endpoint.toString());
+        }
+
+        /** The default is off, unless {@code SCHEMAFENCE_TEST_CONTINUOUS} is {@code true}. */
+        public Builder continuous(boolean enabled) {
+            // Released versions reject the key, so off is its absence.
+            config.compute(CONTINUOUS_KEY, (key, value) -> enabled ? true : null);
+            return this;
         }
 
         public Builder putConfig(String key, Object value) {

@@ -1,0 +1,47 @@
+package io.schemafence.manager.continuous;
+
+import com.google.common.collect.Maps;
+import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.catalog.LogPolicy;
+import io.schemafence.repository.catalog.ManagerPolicy;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Combines the managers' published policies. No manager uses its own configuration, so all tell the agents the same. */
+public final class LogPolicies {
+    private LogPolicies() {}
+
+    /** Returns the lowest base age and all selections, or empty unless every manager has enabled continuous backup. */
+    public static Optional<LogPolicy> combinePolicies(Map<String, ManagerPolicy> policiesByName) {
+        if (!listDisablingManagers(policiesByName).isEmpty()) {
+            return Optional.empty();
+        }
+        List<LogPolicy> policies = filterManagers(policiesByName).values().stream()
+                .flatMap(policy -> Stream.ofNullable(policy.log()))
+                .toList();
+        // Sorted, because other selections start a new log, and a manager's name must not change them.
+        List<TableSelection> selections = policies.stream()
+                .flatMap(policy -> policy.selections().stream())
+                .sorted(Comparator.comparing(TableSelection::toString))
+                .toList();
+        return policies.stream()
+                .map(LogPolicy::baseAge)
+                .min(Comparator.naturalOrder())
+                .map(baseAge -> new LogPolicy(baseAge, selections));
+    }
+
+    /** Returns the names of the managers that have not published {@code continuous.enabled}. */
+    public static List<String> listDisablingManagers(Map<String, ManagerPolicy> policiesByName) {
+        return List.copyOf(Maps.filterValues(filterManagers(policiesByName), policy -> policy.log() == null)
+                .keySet());
+    }
+
+    private static Map<String, ManagerPolicy> filterManagers(Map<String, ManagerPolicy> policiesByName) {
+        return Maps.filterKeys(
+                policiesByName,
+                name -> !ManagerPolicy.isInheritedName(name) && !name.equals(ManagerPolicy.REPAIR_NAME));
+    }
+}

@@ -1,0 +1,33 @@
+package io.schemafence.repository.catalog;
+
+import io.schemafence.protocol.input.InvalidInputException;
+import io.schemafence.protocol.selection.TableSelection;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The settings of continuous backup.
+ *
+ * @param baseAge the age at which a table's base is renewed
+ * @param selections those of the schedules; empty if there is no schedule
+ */
+public record LogPolicy(Duration baseAge, List<TableSelection> selections) {
+    public static final Duration DEFAULT_BASE_AGE = Duration.ofHours(1);
+
+    private static final Duration MIN_BASE_AGE = Duration.ofSeconds(1);
+    private static final Duration MAX_BASE_AGE = Duration.ofHours(24);
+
+    public LogPolicy {
+        if (baseAge.compareTo(MIN_BASE_AGE) < 0 || baseAge.compareTo(MAX_BASE_AGE) > 0) {
+            throw new InvalidInputException("base_age must be from 1s to 24h, but is " + baseAge);
+        }
+        selections = selections.stream().distinct().toList();
+    }
+
+    /** Returns the selections whose tables the log holds. */
+    public List<TableSelection> getLoggedSelections() {
+        return selections.isEmpty() || selections.contains(TableSelection.ALL)
+                ? List.of(TableSelection.ALL)
+                : selections;
+    }
+}
