@@ -2,6 +2,7 @@ package io.schemafence.acceptance.plugin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
@@ -114,6 +115,55 @@ class TruncationIT {
 
         assertThat(restore.exitCode()).as(restore.stdout()).isEqualTo(1);
         assertThat(restore.stderr()).contains("too few replicas", "--allow-incomplete");
+    }
+
+    @Test
+    void backupDoesNotWaitForTheFlushOfADrop() {
+        cluster.executeDdl(
+                RestoredKeys.describeKeyspace("flushing", 1),
+                "CREATE TABLE flushing.items (id int PRIMARY KEY)",
+                "CREATE TABLE flushing.obsolete (id int PRIMARY KEY)");
+        insertRows("flushing.items", 0);
+        CassandraNode node = cluster.getNode(1);
+        long previousEpoch = node.getEpoch();
+        JsonNode backup;
+        node.getJmx().invoke(STALL, "startStall");
+        try {
+            var unused = CompletableFuture.runAsync(
+                    () -> cluster.executeOnNode(1, ConsistencyLevel.ONE, "DROP TABLE flushing.obsolete"));
+            Polling.waitUntil(
+                    "node 1 is applying the drop",
+                    () -> cluster.executeOnNode(
+                                            1,
+                                            ConsistencyLevel.ONE,
+                                            "SELECT epoch FROM system.local_metadata_log WHERE epoch = ?",
+                                            previousEpoch + 1)
+                                    .one()
+                            != null);
+            backup = cluster.runJson("backup", "--include", "flushing.*");
+            assertThat(node.getEpoch()).isEqualTo(previousEpoch);
+        } finally {
+            node.getJmx().invoke(STALL, "endStall");
+        }
+        Polling.waitUntil(
+                "node 2 has applied the drop", () -> cluster.getNode(2).getEpoch() > previousEpoch);
+
+        assertThat(backup.get("coverage").asText()).isEqualTo("all");
+        assertThat(backup.get("schema_epoch").asLong()).isEqualTo(previousEpoch + 1);
+        String laterId =
+                cluster.runJson("backup", "--include", "flushing.*").get("id").asText();
+        assertThat(cluster.runCli("schema", "show", backup.get("id").asText())
+                        .stdout()
+                        .lines()
+                        .filter(line -> !line.startsWith("--")))
+                .anyMatch(line -> line.contains("flushing.items"))
+                .noneMatch(line -> line.contains("obsolete"))
+                .isSubsetOf(cluster.runCli("schema", "show", laterId)
+                        .stdout()
+                        .lines()
+                        .toList());
+        assertThat(RestoredKeys.readKeys(cluster, RestoredKeys.restoreKeyspace(cluster, backup, "flushing") + ".items"))
+                .hasSize(ROW_COUNT);
     }
 
     private static void insertRows(String table, int firstKey) {

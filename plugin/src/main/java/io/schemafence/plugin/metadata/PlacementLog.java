@@ -72,7 +72,7 @@ public final class PlacementLog implements ChangeListener, AutoCloseable {
     }
 
     @SuppressWarnings("ReferenceEquality") // Epochs share an unchanged DataPlacements object.
-    private synchronized void recordMetadata(ClusterMetadata metadata) {
+    synchronized void recordMetadata(ClusterMetadata metadata) {
         long epoch = metadata.epoch.getEpoch();
         if (!states.isEmpty() && epoch <= lastEpoch) {
             return;

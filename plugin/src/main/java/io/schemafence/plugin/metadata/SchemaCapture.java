@@ -32,8 +32,8 @@ public final class SchemaCapture {
     }
 
     public CaptureSchemaResponse captureSchema(CaptureSchemaRequest request) throws IOException {
-        ClusterMetadata metadata =
-                LogCatchUp.awaitEpoch(request.getMinimumEpoch(), Duration.ofMillis(request.getTimeoutMillis()));
+        ClusterMetadata metadata = DecidedMetadata.resolveEpoch(
+                request.getMinimumEpoch(), Duration.ofMillis(request.getTimeoutMillis()), placements::recordMetadata);
         long epoch = metadata.epoch.getEpoch();
         Capture capture = new Capture(converter.convertSchema(metadata));
         Capture previous = Objects.requireNonNull(lastCapture.getAndSet(capture));

@@ -1,6 +1,6 @@
 package io.schemafence.plugin.snapshot;
 
-import io.schemafence.plugin.metadata.LogCatchUp;
+import io.schemafence.plugin.metadata.DecidedMetadata;
 import io.schemafence.plugin.node.NodeStateReader;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.format.TableDefinition;
@@ -33,10 +33,13 @@ final class SnapshotProcedure {
         ClusterMetadata start = ClusterMetadata.current();
         CreateSnapshotRequest request = snapshot.getRequest();
         TableSelection selection = new TableSelection(request.getIncludesList(), request.getExcludesList());
-        workers.pinTables(snapshot, selectTables(start, selection)).forEach(SnapshotProcedure::awaitDrop);
+        long dropEpoch = workers.pinTables(snapshot, selectTables(start, selection)).stream()
+                .mapToLong(SnapshotProcedure::resolveDropEpoch)
+                .max()
+                .orElse(Long.MIN_VALUE);
         PinnedSnapshot.Builder result = PinnedSnapshot.newBuilder()
                 .setStartEpoch(start.epoch.getEpoch())
-                .setEpoch(ClusterMetadata.current().epoch.getEpoch())
+                .setEpoch(Math.max(dropEpoch, ClusterMetadata.current().epoch.getEpoch()))
                 .setReady(wasReady && NodeStateReader.isReady())
                 .addAllHandles(snapshot.getHandles());
         for (Snapshot.PinnedDefinition pinned : snapshot.getDefinitions()) {
@@ -67,13 +70,14 @@ final class SnapshotProcedure {
         return tables;
     }
 
-    /** A node removes a table's store before it publishes the epoch of the drop. */
-    private static void awaitDrop(TableId tableId) {
+    /** Returns an epoch that lacks the table. A node removes a table's store before it publishes the epoch of the drop. */
+    private static long resolveDropEpoch(TableId tableId) {
         long startNanos = System.nanoTime();
         ClusterMetadata metadata = ClusterMetadata.current();
         while (metadata.schema.getTableMetadata(tableId) != null) {
-            metadata = LogCatchUp.awaitEpoch(
-                    metadata.epoch.getEpoch() + 1, DROP_TIMEOUT.minusNanos(System.nanoTime() - startNanos));
+            metadata = DecidedMetadata.resolveEpoch(
+                    metadata.epoch.getEpoch() + 1, DROP_TIMEOUT.minusNanos(System.nanoTime() - startNanos), next -> {});
         }
+        return metadata.epoch.getEpoch();
     }
 }
