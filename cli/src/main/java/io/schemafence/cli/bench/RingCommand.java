@@ -1,8 +1,12 @@
 package io.schemafence.cli.bench;
 
+import io.schemafence.testkit.bench.LatencyRatios;
+import io.schemafence.testkit.bench.PauseSchedule;
 import io.schemafence.testkit.bench.Peer;
+import io.schemafence.testkit.bench.ProcessUsage;
 import io.schemafence.testkit.bench.Report;
 import io.schemafence.testkit.bench.TestNodes;
+import io.schemafence.testkit.cluster.ServiceProcess;
 import io.schemafence.testkit.dataset.Dataset;
 import io.schemafence.testkit.dataset.RowChecker;
 import io.schemafence.testkit.dataset.RowClient;
@@ -10,14 +14,20 @@ import io.schemafence.testkit.dataset.StreamPrefix;
 import io.schemafence.testkit.dataset.Traffic;
 import io.schemafence.testkit.scale.GarbageCollector;
 import io.schemafence.testkit.scale.Ring;
+import io.schemafence.testkit.scale.RingFault;
 import io.schemafence.testkit.scale.RingLayout;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.HistogramLogReader;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,7 +36,7 @@ import picocli.CommandLine.Parameters;
 /** The steps of a benchmark on a large ring. docs/benchmarks.md gives their order. */
 @Command(
         name = "ring",
-        subcommands = RingLatencyCommand.class,
+        subcommands = {RingBackupsCommand.class, RingLatencyCommand.class},
         description =
                 "Run one step of a large test ring on this machine. Its nodes have no authentication: use a private network.")
 final class RingCommand {
@@ -62,6 +72,11 @@ final class RingCommand {
                                     "The garbage collector of full-size nodes: g1 or shenandoah (default: ${DEFAULT-VALUE}).")
                     GarbageCollector collector,
             @Option(names = "--tables", paramLabel = "COUNT", defaultValue = "30") int tableCount,
+            @Option(
+                            names = "--mixed",
+                            description =
+                                    "Use compressible rows, overwrites, deletes, TTLs, counters, and CREATE and DROP TABLE.")
+                    boolean mixed,
             @Option(names = "--seed", paramLabel = "NUMBER", defaultValue = "1") long seed)
             throws IOException {
         Ring.writePlan(
@@ -73,7 +88,7 @@ final class RingCommand {
                         heap,
                         fullSizeNodes,
                         collector,
-                        new Dataset(tableCount, seed)),
+                        new Dataset(tableCount, seed, mixed)),
                 managers,
                 options.config);
     }
@@ -124,11 +139,74 @@ final class RingCommand {
         StreamPrefix prefix = trafficOptions.parseNewRows(ring.getDataset());
         try (RowClient client = ring.openClient();
                 Traffic traffic = trafficOptions.startTraffic(client, ring.getDataset())) {
-            while (traffic.getAcknowledgedPrefix().rowCount() < prefix.rowCount()) {
-                long rowCount = traffic.getAcknowledgedPrefix().rowCount();
-                System.out.println(Instant.now() + " " + rowCount + " " + client.hasSchemaAgreement());
+            while (traffic.countAcknowledgedWrites() < prefix.rowCount()) {
+                StreamPrefix written = traffic.getPrefix();
+                System.out.println(Instant.now() + " " + written.rowCount() + " " + client.hasSchemaAgreement()
+                        + (ring.getDataset().mixed() ? " " + written : ""));
                 Thread.sleep(1000);
             }
+        }
+    }
+
+    @Command(
+            name = "pause",
+            description = "Stop this machine's agents and manager in each control window of 'latency'.")
+    void pauseServices(
+            @Mixin RingOptions options,
+            @Option(names = "--cycle-seconds", paramLabel = "SECONDS", required = true) int cycleSeconds,
+            @Option(names = "--window-seconds", paramLabel = "SECONDS", defaultValue = "30") int windowSeconds,
+            @Option(names = "--cycles", paramLabel = "COUNT", required = true) int cycleCount)
+            throws IOException {
+        PauseSchedule schedule = new PauseSchedule(Duration.ofSeconds(cycleSeconds), Duration.ofSeconds(windowSeconds));
+        List<ServiceProcess> services = options.openRing().listRunningServices(options.address);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> services.forEach(ServiceProcess::resume)));
+        for (int cycle = 0; cycle < cycleCount; cycle++) {
+            schedule.awaitStart();
+            services.forEach(ServiceProcess::pause);
+            System.out.println(Instant.now() + " paused " + services);
+            schedule.awaitEnd();
+            services.forEach(ServiceProcess::resume);
+        }
+    }
+
+    @Command(name = "compare", description = "Pool the histogram logs of several runs of 'latency'.")
+    void compareLatencies(@Parameters(paramLabel = "FILE", arity = "1..*") List<Path> histogramLogs)
+            throws IOException {
+        List<Histogram> windows = new ArrayList<>();
+        for (Path histogramLog : histogramLogs) {
+            try (HistogramLogReader reader = new HistogramLogReader(histogramLog.toFile())) {
+                while (reader.nextIntervalHistogram() instanceof Histogram window) {
+                    windows.add(window);
+                }
+            }
+        }
+        LatencyRatios.reportRatios(windows, report);
+    }
+
+    @Command(name = "fault", description = "Kill or pause processes of this machine at a given time.")
+    void injectFault(
+            @Mixin RingOptions options,
+            @Parameters(paramLabel = "FAULT", description = "${COMPLETION-CANDIDATES}.") RingFault fault,
+            @Option(
+                            names = "--unix-millis",
+                            paramLabel = "TIME",
+                            required = true,
+                            description = "The time of the fault.")
+                    long unixMillis,
+            @Option(names = "--pause-seconds", paramLabel = "SECONDS", defaultValue = "30") int pauseSeconds)
+            throws IOException {
+        fault.injectFault(
+                options.openRing(),
+                options.address,
+                Instant.ofEpochMilli(unixMillis),
+                Duration.ofSeconds(pauseSeconds));
+    }
+
+    @Command(name = "usage", description = "Print the CPU time and peak memory of this machine's agents and manager.")
+    void reportUsage(@Mixin RingOptions options) throws IOException {
+        for (ServiceProcess service : options.openRing().listRunningServices(options.address)) {
+            report.addSample(service + " CPU s", ProcessUsage.getCpuSeconds(service));
+            report.addSample(service + " peak resident MiB", ProcessUsage.getPeakResidentMebibytes(service));
         }
     }
 

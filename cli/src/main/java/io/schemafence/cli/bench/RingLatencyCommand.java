@@ -1,7 +1,7 @@
 package io.schemafence.cli.bench;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.testkit.bench.LatencyComparison;
+import io.schemafence.testkit.bench.PauseSchedule;
 import io.schemafence.testkit.bench.Report;
 import io.schemafence.testkit.dataset.RowClient;
 import io.schemafence.testkit.dataset.Traffic;
@@ -47,6 +47,13 @@ final class RingLatencyCommand implements Callable<Integer> {
             description = "Write each window's latencies as an HdrHistogram log, to pool those of several rings.")
     Path histogramLog = Path.of("/dev/null");
 
+    @Option(
+            names = "--cycle-seconds",
+            paramLabel = "SECONDS",
+            description =
+                    "Use the pauses of the step 'pause', which must run with the same values, as control windows.")
+    int cycleSeconds;
+
     @Override
     public Integer call() throws IOException {
         Ring ring = options.openRing();
@@ -54,20 +61,21 @@ final class RingLatencyCommand implements Callable<Integer> {
         try (PrintStream log = new PrintStream(histogramLog.toFile(), StandardCharsets.UTF_8);
                 RowClient client = ring.openClient();
                 Traffic traffic = trafficOptions.startTraffic(client, ring.getDataset())) {
-            new LatencyComparison(traffic, report, new HistogramLogWriter(log)::outputIntervalHistogram)
-                    .compareWindows(
-                            runCount,
-                            Duration.ofSeconds(windowSeconds),
-                            name -> report.measureSeconds(name, () -> runBackup(ring, traffic)));
+            RingBackupTimer timer = new RingBackupTimer(ring, traffic, report, stdout);
+            LatencyComparison comparison =
+                    new LatencyComparison(traffic, report, new HistogramLogWriter(log)::outputIntervalHistogram);
+            Duration window = Duration.ofSeconds(windowSeconds);
+            if (cycleSeconds == 0) {
+                comparison.compareWindows(runCount, window, timer::measureBackup);
+            } else {
+                comparison.compareWithPauses(
+                        runCount,
+                        window,
+                        timer::measureBackup,
+                        new PauseSchedule(Duration.ofSeconds(cycleSeconds), window));
+            }
+            timer.stopTraffic();
         }
         return 0;
-    }
-
-    private void runBackup(Ring ring, Traffic traffic) {
-        long acknowledgedRowCount = traffic.getAcknowledgedPrefix().rowCount();
-        JsonNode backup = ring.getCli().runJson("backup");
-        stdout.println("backup " + backup.path("id").asText() + " must restore " + acknowledgedRowCount
-                + " rows of the stream");
-        report.addSample("uploaded MB", backup.path("uploaded_bytes").asLong() / 1e6);
     }
 }

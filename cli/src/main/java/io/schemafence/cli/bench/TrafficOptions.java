@@ -26,17 +26,24 @@ final class TrafficOptions {
             description = "Writes per second (default: ${DEFAULT-VALUE}).")
     int writeRate = 1000;
 
+    @Option(names = "--no-schema-changes", description = "Only write and read.")
+    boolean schemaChangesDisabled;
+
     StreamPrefix parseNewRows(Dataset dataset) {
         return StreamPrefix.parse(dataset, newRows);
     }
 
     Traffic startTraffic(RowClient client, Dataset dataset) {
-        return new Traffic(
+        Traffic traffic = new Traffic(
                 client,
                 existingRows.stream()
                         .map(text -> StreamPrefix.parse(dataset, text))
                         .toList(),
                 parseNewRows(dataset).stream(),
                 writeRate);
+        if (!schemaChangesDisabled) {
+            traffic.startSchemaChanges();
+        }
+        return traffic;
     }
 }

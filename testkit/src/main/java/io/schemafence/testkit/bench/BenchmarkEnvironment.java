@@ -3,7 +3,6 @@ package io.schemafence.testkit.bench;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.repository.s3.S3ObjectStore;
 import io.schemafence.repository.store.FileObjectStore;
 import io.schemafence.repository.store.ObjectStore;
@@ -26,8 +25,6 @@ import io.schemafence.testkit.s3.S3Server;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -57,7 +54,10 @@ public final class BenchmarkEnvironment implements AutoCloseable {
     public BenchmarkEnvironment(BenchmarkSettings settings, Report report) throws IOException {
         this.settings = settings;
         this.report = report;
-        dataset = new Dataset(settings.shape().tableCount(), settings.seed());
+        dataset = new Dataset(
+                settings.shape().tableCount(),
+                settings.seed(),
+                settings.scenario().hasTraffic());
         directory = Files.createTempDirectory(Files.createDirectories(settings.parentDirectory()), "bench");
         resources.push(() -> Directories.deleteRecursively(directory));
         sourceSubnet = register(SubnetReservation.reserveSubnet()).getSubnet();
@@ -188,17 +188,8 @@ public final class BenchmarkEnvironment implements AutoCloseable {
     /** Times {@code schemafence backup}, which must end as restorable, and returns the backup's ID. */
     public String measureBackup(String name) {
         long startNanos = System.nanoTime();
-        JsonNode backup = source.getCli().runJson("backup");
-        report.addSample(name + " s", (System.nanoTime() - startNanos) / 1e9);
-        report.addSample(
-                name + " in manager s",
-                Duration.between(
-                                        Instant.parse(backup.path("started_at").asText()),
-                                        Instant.parse(backup.path("finished_at").asText()))
-                                .toMillis()
-                        / 1e3);
-        report.addSample(name + " uploaded MB", backup.path("uploaded_bytes").asLong() / 1e6);
-        return backup.path("id").asText();
+        return BackupFigures.reportBackup(
+                report, name, startNanos, source.getCli().runJson("backup"));
     }
 
     /** Restores {@code backupId} into a new cluster, records the time, and checks every row. */

@@ -3,21 +3,19 @@ package io.schemafence.testkit.bench;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.schemafence.testkit.cluster.LocalCluster;
 import io.schemafence.testkit.dataset.RowClient;
 import io.schemafence.testkit.dataset.RowStream;
-import io.schemafence.testkit.dataset.StreamPrefix;
 import io.schemafence.testkit.dataset.Traffic;
 import io.schemafence.testkit.process.ManagedProcess;
 import io.schemafence.testkit.process.Polling;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** Times backups under writes, reads and schema changes, and measures what they do to client latency. */
 final class LoadBenchmark {
@@ -27,7 +25,7 @@ final class LoadBenchmark {
     private final BenchmarkSettings settings;
     private final Report report;
     private final LocalCluster source;
-    private final Map<String, List<StreamPrefix>> uncheckedBackups = new LinkedHashMap<>();
+    private final List<Traffic.ObservedBackup> uncheckedBackups = new ArrayList<>();
 
     LoadBenchmark(BenchmarkEnvironment environment) {
         this.environment = environment;
@@ -38,8 +36,12 @@ final class LoadBenchmark {
 
     String measureLatency() {
         runUnderTraffic(traffic -> new LatencyComparison(traffic, report, window -> {})
-                .compareWindows(settings.runCount(), settings.window(), name -> measureBackup(traffic, name)));
-        return "backup under load s";
+                .compareWithPauses(
+                        settings.runCount(),
+                        settings.window(),
+                        name -> measureBackup(traffic, name),
+                        new LocalPause()));
+        return LatencyComparison.MEASURED_BACKUP + " s";
     }
 
     /** Injects each fault as soon as the backup has its ID. The node is killed for good, so that fault is last and runs once. */
@@ -70,11 +72,11 @@ final class LoadBenchmark {
         RowStream stream = environment.createStream(settings.shape().changedTableCount());
         try (RowClient client = TestNodes.openClient(source.getNode(1));
                 Traffic traffic = new Traffic(client, environment.getWrittenRows(), stream, writeRate)) {
-
+            traffic.startSchemaChanges();
             measurement.accept(traffic);
         }
         source.close();
-        uncheckedBackups.forEach(environment::checkBackup);
+        uncheckedBackups.forEach(backup -> environment.checkBackup(backup.id(), backup.expectedRows()));
     }
 
     private double measurePeakWriteRate() {
@@ -86,13 +88,15 @@ final class LoadBenchmark {
     }
 
     private void measureBackup(Traffic traffic, String name) {
-        List<StreamPrefix> acknowledgedRows = getAcknowledgedRows(traffic);
-        uncheckedBackups.put(environment.measureBackup(name), acknowledgedRows);
+        uncheckedBackups.add(traffic.observeBackup(() -> environment.measureBackup(name)));
     }
 
     private void measureFault(Traffic traffic, String name, Runnable fault) {
         Uninterruptibles.sleepUninterruptibly(settings.window());
-        List<StreamPrefix> acknowledgedRows = getAcknowledgedRows(traffic);
+        uncheckedBackups.add(traffic.observeBackup(() -> runBackupWithFault(name, fault)));
+    }
+
+    private String runBackupWithFault(String name, Runnable fault) {
         Instant requestTime = Instant.now();
         String backupId =
                 source.getCli().runJson("backup", "--detach").path("id").asText();
@@ -115,15 +119,26 @@ final class LoadBenchmark {
         double seconds = Duration.between(requestTime, finishTime).toMillis() / 1e3;
         report.addSample(name + " s", seconds);
         report.addSample("time to restorable s", seconds);
-        uncheckedBackups.put(backupId, acknowledgedRows);
+        return backupId;
     }
 
     private JsonNode showBackup(String backupId) {
         return source.getCli().runJson("show", backupId);
     }
 
-    private List<StreamPrefix> getAcknowledgedRows(Traffic traffic) {
-        return Stream.concat(environment.getWrittenRows().stream(), Stream.of(traffic.getAcknowledgedPrefix()))
-                .toList();
+    private final class LocalPause implements ServicePause {
+        private final Iterable<? extends ManagedProcess> services =
+                Iterables.concat(source.getManagers(), source.getAgents());
+
+        @Override
+        public void awaitStart() {
+            services.forEach(ManagedProcess::pause);
+        }
+
+        @Override
+        public void awaitEnd() {
+            Uninterruptibles.sleepUninterruptibly(settings.window());
+            services.forEach(ManagedProcess::resume);
+        }
     }
 }

@@ -22,6 +22,10 @@ public enum Scenario {
         return defaultShape;
     }
 
+    boolean hasTraffic() {
+        return this == LOADED || this == FAULTS;
+    }
+
     /** Runs the scenario and returns the name of its main figure. */
     public String runBenchmark(BenchmarkEnvironment environment) {
         return switch (this) {

@@ -1,7 +1,9 @@
 package io.schemafence.testkit.dataset;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -12,8 +14,10 @@ import java.util.stream.IntStream;
  * The tables of a benchmark, 30 to a keyspace. Table 0 receives the most rows.
  *
  * @param seed determines the table, key and payload of every row
+ * @param mixed whether payloads are compressible, streams have every {@link WriteKind}, and schema changes create and
+ *     drop tables; otherwise every write inserts an incompressible row
  */
-public record Dataset(int tableCount, long seed) {
+public record Dataset(int tableCount, long seed, boolean mixed) {
     /** Further tables stay empty: Cassandra holds up to three descriptors per SSTable, and a common limit is 20,000. */
     public static final int MAX_POPULATED_TABLE_COUNT = 4000;
 
@@ -36,12 +40,16 @@ public record Dataset(int tableCount, long seed) {
     }
 
     public Map<String, List<String>> createStatementsByKeyspace() {
-        return IntStream.range(0, tableCount)
+        Map<String, List<String>> statements = IntStream.range(0, tableCount)
                 .boxed()
                 .collect(Collectors.groupingBy(
                         Dataset::getKeyspaceName,
                         TreeMap::new,
-                        Collectors.mapping(Dataset::createTableStatement, Collectors.toList())));
+                        Collectors.mapping(Dataset::createTableStatement, Collectors.toCollection(ArrayList::new))));
+        if (mixed) {
+            requireNonNull(statements.get(getKeyspaceName(0))).add(Counters.CREATE_STATEMENT);
+        }
+        return statements;
     }
 
     private static String createTableStatement(int tableIndex) {

@@ -1,58 +1,81 @@
 package io.schemafence.testkit.dataset;
 
-import com.google.common.collect.Maps;
-import java.util.Arrays;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Reads every row of a restored cluster and compares it with the acknowledged rows. Uses no product code. */
+/** Reads every row of a restored cluster and compares it with the acknowledged writes. Uses no product code. */
 public final class RowChecker {
     private static final int SCAN_CONCURRENCY = 16;
 
-    private final Map<Integer, StreamPrefix> prefixesById;
-    private final long[] expectedRowCounts;
+    private final Dataset dataset;
+    private final List<StreamPrefix> prefixes;
 
-    public RowChecker(Dataset dataset, List<StreamPrefix> acknowledged) {
-        prefixesById = Maps.uniqueIndex(acknowledged, prefix -> prefix.stream().getId());
-        expectedRowCounts = new long[dataset.tableCount()];
-        for (StreamPrefix prefix : acknowledged) {
-            for (long sequence = 0; sequence < prefix.rowCount(); sequence++) {
-                expectedRowCounts[prefix.stream().getTableIndex(sequence)]++;
-            }
-        }
+    public RowChecker(Dataset dataset, List<StreamPrefix> prefixes) {
+        this.dataset = dataset;
+        this.prefixes = List.copyOf(prefixes);
     }
 
-    /** Checks the tables whose index passes {@code filter} and returns their row count. Throws on any difference. */
+    /**
+     * Checks the tables whose index passes {@code filter} and returns their count of acknowledged rows. The counter
+     * table and the temporary tables are checked with table 0. Throws on any difference.
+     */
     public long checkTables(RowClient client, LongPredicate filter) {
-        int[] tableIndexes = IntStream.range(0, expectedRowCounts.length)
-                .filter(filter::test)
-                .toArray();
-        ExecutorService executor = Executors.newFixedThreadPool(SCAN_CONCURRENCY);
-        try {
-            Arrays.stream(tableIndexes)
-                    .mapToObj(index -> CompletableFuture.runAsync(
-                            () -> checkTable(client, index, Dataset.getQualifiedName(index)), executor))
-                    .toList()
-                    .forEach(CompletableFuture::join);
-        } finally {
-            executor.shutdownNow();
+        if (dataset.mixed() && filter.test(0)) {
+            Counters.checkCounters(Counters.readCounters(client), prefixes);
+            prefixes.forEach(prefix -> SchemaChanges.checkTemporaryTables(client, prefix));
         }
-        return Arrays.stream(tableIndexes)
-                .mapToLong(index -> expectedRowCounts[index])
-                .sum();
+        return checkRows(client, filter, Dataset::getQualifiedName);
     }
 
     /** Checks one table, which was restored under {@code qualifiedName}. */
     public void checkTable(RowClient client, int tableIndex, String qualifiedName) {
-        TableCheck check = new TableCheck(tableIndex, prefixesById);
-        client.scanTable(
-                qualifiedName,
-                row -> check.checkRow(row.getLong(0), row.getInt(1), row.getLong(2), row.getByteBuffer(3)));
-        check.checkRowCount(expectedRowCounts[tableIndex]);
+        checkRows(client, index -> index == tableIndex, index -> qualifiedName);
+    }
+
+    private long checkRows(RowClient client, LongPredicate filter, IntFunction<String> qualifiedNames) {
+        if (dataset.mixed()) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(WriteKind.INSERT_WITH_SHORT_TTL.getTtlSeconds()));
+        }
+        Map<Integer, StreamCheck> checksByStreamId = prefixes.stream()
+                .collect(Collectors.toMap(prefix -> prefix.stream().getId(), StreamCheck::new));
+        ExecutorService executor = Executors.newFixedThreadPool(SCAN_CONCURRENCY);
+        try {
+            List<CompletableFuture<Long>> scans = IntStream.range(0, dataset.tableCount())
+                    .filter(filter::test)
+                    .mapToObj(index -> CompletableFuture.supplyAsync(
+                            () -> scanTable(client, index, qualifiedNames.apply(index), checksByStreamId), executor))
+                    .toList();
+            long rowCount = scans.stream().mapToLong(CompletableFuture::join).sum();
+            checksByStreamId.values().forEach(check -> check.checkCompleteness(filter));
+            return rowCount;
+        } finally {
+            executor.shutdownNow();
+        }
+    }
+
+    private static long scanTable(
+            RowClient client, int tableIndex, String qualifiedName, Map<Integer, StreamCheck> checksByStreamId) {
+        LongAdder rowCount = new LongAdder();
+        client.scanRows("SELECT " + StoredRow.SELECTORS + " FROM " + qualifiedName, result -> {
+            StoredRow row = StoredRow.fromRow(result);
+            StreamCheck check = checksByStreamId.get(row.streamId());
+            if (check == null) {
+                throw new IllegalStateException(qualifiedName + " holds a row of an unknown stream: " + row);
+            }
+            if (check.checkRow(tableIndex, row)) {
+                rowCount.increment();
+            }
+        });
+        return rowCount.sum();
     }
 }

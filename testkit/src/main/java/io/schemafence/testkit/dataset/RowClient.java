@@ -27,7 +27,7 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
 /**
- * Reads and writes generated rows at {@code QUORUM}. Every request is idempotent and retried.
+ * Reads and writes generated rows at {@code QUORUM}. Every idempotent request is retried.
  *
  * <p>The session keeps no schema metadata and prepares statements only for the busiest tables,
  * since both cost the driver time for each table and node.
@@ -35,6 +35,7 @@ import java.util.function.LongPredicate;
 public final class RowClient implements AutoCloseable {
     private static final int WRITE_CONCURRENCY = 128;
     private static final int PREPARED_TABLE_COUNT = 100;
+    private static final String ROW_CONDITION = " WHERE key = ? AND stream = ? AND sequence = ?";
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     private final ScheduledExecutorService retryExecutor = Executors.newScheduledThreadPool(2);
@@ -88,25 +89,46 @@ public final class RowClient implements AutoCloseable {
         }
     }
 
-    public CompletableFuture<AsyncResultSet> writeRow(RowStream stream, long sequence) {
-        return executeOnTable(
-                stream.getTableIndex(sequence),
-                "INSERT INTO ",
-                " (key, stream, sequence, payload) VALUES (?, ?, ?, ?)",
-                stream.getKey(sequence),
-                stream.getId(),
-                sequence,
-                stream.getPayload(sequence));
+    CompletableFuture<?> writeRow(RowStream stream, long sequence) {
+        WriteKind kind = stream.getKind(sequence);
+        long timestamp = RowStream.toTimestamp(sequence);
+        long rowNumber = stream.getRowNumber(sequence);
+        int tableIndex = stream.getTableIndex(rowNumber);
+        long key = stream.getKey(rowNumber);
+        return switch (kind) {
+            case INCREMENT -> Counters.incrementCounter(this, stream, sequence);
+            case DELETE ->
+                executeOnTable(
+                        tableIndex,
+                        "DELETE FROM ",
+                        " USING TIMESTAMP ?" + ROW_CONDITION,
+                        timestamp,
+                        key,
+                        stream.getId(),
+                        rowNumber);
+            default ->
+                executeOnTable(
+                        tableIndex,
+                        "INSERT INTO ",
+                        " (key, stream, sequence, payload) VALUES (?, ?, ?, ?) USING TIMESTAMP ? AND TTL ?",
+                        key,
+                        stream.getId(),
+                        rowNumber,
+                        stream.getPayload(sequence),
+                        timestamp,
+                        kind.getTtlSeconds());
+        };
     }
 
-    public CompletableFuture<AsyncResultSet> readRow(RowStream stream, long sequence) {
+    CompletableFuture<?> readRow(RowStream stream, long sequence) {
+        long rowNumber = stream.getRowNumber(sequence);
         return executeOnTable(
-                stream.getTableIndex(sequence),
+                stream.getTableIndex(rowNumber),
                 "SELECT payload FROM ",
-                " WHERE key = ? AND stream = ? AND sequence = ?",
-                stream.getKey(sequence),
+                ROW_CONDITION,
+                stream.getKey(rowNumber),
                 stream.getId(),
-                sequence);
+                rowNumber);
     }
 
     /** Executes an idempotent statement. */
@@ -125,10 +147,8 @@ public final class RowClient implements AutoCloseable {
                 <= 1;
     }
 
-    void scanTable(String qualifiedName, Consumer<Row> consumer) {
-        SimpleStatement statement = SimpleStatement.newInstance(
-                        "SELECT key, stream, sequence, payload FROM " + qualifiedName)
-                .setPageSize(200);
+    void scanRows(String query, Consumer<Row> consumer) {
+        SimpleStatement statement = SimpleStatement.newInstance(query).setPageSize(200);
         do {
             AsyncResultSet page = executeWithRetries(statement).join();
             page.currentPage().forEach(consumer);
@@ -142,9 +162,21 @@ public final class RowClient implements AutoCloseable {
         if (tableIndex >= PREPARED_TABLE_COUNT) {
             return executeWithRetries(SimpleStatement.newInstance(query, values));
         }
-        return preparedStatements
-                .computeIfAbsent(query, key -> retries.getStageAsync(() -> session.prepareAsync(query)))
-                .thenCompose(prepared -> executeWithRetries(prepared.bind(values)));
+        return executePrepared(query, values);
+    }
+
+    CompletableFuture<AsyncResultSet> executePrepared(String query, Object... values) {
+        return prepareStatement(query).thenCompose(prepared -> executeWithRetries(prepared.bind(values)));
+    }
+
+    /** Executes a statement that is not idempotent. */
+    CompletableFuture<AsyncResultSet> executeOnce(String query, Object... values) {
+        return prepareStatement(query).thenCompose(prepared -> session.executeAsync(prepared.bind(values)));
+    }
+
+    private CompletableFuture<PreparedStatement> prepareStatement(String query) {
+        return preparedStatements.computeIfAbsent(
+                query, key -> retries.getStageAsync(() -> session.prepareAsync(query)));
     }
 
     private CompletableFuture<AsyncResultSet> executeWithRetries(Statement<?> statement) {

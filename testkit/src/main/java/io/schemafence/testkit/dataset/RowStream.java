@@ -8,10 +8,14 @@ import java.util.Comparator;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
-/** An unbounded, reproducible sequence of distinct rows with Zipf-distributed tables and partition keys. */
+/**
+ * An unbounded, reproducible sequence of writes with Zipf-distributed tables and partition keys. A row's number is the
+ * sequence number of its insertion.
+ */
 public final class RowStream {
     private static final int KEY_COUNT = 10_000_000;
     private static final double KEY_EXPONENT = 0.7;
+    private static final long FIRST_TIMESTAMP_MICROS = 1_700_000_000_000_000L;
 
     private final Dataset dataset;
     private final int id;
@@ -43,29 +47,62 @@ public final class RowStream {
         return id;
     }
 
-    public int getTableIndex(long sequence) {
-        if (sequence < tableIndexes.length) {
-            return tableIndexes[(int) sequence];
+    int countTables() {
+        return tableIndexes.length;
+    }
+
+    boolean isMixed() {
+        return dataset.mixed();
+    }
+
+    WriteKind getKind(long sequence) {
+        return isMixed() ? WriteKind.selectKind(sequence) : WriteKind.INSERT;
+    }
+
+    /** Returns the row that a write changes. The distance back to an overwritten or deleted row is Zipf-distributed. */
+    long getRowNumber(long sequence) {
+        long rowNumber = sequence;
+        while (getKind(rowNumber).changesEarlierRow()) {
+            rowNumber -= (long) StrictMath.pow(
+                    (double) rowNumber, createRandom(rowNumber, 3).nextDouble());
         }
-        return tableIndexes[
-                (int) StrictMath.pow(
-                                tableIndexes.length + 1,
-                                createRandom(sequence, 0).nextDouble())
-                        - 1];
+        return rowNumber;
     }
 
-    public long getKey(long sequence) {
-        return (long) (KEY_COUNT * StrictMath.pow(createRandom(sequence, 1).nextDouble(), 1 / (1 - KEY_EXPONENT)));
+    /** Timestamps follow the sequence, so that a row's final state depends neither on retries nor on arrival order. */
+    static long toTimestamp(long sequence) {
+        return FIRST_TIMESTAMP_MICROS + sequence;
     }
 
-    /** Returns incompressible bytes. */
+    static long toSequence(long timestamp) {
+        return timestamp - FIRST_TIMESTAMP_MICROS;
+    }
+
+    public int getTableIndex(long rowNumber) {
+        if (rowNumber < tableIndexes.length) {
+            return tableIndexes[(int) rowNumber];
+        }
+        double exponent = createRandom(rowNumber, 0).nextDouble();
+        return tableIndexes[(int) StrictMath.pow(tableIndexes.length + 1, exponent) - 1];
+    }
+
+    public long getKey(long rowNumber) {
+        return (long) (KEY_COUNT * StrictMath.pow(createRandom(rowNumber, 1).nextDouble(), 1 / (1 - KEY_EXPONENT)));
+    }
+
+    /** Returns text in a mixed dataset, and otherwise incompressible bytes. */
     public ByteBuffer getPayload(long sequence) {
         byte[] payload = new byte[payloadBytes];
-        new SplittableRandom(getPayloadSeed(sequence)).nextBytes(payload);
+        SplittableRandom random = new SplittableRandom(getPayloadSeed(sequence));
+        if (isMixed()) {
+            TextGenerator.fillWithText(payload, random);
+        } else {
+            random.nextBytes(payload);
+        }
         return ByteBuffer.wrap(payload);
     }
 
-    /** Returns the seed of the {@link SplittableRandom} whose first bytes are the payload. */
+    /** Returns the seed of the {@link SplittableRandom} whose first bytes are an incompressible payload. */
     public long getPayloadSeed(long sequence) {
         return computeSeed(sequence, 2);
     }

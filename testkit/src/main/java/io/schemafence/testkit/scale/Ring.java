@@ -107,6 +107,21 @@ public final class Ring {
         return layout.listNodeIndexes(machine).stream().map(this::describeNode).toList();
     }
 
+    public List<ServiceProcess> listAgents(String machine) {
+        return layout.listNodeIndexes(machine).stream()
+                .map(index -> describeAgent(index, Map.of()))
+                .toList();
+    }
+
+    /** Returns the running agents and manager that have a record in the data directory. */
+    public List<ServiceProcess> listRunningServices(String machine) {
+        return Stream.concat(
+                        IntStream.range(0, layout.countNodes()).mapToObj(index -> describeAgent(index, Map.of())),
+                        Stream.of(describeManager(machine)))
+                .filter(ManagedProcess::isRunning)
+                .toList();
+    }
+
     public RowClient openClient() {
         return TestNodes.openClient(describeNode(layout.countNodes() - 1));
     }

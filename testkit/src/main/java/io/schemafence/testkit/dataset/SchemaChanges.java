@@ -1,0 +1,103 @@
+package io.schemafence.testkit.dataset;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The schema changes that accompany a stream. Each cycle adds a column, sets a comment and drops the column. In a mixed
+ * dataset it then creates a temporary table with one row, and drops that of the previous cycle.
+ */
+final class SchemaChanges {
+    private static final String KEYSPACE = Dataset.getKeyspaceName(0);
+    private static final int CREATE_STEP = 3;
+    private static final int DROP_STEP = 4;
+    private static final int MIXED_CYCLE_LENGTH = 5;
+
+    private final RowClient client;
+    private final RowStream stream;
+    private final Map<Long, CompletableFuture<?>> creationsByCycle = new HashMap<>();
+
+    SchemaChanges(RowClient client, RowStream stream) {
+        this.client = client;
+        this.stream = stream;
+        creationsByCycle.put(-1L, CompletableFuture.completedFuture(null));
+    }
+
+    /** Starts change {@code index}. One thread calls this, with consecutive indexes from 0. */
+    RequestSeries.Request startChange(long index) {
+        int cycleLength = stream.isMixed() ? MIXED_CYCLE_LENGTH : CREATE_STEP;
+        long cycle = index / cycleLength;
+        String column = "extra_" + stream.getId() + "_" + cycle;
+        return switch ((int) (index % cycleLength)) {
+            case 0 -> alterTable(cycle, "ADD IF NOT EXISTS " + column + " text");
+            case 1 -> alterTable(cycle, "WITH comment = '" + column + "'");
+            case CREATE_STEP -> createTable(cycle);
+            case DROP_STEP -> dropTable(cycle - 1);
+            default -> alterTable(cycle, "DROP IF EXISTS " + column);
+        };
+    }
+
+    /** Throws unless the cluster has the temporary tables that {@code prefix} requires, each with its row. */
+    static void checkTemporaryTables(RowClient client, StreamPrefix prefix) {
+        Set<String> tableNames = new HashSet<>();
+        client.scanRows(
+                "SELECT table_name FROM system_schema.tables WHERE keyspace_name = '" + KEYSPACE + "'",
+                row -> tableNames.add(row.getString(0)));
+        for (String name : checkTableNames(tableNames, prefix)) {
+            List<String> values = new ArrayList<>();
+            client.scanRows("SELECT name FROM " + KEYSPACE + "." + name, row -> values.add(row.getString(0)));
+            checkState(values.equals(List.of(name)), "table %s holds %s instead of its own name", name, values);
+        }
+    }
+
+    /** Throws if a created table is missing or a dropped one exists. Returns the temporary tables that must exist. */
+    static List<String> checkTableNames(Set<String> tableNames, StreamPrefix prefix) {
+        RequestCounts changes = prefix.schemaChanges();
+        List<String> requiredNames = new ArrayList<>();
+        for (long cycle = 0; changes.isAcknowledged(cycle * MIXED_CYCLE_LENGTH + CREATE_STEP); cycle++) {
+            String name = getTableName(prefix.stream(), cycle);
+            long dropIndex = (cycle + 1) * MIXED_CYCLE_LENGTH + DROP_STEP;
+            if (changes.isAcknowledged(dropIndex)) {
+                checkState(!tableNames.contains(name), "the dropped table %s exists", name);
+            } else if (!changes.isSent(dropIndex)) {
+                checkState(tableNames.contains(name), "the created table %s is missing", name);
+                requiredNames.add(name);
+            }
+        }
+        return requiredNames;
+    }
+
+    private RequestSeries.Request alterTable(long cycle, String change) {
+        String table = Dataset.getQualifiedName(stream.getTableIndex(Integer.MAX_VALUE + cycle));
+        return new RequestSeries.Request(client.executeStatement("ALTER TABLE " + table + " " + change));
+    }
+
+    private RequestSeries.Request createTable(long cycle) {
+        String name = getTableName(stream, cycle);
+        String table = KEYSPACE + "." + name;
+        CompletableFuture<?> creation =
+                client.executeStatement("CREATE TABLE IF NOT EXISTS " + table + " (name text PRIMARY KEY)");
+        CompletableFuture<?> insertion = creation.thenCompose(
+                result -> client.executeStatement("INSERT INTO " + table + " (name) VALUES ('" + name + "')"));
+        creationsByCycle.put(cycle, insertion);
+        return new RequestSeries.Request(creation, insertion);
+    }
+
+    private RequestSeries.Request dropTable(long cycle) {
+        String statement = "DROP TABLE IF EXISTS " + KEYSPACE + "." + getTableName(stream, cycle);
+        return new RequestSeries.Request(requireNonNull(creationsByCycle.remove(cycle))
+                .thenCompose(result -> client.executeStatement(statement)));
+    }
+
+    private static String getTableName(RowStream stream, long cycle) {
+        return "temporary_" + stream.getId() + "_" + (cycle + 1);
+    }
+}

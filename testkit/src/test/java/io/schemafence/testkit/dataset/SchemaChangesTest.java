@@ -1,0 +1,28 @@
+package io.schemafence.testkit.dataset;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class SchemaChangesTest {
+    /** Table 1 is dropped, the drop of table 2 is not acknowledged, and table 3 is created. */
+    private final StreamPrefix prefix = StreamPrefix.parse(new Dataset(1, 42, true), "7:1:16:0-0:14-15");
+
+    @Test
+    void acceptsEitherOutcomeOfAnUnacknowledgedDrop() {
+        assertThat(SchemaChanges.checkTableNames(Set.of("temporary_7_3"), prefix))
+                .containsExactly("temporary_7_3");
+        assertThat(SchemaChanges.checkTableNames(Set.of("temporary_7_2", "temporary_7_3"), prefix))
+                .containsExactly("temporary_7_3");
+    }
+
+    @Test
+    void rejectsMissingAndDroppedTables() {
+        assertThatThrownBy(() -> SchemaChanges.checkTableNames(Set.of("temporary_7_2"), prefix))
+                .hasMessageContaining("temporary_7_3 is missing");
+        assertThatThrownBy(() -> SchemaChanges.checkTableNames(Set.of("temporary_7_1", "temporary_7_3"), prefix))
+                .hasMessageContaining("temporary_7_1 exists");
+    }
+}
