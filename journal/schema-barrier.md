@@ -45,3 +45,20 @@ fetch reads local logs only. Cassandra's own `fetchLogFromCMS` reads the distrib
 wait 10 s for the missing member. So after one second without progress, the barrier reads that one entry at `SERIAL`
 and appends it to the local log, as replication would have. `UnreplicatedEntryIT` builds the state directly:
 without the change it ends `data_only` with the same message.
+
+## An entry that every node is still applying
+
+A node publishes an epoch after the entry's side effects, and `DROP TABLE` flushes every dirty memtable first. The
+committer does that before it replicates the entry, so the other nodes start their flush later still. Under load such
+statements took 3.4 s at the median and 8 s at worst. That did not matter in an 80 s backup, and would decide the maximum
+of a 1 s one. Three steps waited: a snapshot that found a table's store removed, the barrier, and the capture.
+
+| Option | Result |
+| --- | --- |
+| Take the metadata from a pre-commit listener | Our first plan. Listeners are in a hash set, so ours may run after the one that flushes |
+| Read the entry from the node's own log | Only the committer has it, and only the first of several pending entries |
+| Execute the decided entries on the current metadata (chosen) | One `SERIAL` read of a decided partition for each entry. The result is what every node computes |
+
+It applies to at most eight schema changes that keep the placements and the set of keyspaces: a table's default
+`transactional_mode` depends on the published keyspaces. Everything else waits as before.
+`TruncationIT.backupDoesNotWaitForTheFlushOfADrop` stalls the flush, and the backup has the drop's epoch while the node does not.

@@ -17,6 +17,7 @@ import io.schemafence.protocol.id.HostId;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupParameters;
 import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.Pins;
 import io.schemafence.repository.catalog.ReuseSources;
 import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.store.CorruptObjectException;
@@ -44,6 +45,7 @@ final class BackupContext {
     final BackupId id;
     final BackupParameters parameters;
     final EventLoop loop;
+    final WaitPolicy waits;
     private final CatalogState state;
     private final LogRequests logRequests;
     private final Duration remainingTime;
@@ -69,6 +71,11 @@ final class BackupContext {
                 state.listBackups(), state.getBackup(id).start().time());
         parameters = state.getBackup(id).parameters();
         logRequests = new LogRequests(state, dependencies.rootManifests()::readManifest);
+        waits = new WaitPolicy(
+                dependencies.settings(),
+                !state.reuse().pins().getOrDefault(id, Pins.NONE).sessions().isEmpty()
+                        && !parameters.requireAllReplicas()
+                        && !state.getBackup(id).isSafetyBackup());
         loop = new EventLoop(dependencies.taskQueues().get());
         state.getPinnedBackups(id).forEach(this::readPinnedBackup);
     }

@@ -113,7 +113,7 @@ final class BackupProcedure {
         Duration startTime = barrierStartTime.orElse(loop.getTime());
         SchemaFence fence = SchemaFence.start(context, snapshots);
         loop.runUntil(() -> fence.getProvenSchema().isPresent()
-                || (loop.hasElapsed(context.dependencies.settings().barrierTimeout(), startTime)
+                || (loop.hasElapsed(context.waits.getBarrierTimeout(startTime), startTime)
                         && fence.getLastFailure().isPresent()
                         && nodes.haveUploadsSettled()));
         // Consecutive failed barriers share one timeout.

@@ -59,6 +59,7 @@ final class NodeDriver {
     private AttemptId attemptId = AttemptId.generate();
 
     private int failedAttemptCount;
+    private boolean catchingUp;
 
     private Optional<NodeState> firstState = Optional.empty();
     private Optional<NodeSnapshot> snapshot = Optional.empty();
@@ -85,6 +86,11 @@ final class NodeDriver {
     /** Returns whether to wait for the node although coverage may hold without it. */
     boolean isLikelyToFinish() {
         return failedAttemptCount < MAX_AWAITED_ATTEMPT_COUNT && liveness.isAwaited();
+    }
+
+    /** Returns {@link NodeState#getCatchingUp} as of the last snapshot's start. */
+    boolean isCatchingUp() {
+        return catchingUp;
     }
 
     Phase getPhase() {
@@ -159,6 +165,7 @@ final class NodeDriver {
 
     private void takeSnapshot(NodeState stateBefore) {
         phase = Phase.SNAPSHOTTING;
+        catchingUp = stateBefore.getCatchingUp();
         firstState = firstState.or(() -> Optional.of(stateBefore));
         probeDuringPhase(Phase.SNAPSHOTTING);
         StartAttemptRequest request = context.createStartRequest(HostId.fromBytes(member.getHostId()), attemptId);
@@ -207,7 +214,7 @@ final class NodeDriver {
 
     /** Distinguishes a node that is busy with a long call from one that is paused or cut off. */
     private void probeDuringPhase(Phase longPhase) {
-        scheduleForAttempt(PROGRESS_INTERVAL, () -> {
+        scheduleForAttempt(context.waits.getProbeInterval(), () -> {
             if (phase == longPhase) {
                 loop.onCompletion(
                         readState(),

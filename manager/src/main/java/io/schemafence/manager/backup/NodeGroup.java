@@ -53,10 +53,7 @@ final class NodeGroup {
                         context,
                         member,
                         new NodeLiveness(
-                                context.loop,
-                                context.dependencies.settings().unreachableNodeTimeout(),
-                                !member.getAlive(),
-                                previouslyMissing.contains(hostId)));
+                                context.loop, context.waits, !member.getAlive(), previouslyMissing.contains(hostId)));
                 drivers.put(hostId, driver);
                 driver.startAttempt();
             }
@@ -209,7 +206,9 @@ final class NodeGroup {
                                         ? "the node was still " + describePhase(driver)
                                                 + (context.isPastDeadline()
                                                         ? " at the backup's deadline"
-                                                        : ", without progress")
+                                                        : driver.isCatchingUp()
+                                                                ? ", after a gap in its log"
+                                                                : ", without progress")
                                         : "the node does not answer"));
             }
         });
@@ -247,7 +246,7 @@ final class NodeGroup {
     /** A step waits for the nodes that answer until the deadline, and in any case for its first node. */
     private boolean hasSettled(Phase phase) {
         return drivers.values().stream().anyMatch(driver -> hasReached(driver, phase))
-                ? context.isPastDeadline() || areUploadsStalled() || !isAnyPending(phase, NodeDriver::isLikelyToFinish)
+                ? context.isPastDeadline() || areUploadsStalled() || !isAnyPending(phase, getOptionalNodeFilter())
                 : !isAnyPending(
                         phase,
                         driver -> driver.getLiveness().isAwaited()
@@ -258,7 +257,18 @@ final class NodeGroup {
     private boolean areUploadsStalled() {
         return drivers.values().stream()
                         .noneMatch(driver -> driver.getLiveness().hasRecentProgress())
-                && !isAnyPending(Phase.UPLOADING, NodeDriver::isLikelyToFinish);
+                && !isAnyPending(Phase.UPLOADING, getOptionalNodeFilter());
+    }
+
+    /** Returns whether to wait for a node although coverage may hold without it. */
+    private Predicate<NodeDriver> getOptionalNodeFilter() {
+        boolean skipsCatchingUp = context.waits.skipsCatchingUpNodes(
+                        drivers.values().stream()
+                                .filter(NodeDriver::isCatchingUp)
+                                .count(),
+                        drivers.size())
+                && context.loop.hasElapsed(context.waits.getOptionalNodeTimeout(), Duration.ZERO);
+        return driver -> driver.isLikelyToFinish() && !(skipsCatchingUp && driver.isCatchingUp());
     }
 
     private boolean isAnyPending(Phase phase, Predicate<NodeDriver> isAwaited) {

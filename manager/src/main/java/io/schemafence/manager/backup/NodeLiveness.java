@@ -17,6 +17,7 @@ final class NodeLiveness {
 
     private final EventLoop loop;
     private final Duration timeout;
+    private final Duration optionalTimeout;
     private Duration lastAnswerTime;
     private Duration lastProgressTime = Duration.ZERO;
     private UploadProgress lastProgress = UploadProgress.getDefaultInstance();
@@ -32,9 +33,10 @@ final class NodeLiveness {
      * @param markedDown whether Cassandra's failure detector considers the node down
      * @param previouslyMissing whether the previous backup has already waited for the node in vain
      */
-    NodeLiveness(EventLoop loop, Duration timeout, boolean markedDown, boolean previouslyMissing) {
+    NodeLiveness(EventLoop loop, WaitPolicy policy, boolean markedDown, boolean previouslyMissing) {
         this.loop = loop;
-        this.timeout = timeout;
+        timeout = policy.settings().unreachableNodeTimeout();
+        optionalTimeout = policy.getOptionalNodeTimeout();
         this.markedDown = markedDown;
         this.previouslyMissing = previouslyMissing;
         lastAnswerTime = loop.getTime();
@@ -108,7 +110,7 @@ final class NodeLiveness {
 
     /** Returns whether the node has answered within the timeout and is not known to be down. */
     boolean isAwaited() {
-        return !knownDown && !loop.hasElapsed(markedDown ? MARKED_DOWN_TIMEOUT : timeout, lastAnswerTime);
+        return !knownDown && !loop.hasElapsed(markedDown ? MARKED_DOWN_TIMEOUT : optionalTimeout, lastAnswerTime);
     }
 
     /** Returns whether to wait for the node when coverage does not hold. The failure detector alone may be wrong. */

@@ -35,7 +35,7 @@ class NodeLivenessTest {
     @CsvSource({"1, 0, true", "0, 16384, true", "0, 0, false", "0, 100000000, false"})
     void uploadStallsOnlyWithoutProgressAndWithoutALowRateLimit(
             long bytesPerPoll, long rateLimit, boolean expectedProgress) throws InterruptedException {
-        NodeLiveness liveness = new NodeLiveness(loop, Duration.ofSeconds(10), false, false);
+        NodeLiveness liveness = new NodeLiveness(loop, new WaitPolicy(BackupSettings.DEFAULT, false), false, false);
         UploadProgress.Builder progress = UploadProgress.newBuilder()
                 .setState(UploadProgress.State.UPLOADING)
                 .setPendingBytes(1_000_000)
