@@ -6,6 +6,7 @@ import io.schemafence.plugin.ddl.GrantGuards;
 import io.schemafence.plugin.ddl.SchemaHandlers;
 import io.schemafence.plugin.fill.FillHandlers;
 import io.schemafence.plugin.fill.FillRecords;
+import io.schemafence.plugin.log.CommitLogArchive;
 import io.schemafence.plugin.metadata.PlacementLog;
 import io.schemafence.plugin.metadata.SchemaBarrier;
 import io.schemafence.plugin.metadata.SchemaCapture;
@@ -104,6 +105,9 @@ public final class Plugin implements AutoCloseable {
         resources.push(placements);
         ReplicaMonitor replica = ReplicaMonitor.start(path, placements::getLastChangeEpoch);
         resources.push(replica);
+        CommitLogArchive log = CommitLogArchive.start();
+        resources.push(log);
+        log.register(methods);
         SnapshotHandlers snapshots = new SnapshotHandlers(instanceId, spoolDirectory, converter);
         resources.push(snapshots);
 

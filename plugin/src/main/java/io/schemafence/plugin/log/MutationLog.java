@@ -18,7 +18,7 @@ public interface MutationLog {
      */
     Optional<LogCut> findEnd();
 
-    /** Like {@link #findEnd}, but returns only once every record up to that position is readable. */
+    /** Like {@link #findEnd}, but also checks that every segment up to that position is retained. Syncs nothing. */
     Optional<LogCut> cutLog();
 
     /** Adds a mark with the log's current end, the time and the node's epoch. */

@@ -1,0 +1,177 @@
+package io.schemafence.plugin.log;
+
+import com.google.protobuf.Empty;
+import io.schemafence.plugin.node.PluginThreads;
+import io.schemafence.protocol.format.LogCut;
+import io.schemafence.protocol.log.ReadLogRequest;
+import io.schemafence.protocol.log.ReadLogResponse;
+import io.schemafence.protocol.plugin.CallStatus;
+import io.schemafence.protocol.plugin.MethodTable;
+import io.schemafence.protocol.plugin.PluginException;
+import io.schemafence.protocol.plugin.PluginMethods;
+import io.schemafence.protocol.selection.TableSelection;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import org.apache.cassandra.schema.TableMetadata;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the log calls, and starts and ends logs. It has no thread, listener or file until the agent first reads. */
+public final class CommitLogArchive implements MutationLog, AutoCloseable {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final int POLLS_PER_MARK = 10;
+
+    private final LinkDirectory directory = new LinkDirectory();
+    private volatile @Nullable RetainedLog currentLog;
+    private volatile long minimumFreeBytes;
+    private String lastEndCause = "Cassandra or its plugin was restarted";
+    private boolean isClosed;
+
+    private CommitLogArchive() {}
+
+    /** Deletes the links of an earlier plugin instance. */
+    public static CommitLogArchive start() {
+        CommitLogArchive archive = new CommitLogArchive();
+        try {
+            archive.directory.deleteDirectory();
+        } catch (IOException e) {
+            PluginThreads.logFailure("Cannot delete the commit log links of an earlier plugin", e);
+        }
+        return archive;
+    }
+
+    public void register(MethodTable methods) {
+        methods.register(PluginMethods.READ_LOG, this::readLog);
+        methods.register(PluginMethods.STOP_LOG, request -> {
+            stopLog("The agent stopped the log");
+            return Empty.getDefaultInstance();
+        });
+    }
+
+    @Override
+    public Optional<String> getLogId() {
+        return findLog().map(RetainedLog::getId);
+    }
+
+    @Override
+    public boolean isSelected(TableMetadata table) {
+        return findLog().filter(log -> log.isSelected(table)).isPresent();
+    }
+
+    @Override
+    public Optional<LogCut> findEnd() {
+        return findLog().map(RetainedLog::readEnd);
+    }
+
+    @Override
+    public Optional<LogCut> cutLog() {
+        return findLog().flatMap(log -> {
+            LogCut cut = log.readEnd();
+            log.linkNewSegments();
+            return log.findEndCause().isPresent() ? Optional.empty() : Optional.of(cut);
+        });
+    }
+
+    @Override
+    public void addMark() {
+        findLog().ifPresent(RetainedLog::addMark);
+    }
+
+    private Optional<RetainedLog> findLog() {
+        return Optional.ofNullable(currentLog).filter(log -> log.findEndCause().isEmpty());
+    }
+
+    private synchronized ReadLogResponse readLog(ReadLogRequest request) {
+        if (isClosed) {
+            throw new PluginException(CallStatus.Code.UNAVAILABLE, "The plugin is being replaced");
+        }
+        if (request.getStoredPosition() < 0 || request.getStoredPosition() > request.getAfter()) {
+            throw new IllegalArgumentException("stored_position must be between 0 and after (%d), but is %d"
+                    .formatted(request.getAfter(), request.getStoredPosition()));
+        }
+        Set<TableSelection> selections = request.getSelectionsList().stream()
+                .map(selection -> new TableSelection(selection.getIncludesList(), selection.getExcludesList()))
+                .collect(Collectors.toUnmodifiableSet());
+        minimumFreeBytes = request.hasMinimumFreeBytes()
+                ? request.getMinimumFreeBytes()
+                : directory.computeDefaultMinimumFreeBytes();
+        return continueLog(request, selections)
+                .orElseGet(() -> {
+                    stopLog("The agent did not continue the node's log");
+                    return startLog(selections).setGapCause(request.getLogId().isEmpty() ? "" : lastEndCause);
+                })
+                .build();
+    }
+
+    private Optional<ReadLogResponse.Builder> continueLog(ReadLogRequest request, Set<TableSelection> selections) {
+        return findLog().filter(log -> log.getId().equals(request.getLogId())).flatMap(log -> {
+            if (!log.getSelections().equals(selections)) {
+                log.endLog("The selection of tables changed");
+            }
+            return log.readRange(request.getAfter(), request.getStoredPosition());
+        });
+    }
+
+    private ReadLogResponse.Builder startLog(Set<TableSelection> selections) {
+        RetainedLog log;
+        try {
+            directory.checkFreeSpace(minimumFreeBytes);
+            log = RetainedLog.start(selections, directory.createEmptyDirectory());
+        } catch (IOException e) {
+            throw new PluginException(CallStatus.Code.RESOURCE_EXHAUSTED, "Cannot retain the commit log: " + e, e);
+        }
+        currentLog = log;
+        log.runStep(() -> PluginThreads.createFactory("log")
+                .newThread(() -> maintainLog(log))
+                .start());
+        return log.readRange(log.getStoredPosition(), 0).orElseThrow(() -> {
+            stopLog("The log could not start");
+            return new PluginException(CallStatus.Code.UNAVAILABLE, "Cannot retain the commit log: " + lastEndCause);
+        });
+    }
+
+    /** Needs no call from the agent, so the limits hold while it is down. */
+    private void maintainLog(RetainedLog log) {
+        for (long pollCount = 1; log.findEndCause().isEmpty(); pollCount++) {
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            log.linkNewSegments();
+            log.deleteStoredSegments();
+            log.enforceLimits();
+            log.runStep(() -> directory.checkFreeSpace(minimumFreeBytes));
+            if (pollCount % POLLS_PER_MARK == 0) {
+                log.addMark();
+            }
+        }
+        releaseLog(log);
+    }
+
+    private synchronized void stopLog(String cause) {
+        RetainedLog log = currentLog;
+        if (log != null) {
+            log.endLog(cause);
+            releaseLog(log);
+        }
+    }
+
+    private synchronized void releaseLog(RetainedLog log) {
+        if (log.equals(currentLog)) {
+            currentLog = null;
+            lastEndCause = log.findEndCause().orElseThrow();
+            try {
+                log.close();
+                directory.deleteDirectory();
+            } catch (IOException e) {
+                PluginThreads.logFailure("Cannot delete the commit log links", e);
+            }
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        isClosed = true;
+        stopLog("The plugin was replaced");
+    }
+}

@@ -1,0 +1,46 @@
+package io.schemafence.plugin.log;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.apache.cassandra.config.DatabaseDescriptor;
+
+/** The directory of the links. It is inside the commit log's directory, since a hard link cannot leave its volume. */
+final class LinkDirectory {
+    private static final long MAX_DEFAULT_FREE_BYTES = 20L << 30;
+    private static final int DEFAULT_FREE_PERCENT = 2;
+
+    private final File commitLogDirectory = new File(DatabaseDescriptor.getCommitLogLocation());
+    private final Path path = commitLogDirectory.toPath().resolve("schemafence-links");
+
+    Path createEmptyDirectory() throws IOException {
+        deleteDirectory();
+        return Files.createDirectory(
+                path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    }
+
+    void deleteDirectory() throws IOException {
+        if (Files.exists(path)) {
+            MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+
+    /** Leaves room for the current and the next segment on the smallest volume too. */
+    long computeDefaultMinimumFreeBytes() {
+        return Math.max(
+                2L * DatabaseDescriptor.getCommitLogSegmentSize(),
+                Math.min(MAX_DEFAULT_FREE_BYTES, commitLogDirectory.getTotalSpace() / 100 * DEFAULT_FREE_PERCENT));
+    }
+
+    void checkFreeSpace(long minimumBytes) throws IOException {
+        long usableBytes = commitLogDirectory.getUsableSpace();
+        if (usableBytes < minimumBytes) {
+            throw new IOException("Commit log directory %s has %d bytes of free space, below the minimum of %d"
+                    .formatted(commitLogDirectory, usableBytes, minimumBytes));
+        }
+    }
+}

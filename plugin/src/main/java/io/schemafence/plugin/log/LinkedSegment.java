@@ -1,0 +1,139 @@
+package io.schemafence.plugin.log;
+
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.apache.cassandra.config.DatabaseDescriptor;
+import org.apache.cassandra.db.commitlog.CommitLogSegment;
+import org.apache.cassandra.db.commitlog.FileDirectSegment;
+import org.apache.cassandra.db.commitlog.MemoryMappedSegment;
+import org.apache.cassandra.utils.FBUtilities;
+import org.apache.cassandra.utils.concurrent.OpOrder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A commit log segment and a hard link to its file. It is readable up to its last write without a sync, so the plugin
+ * never writes to the commit log. Thread-safe.
+ */
+final class LinkedSegment {
+    private static final Field APPEND_ORDER = FBUtilities.getProtectedField(CommitLogSegment.class, "appendOrder");
+    private static final Field END_OF_BUFFER = FBUtilities.getProtectedField(CommitLogSegment.class, "endOfBuffer");
+    private static final Field BUFFER = FBUtilities.getProtectedField(CommitLogSegment.class, "buffer");
+
+    /**
+     * The completely written part of a segment.
+     *
+     * @param isFinal whether the segment accepts no more entries, so that anything after {@code end} is padding
+     */
+    record Extent(int end, boolean isFinal) {}
+
+    private final Path link;
+    private final boolean isMapped;
+    private final boolean isEncoded;
+
+    /** Null once it is closed, since it holds a map of its tables. That write publishes the two fields below. */
+    private volatile @Nullable CommitLogSegment openSegment;
+
+    private int finalEnd;
+    private long fileBytes;
+
+    LinkedSegment(CommitLogSegment segment, Path directory) throws IOException {
+        link = Files.createLink(directory.resolve(segment.getName()), Path.of(segment.getPath()));
+        isMapped = segment instanceof MemoryMappedSegment;
+        isEncoded = segment instanceof FileDirectSegment;
+        openSegment = segment;
+    }
+
+    Path getLink() {
+        return link;
+    }
+
+    /** Waits for the writers that are copying a mutation into the segment. It delays none of them. */
+    Extent awaitExtent() {
+        CommitLogSegment segment = openSegment;
+        if (segment == null) {
+            return new Extent(finalEnd, true);
+        }
+        // To finish a segment, Cassandra moves this offset past the capacity, and its old value to endOfBuffer.
+        int allocated = segment.getCurrentCommitLogPosition().position;
+        ((OpOrder) readField(APPEND_ORDER, segment)).awaitNewBarrier();
+        int endOfBuffer = (Integer) readField(END_OF_BUFFER, segment);
+        return new Extent(Math.min(allocated, endOfBuffer), allocated > endOfBuffer);
+    }
+
+    /** Returns the file's disk usage once Cassandra has closed the segment, and 0 before. For one thread only. */
+    long measureClosedFile() {
+        CommitLogSegment segment = openSegment;
+        if (segment != null && segment.contentSize() >= DatabaseDescriptor.getCommitLogSegmentSize()) {
+            finalEnd = awaitExtent().end();
+            // A mapped file is sparse.
+            fileBytes = isMapped ? finalEnd : segment.onDiskSize();
+            openSegment = null;
+        }
+        return fileBytes;
+    }
+
+    /** The result is not thread-safe. */
+    SegmentContent openContent() throws IOException {
+        PlainFile file = new PlainFile(link);
+        return isMapped ? file : new BufferedContent(file);
+    }
+
+    private static Object readField(Field field, CommitLogSegment segment) {
+        try {
+            return field.get(segment);
+        } catch (IllegalAccessException e) {
+            throw new LinkageError("Cannot read " + field, e);
+        }
+    }
+
+    /** Reads Cassandra's buffer while the segment is open, because the file lacks the writes since the last sync. */
+    private final class BufferedContent implements SegmentContent {
+        private final PlainFile file;
+        private @Nullable SegmentContent closedContent;
+
+        BufferedContent(PlainFile file) {
+            this.file = file;
+        }
+
+        @Override
+        public void readBytes(int offset, ByteBuffer destination) throws IOException {
+            if (closedContent == null) {
+                if (copyFromBuffer(offset, destination)) {
+                    return;
+                }
+                closedContent = isEncoded
+                        ? new EncodedFile(file, awaitExtent().end(), DatabaseDescriptor.getEncryptionContext())
+                        : file;
+            }
+            closedContent.readBytes(offset, destination);
+        }
+
+        @Override
+        public int readHeaderLength() throws IOException {
+            return isEncoded ? file.readHeaderLength() : SegmentContent.super.readHeaderLength();
+        }
+
+        private boolean copyFromBuffer(int offset, ByteBuffer destination) {
+            CommitLogSegment segment = openSegment;
+            if (segment == null) {
+                return false;
+            }
+            // Cassandra completes the file and frees the buffer under this monitor. Writers do not acquire it.
+            synchronized (segment) {
+                if (readField(BUFFER, segment) instanceof ByteBuffer buffer) {
+                    destination.put(buffer.slice(offset, destination.remaining()));
+                    return true;
+                }
+                return false;
+            }
+        }
+
+        @Override
+        public void close() throws IOException {
+            (closedContent == null ? file : closedContent).close();
+        }
+    }
+}
