@@ -209,7 +209,7 @@ public final class Catalog {
             checkWriterVersion(state);
             state.validateEvent(event);
             CatalogCodec.EncodedRecord encoded =
-                    CatalogCodec.encodeRecord(header, event, state.log().sha256(), location, ObjectKeys.createToken());
+                    CatalogCodec.encodeRecord(header, event, state.log().sha256(), location, state.log().minWriterVersion(), ObjectKeys.createToken());
             return new Proposal(encoded, state.applyRecord(encoded.record()));
         });
     }

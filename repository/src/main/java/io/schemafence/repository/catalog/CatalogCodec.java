@@ -26,8 +26,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts records and checkpoints to and from their stored form: JSON, in an envelope with its SHA-256. */
 public final class CatalogCodec {
-    /** The format that this version writes. docs/format.md says when a change must raise it. */
-    public static final int FORMAT_VERSION = 2;
+    /** The newest format that this version reads and writes. docs/format.md says when a change must raise it. */
+    public static final int FORMAT_VERSION = 3;
+
+    /** The format that this version writes until a record needs a newer one. */
+    static final int MIN_WRITTEN_VERSION = 2;
 
     private static final String MIN_READER_VERSION = "min_reader_version";
     private static final int CONTENT_OFFSET = wrapContent(new byte[0]).length - 1;
@@ -51,6 +54,7 @@ public final class CatalogCodec {
     /**
      * Encodes a record, and checks that a reader decodes the same event from it.
      *
+     * @param minVersion the highest format of the earlier records
      * @param writerToken makes the bytes differ from those of any other writer
      */
     static EncodedRecord encodeRecord(
@@ -58,11 +62,12 @@ public final class CatalogCodec {
             CatalogEvent event,
             String previousSha256,
             @Nullable String location,
-            String writerToken) {
+            int minVersion, String writerToken) {
+        int version = Math.max(minVersion, SessionFormat.isContinuousEvent(event) ? SessionFormat.VERSION : MIN_WRITTEN_VERSION);
         ObjectNode content = MAPPER.createObjectNode();
         new StoredFields(content)
-                .put(MIN_READER_VERSION, INTEGER, FORMAT_VERSION)
-                .put("min_writer_version", INTEGER, FORMAT_VERSION)
+                .put(MIN_READER_VERSION, INTEGER, version)
+                .put("min_writer_version", INTEGER, version)
                 .put("header", HEADER, header)
                 .put("previous_sha256", TEXT, previousSha256)
                 .put("location", TEXT, location)
@@ -104,7 +109,7 @@ public final class CatalogCodec {
 
     static byte[] encodeState(CatalogState state) {
         return wrapContent(formatJson(MAPPER.createObjectNode()
-                .put(MIN_READER_VERSION, FORMAT_VERSION)
+                .put(MIN_READER_VERSION, Math.max(MIN_WRITTEN_VERSION, state.log().minWriterVersion()))
                 .setAll((ObjectNode) StateFormat.STATE.encode(state))));
     }
 

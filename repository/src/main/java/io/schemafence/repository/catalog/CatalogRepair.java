@@ -120,7 +120,7 @@ public final class CatalogRepair {
                         .orElse(new RepairEvents.RecordLost("The record was missing or corrupt")),
                 state.log().sha256(),
                 record.map(CatalogRecord::location).orElse(null),
-                "repair");
+Math.max(state.log().minWriterVersion(), record.map(CatalogRecord::minWriterVersion).orElse(1)), "repair");
     }
 
     /** Drops expiries and cleanups, since they were decided with backups in view that may be lost. */
@@ -128,15 +128,22 @@ public final class CatalogRepair {
         if (stored instanceof RetentionEvents.BackupsExpired || stored instanceof RetentionEvents.CleanupFinished) {
             return new RepairEvents.RecordLost(stored.getTypeName() + " followed a lost record");
         }
-        CatalogEvent event = stored instanceof BackupEvents.BackupStarted start
-                ? new BackupEvents.BackupStarted(
-                        start.id(), start.parameters(), start.cluster(), start.managerId(), Pins.NONE)
-                : stored;
+        CatalogEvent event = removePins(stored);
         try {
             state.validateEvent(event);
             return event;
         } catch (CatalogRefusalException e) {
             return new RepairEvents.RecordLost(stored.getTypeName() + " depended on a lost record: " + e.getMessage());
         }
+    }
+
+    /** A pinned backup or a session may have lost its record. The repair's own record connects all backups instead. */
+    private static CatalogEvent removePins(CatalogEvent event) {
+        if (event instanceof BackupEvents.BackupStarted start) {
+            return new BackupEvents.BackupStarted(start.id(), start.parameters(), start.cluster(), start.managerId(), Pins.NONE);
+        } else if (event instanceof BackupEvents.BackupCommitted commit) {
+            return new BackupEvents.BackupCommitted(commit.id(), commit.managerId(), commit.result(), commit.reason(), commit.savedNodes(), List.of(), commit.damage());
+        }
+        return event;
     }
 }

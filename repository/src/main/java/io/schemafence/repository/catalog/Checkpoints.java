@@ -72,7 +72,8 @@ final class Checkpoints {
         try {
             CatalogLoader.LoadedCatalog stored = new CatalogLoader(store).loadCatalog(false);
             CatalogState state = stored.state();
-            if (stored.fault() == null && state.log().minWriterVersion() == CatalogCodec.FORMAT_VERSION) {
+int version = state.log().minWriterVersion();
+            if (stored.fault() == null && version >= CatalogCodec.MIN_WRITTEN_VERSION && version <= CatalogCodec.FORMAT_VERSION) {
                 ObjectWrites.writeObject(
                         store,
                         () -> PREFIX + RecordLog.formatPosition(state.position()) + "-" + ObjectKeys.createToken()

@@ -2,6 +2,7 @@ package io.schemafence.repository.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemafence.protocol.id.SessionId;
 import io.schemafence.protocol.id.BackupId;
 import java.util.Set;
 import java.util.TreeSet;
@@ -70,17 +71,19 @@ final class RetentionRules {
         removable.removeAll(next.before.reuse().getProtectedUploads().keySet());
         for (BackupId id : removable) {
             next.expiredBackups.remove(id);
-            next.graph = next.graph.removeWriter(id);
+            next.graph = next.graph.removeBackup(id);
             next.removedBackups.add(id);
         }
         SessionRules.removeCleanedSessions(next, event.position());
         int excessCount = next.removedBackups.size() - CleanupState.MAX_REMOVED_BACKUP_COUNT;
         next.removedBackups.subList(0, Math.max(0, excessCount)).clear();
-        // Only a backup that started before the damage was recorded can offer a damaged object for reuse.
+        // Only a backup that started before the damage was recorded can offer a damaged object for reuse, or the
+        // session that wrote the object.
         long oldestStart = Stream.concat(next.backups.values().stream(), next.expiredBackups.values().stream())
                 .mapToLong(backup -> backup.start().position())
                 .min()
                 .orElse(Long.MAX_VALUE);
-        next.damagedKeys.values().removeIf(position -> position < oldestStart);
+        Set<SessionId> sessions = next.before.getProtectedSessions();
+        next.damagedKeys.entrySet().removeIf(entry -> entry.getValue() < oldestStart && sessions.stream().noneMatch(id -> entry.getKey().contains(id.value())));
     }
 }

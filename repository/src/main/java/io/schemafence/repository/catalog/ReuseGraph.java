@@ -1,5 +1,7 @@
 package io.schemafence.repository.catalog;
 
+import io.schemafence.protocol.id.SessionId;
+import java.util.ArrayList;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.WriterId;
 import java.util.Collection;
@@ -17,6 +19,9 @@ import java.util.stream.Stream;
  * backups that all reference it. If any protected backup references an object of an expired backup, then so does the
  * first protected backup on such a path. Cleanup therefore reads only these nearest ones.
  *
+ * <p>The backups that pinned one upload session form a group that is never merged with another. An object has one writer,
+ * so its path needs at most one such group, whereas consecutive sessions would join all backups in one.
+ *
  * @param groups hyperedges: every two members of a group are adjacent
  */
 public record ReuseGraph(List<Group> groups) {
@@ -25,7 +30,8 @@ public record ReuseGraph(List<Group> groups) {
     }
 
     /**
-     * A committed backup with what it pinned, or the union of such groups around a removed backup.
+     * A committed backup with what it pinned, the union of such groups around a removed backup, or a session with
+     * the backups that may reference its objects.
      *
      * @param uploads partial uploads and upload sessions, by writer. They are separate vertices, because a protected writer does not
      *     reference its own partial uploads and so must not end a search.
@@ -34,6 +40,20 @@ public record ReuseGraph(List<Group> groups) {
         public Group {
             backups = backups.stream().distinct().sorted().toList();
             uploads = uploads.stream().distinct().sorted().toList();
+        }
+
+        private boolean isSessionGroup() {
+            return uploads.size() == 1 && uploads.get(0) instanceof SessionId;
+        }
+
+        private Group addBackups(Collection<BackupId> ids) {
+            return new Group(Stream.concat(backups.stream(), ids.stream()).toList(), uploads);
+        }
+
+        private Group removeVertex(BackupId id) {
+            return new Group(
+                    backups.stream().filter(other -> !other.equals(id)).toList(),
+                    uploads.stream().filter(other -> !other.equals(id)).toList());
         }
 
         private boolean containsVertex(WriterId id) {
@@ -69,44 +89,62 @@ public record ReuseGraph(List<Group> groups) {
         return nearest;
     }
 
-    /** Merges the groups that share an upload, as a search would, so that a node that stays missing costs linear space. */
+    /** Merges the groups that share a partial upload, as a search would, so that a node that stays missing costs linear space. */
     ReuseGraph addBackup(BackupId id, Pins pins) {
         Group added = new Group(
                 Stream.concat(pins.backups().stream(), Stream.of(id)).toList(),
-                Stream.<WriterId>concat(
-                                pins.partialUploads().stream().map(PartialUpload::backupId), pins.sessions().stream())
-                        .toList());
-        return mergeGroups(
-                Stream.concat(groups.stream(), Stream.of(added)).toList(),
-                group -> group.equals(added) || group.uploads().stream().anyMatch(added.uploads()::contains),
-                vertex -> true);
+                pins.partialUploads().stream().<WriterId>map(PartialUpload::backupId).toList());
+        return mergeGroups(added, group -> group.uploads().stream().anyMatch(added.uploads()::contains))
+                .connectSessions(pins.sessions(), List.of(id));
     }
 
-    /** Makes {@code backups} and all vertices adjacent, which is correct whatever they share. */
-    ReuseGraph connectAll(List<BackupId> backups) {
-        Group added = new Group(backups, List.copyOf(backups));
-        return mergeGroups(Stream.concat(groups.stream(), Stream.of(added)).toList(), group -> true, vertex -> true);
+    /** Makes {@code backups} adjacent to each other, to all vertices and to {@code sessions}, which is correct whatever they share. */
+    ReuseGraph connectAll(List<BackupId> backups, Collection<SessionId> sessions) {
+        return mergeGroups(new Group(backups, List.copyOf(backups)), group -> !group.isSessionGroup())
+                .connectSessions(sessions, backups);
     }
 
-    /** Removes the vertices of a writer and keeps their neighbors connected. */
-    ReuseGraph removeWriter(WriterId id) {
-        return mergeGroups(groups, group -> group.containsVertex(id), vertex -> !vertex.equals(id));
+    /** Removes the vertices of a backup and keeps their neighbors connected. */
+    ReuseGraph removeBackup(BackupId id) {
+        Predicate<Group> isMerged = group -> !group.isSessionGroup() && group.containsVertex(id);
+        List<BackupId> neighbors = groups.stream().filter(isMerged).flatMap(group -> group.backups().stream()).toList();
+        return createGraph(mergeGroups(new Group(List.of(), List.of()), isMerged).groups.stream()
+                .map(group -> group.containsVertex(id) ? group.addBackups(neighbors).removeVertex(id) : group));
     }
 
-    private static ReuseGraph mergeGroups(List<Group> groups, Predicate<Group> isMerged, Predicate<WriterId> isKept) {
+    /** Drops the group of each session that is not in {@code retainedIds}, once another group connects its backups. */
+    ReuseGraph pruneSessions(Set<SessionId> retainedIds) {
+        List<Group> kept = new ArrayList<>(groups);
+        for (Group group : groups) {
+            if (group.isSessionGroup()
+                    && !retainedIds.containsAll(group.uploads())
+                    && (group.backups().size() == 1
+                            || kept.stream().anyMatch(other -> !other.equals(group) && other.backups().containsAll(group.backups())))) {
+                kept.remove(group);
+            }
+        }
+        return new ReuseGraph(kept);
+    }
+
+    private ReuseGraph connectSessions(Collection<SessionId> sessions, List<BackupId> backups) {
+        ReuseGraph graph = this;
+        for (SessionId session : sessions) {
+            Group added = new Group(backups, List.of(session));
+            graph = graph.mergeGroups(added, group -> group.uploads().equals(added.uploads()));
+        }
+        return graph;
+    }
+
+    /** Replaces the groups that pass {@code isMerged} with the union of them and {@code added}. */
+    private ReuseGraph mergeGroups(Group added, Predicate<Group> isMerged) {
+        List<Group> parts = Stream.concat(groups.stream().filter(isMerged), Stream.of(added)).toList();
         Group merged = new Group(
-                groups.stream()
-                        .filter(isMerged)
-                        .flatMap(group -> group.backups().stream())
-                        .filter(isKept)
-                        .toList(),
-                groups.stream()
-                        .filter(isMerged)
-                        .flatMap(group -> group.uploads().stream())
-                        .filter(isKept)
-                        .toList());
-        Stream<Group> others = groups.stream().filter(isMerged.negate());
-        boolean hasEdge = merged.backups().size() + merged.uploads().size() > 1;
-        return new ReuseGraph((hasEdge ? Stream.concat(others, Stream.of(merged)) : others).toList());
+                parts.stream().flatMap(group -> group.backups().stream()).toList(),
+                parts.stream().flatMap(group -> group.uploads().stream()).toList());
+        return createGraph(Stream.concat(groups.stream().filter(isMerged.negate()), Stream.of(merged)));
+    }
+
+    private static ReuseGraph createGraph(Stream<Group> groups) {
+        return new ReuseGraph(groups.filter(group -> group.backups().size() + group.uploads().size() > 1).toList());
     }
 }

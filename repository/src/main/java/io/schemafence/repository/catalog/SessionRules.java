@@ -49,8 +49,8 @@ final class SessionRules {
         next.sessions.closed().forEach((id, position) -> {
             if (position <= cleanupPosition) {
                 next.sessions = next.sessions.removeSession(id);
-                next.graph = next.graph.removeWriter(id);
             }
         });
+        next.graph = next.graph.pruneSessions(Sets.union(next.sessions.open().keySet(), next.sessions.closed().keySet()));
     }
 }

@@ -129,7 +129,7 @@ class CatalogTest {
     void everyFlippedBitOfARecordIsDetected(@ForAll String actor, @ForAll @IntRange(min = 0) int bitIndex) {
         RecordHeader header = new RecordHeader(1, Instant.EPOCH, actor);
         CatalogEvent event = fixture.createStart(ALL, CatalogFixture.CLUSTER, null);
-        byte[] stored = CatalogCodec.encodeRecord(header, event, "", null, "token")
+        byte[] stored = CatalogCodec.encodeRecord(header, event, "", null, 1, "token")
                 .bytes()
                 .toByteArray();
         assertThat(CatalogCodec.decodeRecord("key", stored))

@@ -3,6 +3,7 @@ package io.schemafence.repository.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.IntStream;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.repair.RepositoryRepair;
@@ -35,7 +36,7 @@ class FormatEvolutionTest {
     @Test
     void raisedWriterVersionStopsWritersAndDeletersButNoReader() {
         BackupId id = fixture.takeBackup(TableSelection.ALL);
-        storeNextRecord(2, 3, "{'type':'future_pin'}");
+        storeNextRecord(2, 4, "{'type':'future_pin'}");
 
         assertThat(CatalogFixture.openCatalog(store).read().backups()).containsOnlyKeys(id);
         assertThat(CatalogCodec.toJson(catalog.readRecord(3).event())
@@ -51,9 +52,24 @@ class FormatEvolutionTest {
 
     @Test
     void raisedReaderVersionStopsReaders() {
-        storeNextRecord(3, 3, PAUSE_JSON);
+        storeNextRecord(4, 4, PAUSE_JSON);
 
-        assertThatThrownBy(catalog::read).hasMessageContainingAll("min_reader_version is 3", "needs a newer version");
+        assertThatThrownBy(catalog::read).hasMessageContainingAll("min_reader_version is 4", "needs a newer version");
+    }
+
+    @Test
+    void formatRisesOnlyWithContinuousBackupAndNeverFalls() {
+        fixture.append(new RetentionEvents.ManagerPolicyPublished("a", new ManagerPolicy(true, null, List.of())));
+        IntStream.range(0, 9).forEach(index -> fixture.append(PAUSE));
+        LogPolicy log = new LogPolicy(LogPolicy.DEFAULT_BASE_AGE, List.of(TableSelection.ALL));
+        fixture.append(new RetentionEvents.ManagerPolicyPublished("b", new ManagerPolicy(true, null, List.of(), log)));
+        fixture.append(new RetentionEvents.ManagerPolicyRemoved("b"));
+
+        assertThat(store.get(RecordLog.getKey(10))).asString().contains("\"min_reader_version\":2,\"min_writer_version\":2");
+        assertThat(store.list("catalog/checkpoints/")).as("at position 10, and at the upgrade").hasSize(2);
+        for (byte[] stored : List.of(store.get(RecordLog.getKey(11)), store.get(RecordLog.getKey(12)), CatalogCodec.encodeState(catalog.read()))) {
+            assertThat(stored).asString().contains("\"min_reader_version\":3", "\"min_writer_version\":3");
+        }
     }
 
     @Test
@@ -61,7 +77,7 @@ class FormatEvolutionTest {
         fixture.takeBackup(TableSelection.ALL);
         store.put(
                 "catalog/checkpoints/000000000002-a.json.gz",
-                Checkpoints.compress(wrapJson("{'min_reader_version':3}")));
+                Checkpoints.compress(wrapJson("{'min_reader_version':4}")));
 
         assertThat(CatalogFixture.openCatalog(store).confirmState()).isEqualTo(catalog.read());
     }

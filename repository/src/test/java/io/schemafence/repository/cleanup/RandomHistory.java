@@ -2,6 +2,8 @@ package io.schemafence.repository.cleanup;
 
 import static io.schemafence.repository.catalog.CatalogFixture.HOSTS;
 
+import io.schemafence.repository.catalog.SessionEvents;
+import java.time.Instant;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.RingNode;
@@ -53,6 +55,8 @@ public final class RandomHistory {
     private final Random random;
     private final Map<BackupId, List<String>> dataKeys = new HashMap<>();
     private final Map<BackupId, List<String>> manifestKeys = new HashMap<>();
+private final Map<SessionId, List<String>> sessionKeys = new HashMap<>();
+private boolean sessionsEnabled;
 
     public RandomHistory(CatalogFixture fixture, Random random) {
         this.fixture = fixture;
@@ -60,7 +64,31 @@ public final class RandomHistory {
         this.random = random;
     }
 
-    public void takeRandomStep() {
+    /** From now on, the random steps also open and close sessions. */
+    public void enableSessions() {
+        sessionsEnabled = true;
+        openSession();
+    }
+
+    /** Opens a session, whose objects the backups that pin it may reuse. */
+    void openSession() {
+        SessionId id = SessionId.generate(Instant.ofEpochSecond(fixture.getCatalog().read().position()), random);
+        fixture.append(new SessionEvents.SessionOpened(id, Pins.NONE));
+        sessionKeys.put(id, HOSTS.stream().map(hostId -> ObjectKeys.getNodePrefix(hostId, id) + "pack-a-0").toList());
+        sessionKeys.get(id).forEach(key -> store.put(key, new byte[1]));
+    }
+
+    /** Closes all but the newest {@code keptCount} sessions. */
+    void closeSessions(int keptCount) {
+        Set<SessionId> open = fixture.getCatalog().read().sessions().open().keySet();
+        open.stream().limit(Math.max(0, open.size() - keptCount)).forEach(id -> fixture.append(new SessionEvents.SessionClosed(id)));
+    }
+
+public void takeRandomStep() {
+        if (sessionsEnabled && random.nextInt(6) == 0) {
+            openSession();
+            closeSessions(random.nextInt(4));
+        }
         CatalogState state = fixture.getCatalog().read();
         List<BackupEntry> backups = state.listBackups();
         Optional<BackupId> running =
@@ -92,7 +120,7 @@ public final class RandomHistory {
     BackupId takeBackup(SessionId session, String key) {
         BackupId id = startBackup(TableSelection.ALL);
         dataKeys.get(id).add(key);
-        commitBackup(id, List.of(), session);
+        commitBackup(id, List.of(), List.of(session));
         return id;
     }
 
@@ -116,6 +144,7 @@ public final class RandomHistory {
         Pins pins = fixture.getCatalog().read().reuse().pins().get(id);
         Set<String> keys = new TreeSet<>();
         pins.backups().forEach(base -> keys.addAll(dataKeys.get(base)));
+pins.sessions().forEach(session -> keys.addAll(sessionKeys.getOrDefault(session, List.of())));
         pins.partialUploads()
                 .forEach(upload -> upload.hostIds().stream()
                         .flatMap(hostId -> store.list(ObjectKeys.getNodePrefix(hostId, upload.backupId())))
@@ -149,6 +178,7 @@ public final class RandomHistory {
     Set<String> getRetainedKeys() {
         ReuseState reuse = fixture.getCatalog().read().reuse();
         Set<String> keys = new HashSet<>(getNeededKeys());
+fixture.getCatalog().read().getProtectedSessions().forEach(id -> keys.addAll(sessionKeys.get(id)));
         reuse.pins().values().stream()
                 .flatMap(pins -> pins.backups().stream())
                 .flatMap(this::streamKeys)
@@ -172,7 +202,11 @@ public final class RandomHistory {
         return Stream.concat(dataKeys.get(id).stream(), manifestKeys.get(id).stream());
     }
 
-    private void commitBackup(BackupId id, List<HostId> missingHosts, SessionId... sessions) {
+    private void commitBackup(BackupId id, List<HostId> missingHosts) {
+commitBackup(id, missingHosts, fixture.getCatalog().read().getPinnedSessions(id));
+}
+
+private void commitBackup(BackupId id, List<HostId> missingHosts, List<SessionId> sessions) {
         missingHosts.forEach(
                 hostId -> dataKeys.get(id).removeIf(key -> key.startsWith(ObjectKeys.getNodePrefix(hostId))));
         RootManifest.Builder root = RootManifest.newBuilder().setBackupId(id.value());
@@ -188,7 +222,7 @@ public final class RandomHistory {
                         .setCql(layer));
         BlobReference reference = RootManifests.write(store, root.build());
         manifestKeys.get(id).addAll(List.of(reference.getKey(), MetadataCopies.getCopyKey(reference.getKey())));
-        fixture.append(CatalogFixture.createCommit(id, BackupStatus.RESTORABLE, missingHosts, reference, sessions));
+        fixture.append(CatalogFixture.createCommit(id, BackupStatus.RESTORABLE, missingHosts, reference, sessions.toArray(SessionId[]::new)));
     }
 
     private SavedNode writeNode(BackupId id, HostId hostId) {

@@ -3,6 +3,8 @@ package io.schemafence.repository.cleanup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.schemafence.repository.catalog.DamageEvents;
+import java.util.Map;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.SessionId;
 import io.schemafence.repository.catalog.CatalogFixture;
@@ -88,7 +90,22 @@ class UploadSessionTest {
         assertThat(store.list(ObjectKeys.getBackupPrefix(base))).isEmpty();
     }
 
-    private SessionId openSession(Pins pins) {
+    @Test
+void damageOfASessionsObjectIsRememberedUntilTheSessionCloses() {
+    SessionId session = openSession(Pins.NONE);
+    String key = ObjectKeys.getNodePrefix(CatalogFixture.HOSTS.get(0), session) + "pack-a-0";
+    fixture.append(new DamageEvents.DamageFound(List.of(key), Map.of())).backups().keySet().forEach(history::expireBackup);
+    Cleanup cleanup = new Cleanup(store, fixture.getCatalog(), Runnable::run);
+
+    cleanup.run("tester", CleanupOptions.DEFAULT);
+    assertThat(fixture.getCatalog().read().reuse().damagedKeys()).containsOnlyKeys(key);
+
+    fixture.append(new SessionEvents.SessionClosed(session));
+    cleanup.run("tester", CleanupOptions.DEFAULT);
+    assertThat(fixture.getCatalog().read().reuse().damagedKeys()).isEmpty();
+}
+
+private SessionId openSession(Pins pins) {
         SessionId id = SessionId.generate(Instant.EPOCH, random);
         fixture.append(new SessionEvents.SessionOpened(id, pins));
         return id;
