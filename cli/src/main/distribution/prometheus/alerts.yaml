@@ -92,6 +92,42 @@ groups:
           summary: "The agent or plugin of node {{ $labels.address }} does not answer"
           description: "Start Cassandra and schemafence-agent on the node."
 
+      - alert: SchemafenceLogLagging
+        expr: min by (job, host_id, address) (schemafence_log_lag_seconds) > 120
+        for: 15m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The stored log of node {{ $labels.address }} is over two minutes behind"
+          description: "Backups take longer. Run 'schemafence status', and read the agent's log."
+
+      - alert: SchemafenceLogGaps
+        expr: max by (job, host_id, address) (increase(schemafence_log_gaps[6h])) > 3
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The log of node {{ $labels.address }} has had repeated gaps"
+          description: "Each gap costs new bases. Run 'schemafence status' for the cause of the last one."
+
+      - alert: SchemafenceTablesFallBack
+        expr: min by (job, host_id, address, cause) (schemafence_log_fallback_tables{cause=~"no_base|log_gap|generation_changed"}) > 0
+        for: 2h
+        labels:
+          severity: warning
+        annotations:
+          summary: "Node {{ $labels.address }} has had tables without a valid base for two hours ({{ $labels.cause }})"
+          description: "Backups take their snapshots. Run 'schemafence status' for the tables and for failing tasks."
+
+      - alert: SchemafenceContinuousMismatch
+        expr: max by (job) (schemafence_problems{code="continuous_mismatch"}) > 0
+        for: 1h
+        labels:
+          severity: warning
+        annotations:
+          summary: "Continuous backup is off, because only some managers have enabled it"
+          description: "Run 'schemafence status' for the other managers."
+
       - alert: SchemafenceSchedulePaused
         expr: max by (job) (schemafence_schedule_paused) == 1
         for: 1h

@@ -131,6 +131,7 @@ public final class Manager implements AutoCloseable {
                 restoreService::checkRestores,
                 backgroundTasks,
                 retentionService,
+                logController,
                 clock);
     }
 
@@ -223,20 +224,24 @@ public final class Manager implements AutoCloseable {
         });
         backgroundTasks.startTask("pending-nodes", MAX_POLL_RETRY_DELAY, restoreService::fillPendingNodes);
         startLogTasks();
+        Catalog catalog = repository.getCatalog();
+        RepositoryMaintenance maintenance = new RepositoryMaintenance(
+                catalog,
+                createCleanup(),
+                backupDependencies.ownership(),
+                retentionService,
+                !settings.schedules().isEmpty(),
+                runner.getManagerId());
+        backgroundTasks.startTask("maintenance", MAX_MAINTENANCE_RETRY_DELAY, maintenance::runDueMaintenance);
         if (!settings.schedules().isEmpty()) {
-            Catalog catalog = repository.getCatalog();
             BackupScheduler scheduler =
                     new BackupScheduler(settings.schedules(), catalog, backupService::startBackup, clock);
-            RepositoryMaintenance maintenance = new RepositoryMaintenance(
-                    catalog, createCleanup(), backupDependencies.ownership(), retentionService, runner.getManagerId());
             backgroundTasks.startTask(
                     "schedules",
                     MAX_POLL_RETRY_DELAY,
                     () -> backupDependencies.ownership().ownsRepository(catalog.getCachedState())
                             ? scheduler.startDueBackups()
                             : OperationRunner.POLL_INTERVAL);
-
-            backgroundTasks.startTask("maintenance", MAX_MAINTENANCE_RETRY_DELAY, maintenance::runDueMaintenance);
         }
     }
 

@@ -28,6 +28,8 @@ final class StatusCommand extends Subcommand {
                         status,
                         json -> renderSummary(json)
                                 + renderNodes(json.path("nodes"))
+                                + ContinuousText.renderLogs(
+                                        json.path("continuous").path("nodes"))
                                 + renderProblems(json.path("problems")));
         return status.path("healthy").asBoolean() ? ExitCode.SUCCESS : ExitCode.FAILURE;
     }
@@ -74,6 +76,7 @@ final class StatusCommand extends Subcommand {
                                         + repository.path("backup_count").asLong()
                                 : "unreachable")
                 .addRowIfPresent("Running", repository.path("running_operations"))
+                .addRow("Continuous backup", ContinuousText.renderState(status.path("continuous")))
                 .addRow("Rate limit", RateLimitCommand.renderRate(repository.path("rate_limit_bytes_per_second")))
                 .addRow(
                         "CMS",

@@ -267,9 +267,10 @@ class OperatorIT {
                 .isBetween(0.0, maximumAge);
         assertThat(findValue(metrics, "problems\\{code=\"certificate_expiring\"}"))
                 .isPositive();
+        // LogControlIT checks the metrics of the log, which this cluster does not keep.
         String rules = Files.readString(Path.of("src/main/distribution/prometheus/alerts.yaml"));
         assertThat(metrics)
-                .contains(Pattern.compile("schemafence_\\w+")
+                .contains(Pattern.compile("schemafence_(?!log_)\\w+")
                         .matcher(rules)
                         .results()
                         .map(name -> "# TYPE " + name.group() + " ")

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class LogClient {
     static final Duration CALL_INTERVAL = Duration.ofSeconds(10);
 
-    /** A restarted agent stores no log before its first call. */
+    /** Applies while an agent stores no log, as a restarted one does before its first call. */
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
     private final AgentClient agents;
@@ -49,9 +49,10 @@ final class LogClient {
     private synchronized void recordOutcome(ConfigureLogResponse answer, @Nullable Throwable failure) {
         Duration time = monotonicClock.get();
         calling = false;
-        nextCallTime = time.plus(failure == null ? CALL_INTERVAL : RETRY_DELAY);
         log = failure == null
-                ? new NodeLog(log.address(), time, lastContent.getSessionId(), answer, null)
+                ? log.withAnswer(lastContent.getSessionId(), answer, time)
                 : log.withError(String.valueOf(Throwables.getRootCause(failure).getMessage()));
+        boolean settled = lastContent.getSessionId().isEmpty() || log.isStoring();
+        nextCallTime = time.plus(settled ? CALL_INTERVAL : RETRY_DELAY);
     }
 }

@@ -62,6 +62,11 @@ public final class LogController {
         return logs;
     }
 
+    /** Any thread may call this. */
+    public ContinuousStatus getStatus(CatalogState state) {
+        return ContinuousStatus.describeLogs(state, getNodeLogs(), monotonicClock.get());
+    }
+
     /** Starts the calls that are due, and returns the delay after which to call this again. */
     public Duration configureAgents() throws InterruptedException {
         CatalogState state = catalog.getCachedState();

@@ -33,8 +33,13 @@ public final class LogPolicies {
                 .map(baseAge -> new LogPolicy(baseAge, selections));
     }
 
-    /** Returns the names of the managers that have not published {@code continuous.enabled}. */
-    public static List<String> listDisablingManagers(Map<String, ManagerPolicy> policiesByName) {
+    /** Returns the managers that keep continuous backup off although another has enabled it. */
+    public static List<String> listBlockingManagers(Map<String, ManagerPolicy> policiesByName) {
+        List<String> names = listDisablingManagers(policiesByName);
+        return names.size() < filterManagers(policiesByName).size() ? names : List.of();
+    }
+
+    private static List<String> listDisablingManagers(Map<String, ManagerPolicy> policiesByName) {
         return List.copyOf(Maps.filterValues(filterManagers(policiesByName), policy -> policy.log() == null)
                 .keySet());
     }

@@ -10,6 +10,7 @@ import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.schemafence.manager.continuous.ContinuousStatus;
 import io.schemafence.manager.status.SystemStatus;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.repository.catalog.BackupEntry;
@@ -62,6 +63,7 @@ public final class ManagerMetrics {
                         .map(BackupId::parse)
                         .flatMap(state::findBackup)));
         updateNodeGauges(status.nodes());
+        updateLogGauges(status.continuous());
         setGauges(
                 "task_consecutive_failures",
                 "Failures of a background task since its last success",
@@ -167,6 +169,37 @@ public final class ManagerMetrics {
                 nodes,
                 toTags,
                 node -> computeAge(node.lastBackupAt()));
+    }
+
+    private void updateLogGauges(ContinuousStatus status) {
+        List<ContinuousStatus.Node> nodes = status.nodes();
+        Function<ContinuousStatus.Node, Tags> toTags =
+                node -> Tags.of("host_id", node.hostId(), "address", node.address());
+        setGauge("open_sessions", "Open upload sessions; 0 while continuous backup is off", status.openSessionCount());
+        setGauges(
+                "log_lag_seconds",
+                "Age of the newest moment up to which the node's log is stored",
+                nodes,
+                toTags,
+                ContinuousStatus.Node::lagSeconds);
+        setGauges("log_gaps", "Gaps in the node's log since its agent started", nodes, toTags, node ->
+                (double) node.gapCount());
+        setGauges(
+                "log_base_tables", "Tables with a stored, valid base", nodes, toTags, ContinuousStatus.Node::baseCount);
+        setGauges("log_uploaded_bytes", "Bytes of log stored since the agent started", nodes, toTags, node ->
+                (double) node.uploadedLogBytes());
+        setGauges("log_base_uploaded_bytes", "Bytes of bases stored since the agent started", nodes, toTags, node ->
+                (double) node.uploadedBaseBytes());
+        setGauges(
+                "log_fallback_tables",
+                "Tables of which a backup would take a snapshot",
+                nodes.stream()
+                        .flatMap(node -> node.fallbacks().stream()
+                                .map(fallback -> Map.entry(
+                                        toTags.apply(node).and("cause", fallback.cause()), fallback.tableCount())))
+                        .toList(),
+                Map.Entry::getKey,
+                Map.Entry::getValue);
     }
 
     private void setGauge(String name, String description, double value) {

@@ -2,6 +2,8 @@ package io.schemafence.manager.schedule;
 
 import io.schemafence.manager.cluster.ClusterOwnership;
 import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.SessionId;
+import io.schemafence.protocol.id.WriterId;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.RecordHeader;
@@ -11,6 +13,7 @@ import io.schemafence.repository.cleanup.CleanupReport;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +21,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Applies the retention policy and runs cleanup whenever the catalog shows work for them. The manager that ended the
  * newest backup starts at once, and the others only if the work remains, which is how an interrupted cleanup is finished.
+ * A manager without schedules expires nothing, and cleans up only after an upload session.
  */
 public final class RepositoryMaintenance {
     private static final Logger LOGGER = LoggerFactory.getLogger(RepositoryMaintenance.class);
@@ -28,6 +32,7 @@ public final class RepositoryMaintenance {
     private final Cleanup cleanup;
     private final ClusterOwnership ownership;
     private final RetentionService retention;
+    private final boolean hasSchedules;
     private final String managerId;
     private int duePollCount;
     private long examinedPosition = -1;
@@ -38,7 +43,9 @@ public final class RepositoryMaintenance {
             Cleanup cleanup,
             ClusterOwnership ownership,
             RetentionService retention,
+            boolean hasSchedules,
             String managerId) {
+        this.hasSchedules = hasSchedules;
         this.catalog = catalog;
         this.cleanup = cleanup;
         this.ownership = ownership;
@@ -57,7 +64,7 @@ public final class RepositoryMaintenance {
         if (duePollCount > (hasEndedNewestBackup(state) ? 0 : STANDBY_POLL_COUNT)) {
             // A cluster that only restores from the repository must not apply its own policy to it.
             if (ownership.ownsRepository(state)) {
-                List<BackupId> expired = retention.applyPolicies(managerId, false);
+                List<BackupId> expired = hasSchedules ? retention.applyPolicies(managerId, false) : List.of();
                 CleanupReport report = cleanup.run(managerId, CleanupOptions.DEFAULT);
                 LOGGER.info("Expired backups {}; {}", expired, report);
             }
@@ -69,7 +76,11 @@ public final class RepositoryMaintenance {
     }
 
     private boolean isDue(CatalogState state) {
-        return !state.schedulePaused() && (!state.cleanup().pendingBackups().isEmpty() || retention.isExpiryDue(state));
+        Set<WriterId> writers = state.getWritersAwaitingCleanup();
+        return !state.schedulePaused()
+                && (hasSchedules
+                        ? !writers.isEmpty() || retention.isExpiryDue(state)
+                        : writers.stream().anyMatch(SessionId.class::isInstance));
     }
 
     private boolean hasEndedNewestBackup(CatalogState state) {

@@ -1,6 +1,7 @@
 package io.schemafence.manager.status;
 
 import io.schemafence.manager.cluster.ClusterUnavailableException;
+import io.schemafence.manager.continuous.ContinuousStatus;
 import io.schemafence.manager.coverage.GapAlerts;
 import io.schemafence.manager.operation.ManagerLiveness;
 import io.schemafence.manager.restore.RestoreHealth;
@@ -28,6 +29,7 @@ import java.util.Optional;
 /** Decides which facts need an operator's attention, and names the remedy for each. */
 final class StatusProblems {
     private static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(30);
+    private static final Duration MAX_LOG_LAG = Duration.ofMinutes(2);
     private static final int REPORTED_FAILURE_COUNT = 3;
 
     private final List<Problem> problems = new ArrayList<>();
@@ -142,6 +144,30 @@ final class StatusProblems {
                 "retention_mismatch",
                 description,
                 "Give all managers the same retention settings and restart them; for one that was removed, run `schemafence retention forget MANAGER`");
+    }
+
+    void checkLogPolicies(List<String> blockingManagers) {
+        if (!blockingManagers.isEmpty()) {
+            addProblem(
+                    "continuous_mismatch",
+                    "Continuous backup is off, because these managers have not enabled it: "
+                            + String.join(", ", blockingManagers),
+                    "Give all managers the same continuous.enabled and restart them; for one that was removed, run `schemafence retention forget MANAGER`");
+        }
+    }
+
+    /** A node that is not ready is reported as that. */
+    void checkLogs(List<ContinuousStatus.Node> logs, List<NodeStatus> nodes) {
+        logs.stream()
+                .filter(log -> log.lagSeconds() > MAX_LOG_LAG.toSeconds())
+                .filter(log -> nodes.stream().anyMatch(node -> node.hostId().equals(log.hostId()) && node.ready()))
+                .forEach(
+                        log -> addProblem(
+                                "log_lagging",
+                                "The stored log of node " + log.address() + " is " + (long) log.lagSeconds()
+                                        + " s behind, so its backups take longer"
+                                        + (log.error() == null ? "" : ": " + log.error()),
+                                "Check the agent's log and `schemafence rate-limit`, and that the agent and its plugin have this version"));
     }
 
     void checkRecovery(RecoveryState recovery) {

@@ -9,6 +9,9 @@ import io.schemafence.manager.cluster.ClusterOwnership;
 import io.schemafence.manager.cluster.ClusterUnavailableException;
 import io.schemafence.manager.cluster.ClusterView;
 import io.schemafence.manager.cluster.GrpcAgentClient;
+import io.schemafence.manager.continuous.ContinuousStatus;
+import io.schemafence.manager.continuous.LogController;
+import io.schemafence.manager.continuous.LogPolicies;
 import io.schemafence.manager.operation.ManagerLiveness;
 import io.schemafence.manager.restore.RestoreHealth;
 import io.schemafence.manager.schedule.RetentionService;
@@ -60,6 +63,7 @@ public final class StatusService {
     private final RestoreCheck restoreCheck;
     private final BackgroundTasks backgroundTasks;
     private final RetentionService retention;
+    private final LogController logController;
     private final Clock clock;
 
     public StatusService(
@@ -73,6 +77,7 @@ public final class StatusService {
             RestoreCheck restoreCheck,
             BackgroundTasks backgroundTasks,
             RetentionService retention,
+            LogController logController,
             Clock clock) {
         this.settings = settings;
         this.repository = repository;
@@ -84,6 +89,7 @@ public final class StatusService {
         this.restoreCheck = restoreCheck;
         this.backgroundTasks = backgroundTasks;
         this.retention = retention;
+        this.logController = logController;
         this.clock = clock;
     }
 
@@ -133,6 +139,12 @@ public final class StatusService {
                         current, settings.schedules(), settings.backup().deadline()));
         RepositoryStatus repositoryStatus = BackupAges.describeRepository(state.isPresent(), foreign, knownState, now);
         problems.checkTables(repositoryStatus.outdatedTables());
+        // No policy is published before the first backup.
+        ContinuousStatus continuous = knownState.owner() == null
+                ? new ContinuousStatus(settings.log() != null, 0, List.of())
+                : logController.getStatus(ownState);
+        problems.checkLogPolicies(LogPolicies.listBlockingManagers(ownState.managerPolicies()));
+        problems.checkLogs(continuous.nodes(), nodes);
         List<Problem> found = problems.getProblems();
         return new SystemStatus(
                 found.isEmpty(),
@@ -143,6 +155,7 @@ public final class StatusService {
                 managers,
                 repositoryStatus,
                 describeSchedules(ownState, now),
+                continuous,
                 tasks);
     }
 

@@ -1,5 +1,6 @@
 package io.schemafence.manager.status;
 
+import io.schemafence.manager.continuous.ContinuousStatus;
 import io.schemafence.manager.operation.ManagerLiveness;
 import io.schemafence.repository.catalog.ReasonCode;
 import java.time.Instant;
@@ -21,6 +22,7 @@ public record SystemStatus(
         List<ManagerLiveness.ManagerStatus> managers,
         RepositoryStatus repository,
         List<ScheduleStatus> schedules,
+        ContinuousStatus continuous,
         List<TaskStatus> tasks) {
 
     /** Something that needs an operator's attention. {@code code} is stable. */

@@ -532,7 +532,34 @@ components:
         managers: {type: array, items: {$ref: "#/components/schemas/ManagerStatus"}}
         repository: {$ref: "#/components/schemas/RepositoryStatus"}
         schedules: {type: array, items: {$ref: "#/components/schemas/ScheduleStatus"}}
+        continuous: {$ref: "#/components/schemas/ContinuousStatus"}
         tasks: {type: array, items: {$ref: "#/components/schemas/TaskStatus"}}
+    ContinuousStatus:
+      type: object
+      properties:
+        enabled: {type: boolean, description: Whether every manager has enabled continuous backup}
+        open_session_count: {type: integer, format: int64}
+        nodes: {type: array, items: {$ref: "#/components/schemas/NodeLogStatus"}}
+    NodeLogStatus:
+      type: object
+      properties:
+        host_id: {type: string}
+        address: {type: string}
+        storing: {type: boolean, description: Whether the agent answers and keeps a log}
+        lag_seconds: {type: number}
+        gap_count: {type: integer, format: int64}
+        last_gap_cause: {type: [string, "null"]}
+        base_count: {type: integer, format: int64}
+        fallbacks: {type: array, items: {$ref: "#/components/schemas/Fallback"}}
+        uploaded_log_bytes: {type: integer, format: int64}
+        uploaded_base_bytes: {type: integer, format: int64}
+        error: {type: [string, "null"]}
+    Fallback:
+      type: object
+      properties:
+        cause: {type: string}
+        table_count: {type: integer, format: int64}
+        tables: {$ref: "#/components/schemas/Strings"}
     TaskStatus:
       type: object
       properties:

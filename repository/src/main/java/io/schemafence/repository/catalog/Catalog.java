@@ -208,8 +208,13 @@ public final class Catalog {
             WriterAuthorization.checkWriter(state, event, writer);
             checkWriterVersion(state);
             state.validateEvent(event);
-            CatalogCodec.EncodedRecord encoded =
-                    CatalogCodec.encodeRecord(header, event, state.log().sha256(), location, state.log().minWriterVersion(), ObjectKeys.createToken());
+            CatalogCodec.EncodedRecord encoded = CatalogCodec.encodeRecord(
+                    header,
+                    event,
+                    state.log().sha256(),
+                    location,
+                    state.log().minWriterVersion(),
+                    ObjectKeys.createToken());
             return new Proposal(encoded, state.applyRecord(encoded.record()));
         });
     }

@@ -62,8 +62,10 @@ public final class CatalogCodec {
             CatalogEvent event,
             String previousSha256,
             @Nullable String location,
-            int minVersion, String writerToken) {
-        int version = Math.max(minVersion, SessionFormat.isContinuousEvent(event) ? SessionFormat.VERSION : MIN_WRITTEN_VERSION);
+            int minVersion,
+            String writerToken) {
+        int version = Math.max(
+                minVersion, SessionFormat.isContinuousEvent(event) ? SessionFormat.VERSION : MIN_WRITTEN_VERSION);
         ObjectNode content = MAPPER.createObjectNode();
         new StoredFields(content)
                 .put(MIN_READER_VERSION, INTEGER, version)
@@ -109,7 +111,9 @@ public final class CatalogCodec {
 
     static byte[] encodeState(CatalogState state) {
         return wrapContent(formatJson(MAPPER.createObjectNode()
-                .put(MIN_READER_VERSION, Math.max(MIN_WRITTEN_VERSION, state.log().minWriterVersion()))
+                .put(
+                        MIN_READER_VERSION,
+                        Math.max(MIN_WRITTEN_VERSION, state.log().minWriterVersion()))
                 .setAll((ObjectNode) StateFormat.STATE.encode(state))));
     }
 

@@ -120,7 +120,10 @@ public final class CatalogRepair {
                         .orElse(new RepairEvents.RecordLost("The record was missing or corrupt")),
                 state.log().sha256(),
                 record.map(CatalogRecord::location).orElse(null),
-Math.max(state.log().minWriterVersion(), record.map(CatalogRecord::minWriterVersion).orElse(1)), "repair");
+                Math.max(
+                        state.log().minWriterVersion(),
+                        record.map(CatalogRecord::minWriterVersion).orElse(1)),
+                "repair");
     }
 
     /** Drops expiries and cleanups, since they were decided with backups in view that may be lost. */
@@ -140,9 +143,17 @@ Math.max(state.log().minWriterVersion(), record.map(CatalogRecord::minWriterVers
     /** A pinned backup or a session may have lost its record. The repair's own record connects all backups instead. */
     private static CatalogEvent removePins(CatalogEvent event) {
         if (event instanceof BackupEvents.BackupStarted start) {
-            return new BackupEvents.BackupStarted(start.id(), start.parameters(), start.cluster(), start.managerId(), Pins.NONE);
+            return new BackupEvents.BackupStarted(
+                    start.id(), start.parameters(), start.cluster(), start.managerId(), Pins.NONE);
         } else if (event instanceof BackupEvents.BackupCommitted commit) {
-            return new BackupEvents.BackupCommitted(commit.id(), commit.managerId(), commit.result(), commit.reason(), commit.savedNodes(), List.of(), commit.damage());
+            return new BackupEvents.BackupCommitted(
+                    commit.id(),
+                    commit.managerId(),
+                    commit.result(),
+                    commit.reason(),
+                    commit.savedNodes(),
+                    List.of(),
+                    commit.damage());
         }
         return event;
     }

@@ -72,8 +72,10 @@ final class Checkpoints {
         try {
             CatalogLoader.LoadedCatalog stored = new CatalogLoader(store).loadCatalog(false);
             CatalogState state = stored.state();
-int version = state.log().minWriterVersion();
-            if (stored.fault() == null && version >= CatalogCodec.MIN_WRITTEN_VERSION && version <= CatalogCodec.FORMAT_VERSION) {
+            int version = state.log().minWriterVersion();
+            if (stored.fault() == null
+                    && version >= CatalogCodec.MIN_WRITTEN_VERSION
+                    && version <= CatalogCodec.FORMAT_VERSION) {
                 ObjectWrites.writeObject(
                         store,
                         () -> PREFIX + RecordLog.formatPosition(state.position()) + "-" + ObjectKeys.createToken()

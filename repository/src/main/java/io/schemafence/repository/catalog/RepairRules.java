@@ -22,8 +22,9 @@ final class RepairRules {
         // A lost record can also have been a hold or a pause, which only an operator knows.
         next.managerPolicies.put(ManagerPolicy.REPAIR_NAME, ManagerPolicy.UNPUBLISHED);
         // A lost record can have held the pins that connect two backups.
-        next.graph =
-                next.graph.connectAll(List.copyOf(Sets.union(next.backups.keySet(), next.expiredBackups.keySet())), next.sessions.closed().keySet());
+        next.graph = next.graph.connectAll(
+                List.copyOf(Sets.union(next.backups.keySet(), next.expiredBackups.keySet())),
+                next.sessions.closed().keySet());
         next.repairs = new RepairState(
                 Stream.concat(next.repairs.recordHashes().stream(), Stream.of(next.log.sha256()))
                         .toList(),

@@ -2,8 +2,8 @@ package io.schemafence.repository.catalog;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemafence.protocol.id.SessionId;
 import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.SessionId;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -84,6 +84,9 @@ final class RetentionRules {
                 .min()
                 .orElse(Long.MAX_VALUE);
         Set<SessionId> sessions = next.before.getProtectedSessions();
-        next.damagedKeys.entrySet().removeIf(entry -> entry.getValue() < oldestStart && sessions.stream().noneMatch(id -> entry.getKey().contains(id.value())));
+        next.damagedKeys
+                .entrySet()
+                .removeIf(entry -> entry.getValue() < oldestStart
+                        && sessions.stream().noneMatch(id -> entry.getKey().contains(id.value())));
     }
 }

@@ -1,9 +1,9 @@
 package io.schemafence.repository.catalog;
 
-import io.schemafence.protocol.id.SessionId;
-import java.util.ArrayList;
 import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.SessionId;
 import io.schemafence.protocol.id.WriterId;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -93,7 +93,9 @@ public record ReuseGraph(List<Group> groups) {
     ReuseGraph addBackup(BackupId id, Pins pins) {
         Group added = new Group(
                 Stream.concat(pins.backups().stream(), Stream.of(id)).toList(),
-                pins.partialUploads().stream().<WriterId>map(PartialUpload::backupId).toList());
+                pins.partialUploads().stream()
+                        .<WriterId>map(PartialUpload::backupId)
+                        .toList());
         return mergeGroups(added, group -> group.uploads().stream().anyMatch(added.uploads()::contains))
                 .connectSessions(pins.sessions(), List.of(id));
     }
@@ -107,9 +109,13 @@ public record ReuseGraph(List<Group> groups) {
     /** Removes the vertices of a backup and keeps their neighbors connected. */
     ReuseGraph removeBackup(BackupId id) {
         Predicate<Group> isMerged = group -> !group.isSessionGroup() && group.containsVertex(id);
-        List<BackupId> neighbors = groups.stream().filter(isMerged).flatMap(group -> group.backups().stream()).toList();
+        List<BackupId> neighbors = groups.stream()
+                .filter(isMerged)
+                .flatMap(group -> group.backups().stream())
+                .toList();
         return createGraph(mergeGroups(new Group(List.of(), List.of()), isMerged).groups.stream()
-                .map(group -> group.containsVertex(id) ? group.addBackups(neighbors).removeVertex(id) : group));
+                .map(group ->
+                        group.containsVertex(id) ? group.addBackups(neighbors).removeVertex(id) : group));
     }
 
     /** Drops the group of each session that is not in {@code retainedIds}, once another group connects its backups. */
@@ -119,7 +125,9 @@ public record ReuseGraph(List<Group> groups) {
             if (group.isSessionGroup()
                     && !retainedIds.containsAll(group.uploads())
                     && (group.backups().size() == 1
-                            || kept.stream().anyMatch(other -> !other.equals(group) && other.backups().containsAll(group.backups())))) {
+                            || kept.stream()
+                                    .anyMatch(other -> !other.equals(group)
+                                            && other.backups().containsAll(group.backups())))) {
                 kept.remove(group);
             }
         }
@@ -137,7 +145,8 @@ public record ReuseGraph(List<Group> groups) {
 
     /** Replaces the groups that pass {@code isMerged} with the union of them and {@code added}. */
     private ReuseGraph mergeGroups(Group added, Predicate<Group> isMerged) {
-        List<Group> parts = Stream.concat(groups.stream().filter(isMerged), Stream.of(added)).toList();
+        List<Group> parts = Stream.concat(groups.stream().filter(isMerged), Stream.of(added))
+                .toList();
         Group merged = new Group(
                 parts.stream().flatMap(group -> group.backups().stream()).toList(),
                 parts.stream().flatMap(group -> group.uploads().stream()).toList());
@@ -145,6 +154,8 @@ public record ReuseGraph(List<Group> groups) {
     }
 
     private static ReuseGraph createGraph(Stream<Group> groups) {
-        return new ReuseGraph(groups.filter(group -> group.backups().size() + group.uploads().size() > 1).toList());
+        return new ReuseGraph(
+                groups.filter(group -> group.backups().size() + group.uploads().size() > 1)
+                        .toList());
     }
 }

@@ -54,6 +54,7 @@ final class SessionFormat {
     /** Returns whether {@code event} raises the catalog's format to {@link #VERSION}. */
     static boolean isContinuousEvent(CatalogEvent event) {
         return event instanceof SessionEvents.SessionOpened
-                || (event instanceof RetentionEvents.ManagerPolicyPublished published && published.policy().log() != null);
+                || (event instanceof RetentionEvents.ManagerPolicyPublished published
+                        && published.policy().log() != null);
     }
 }

@@ -51,6 +51,7 @@ final class SessionRules {
                 next.sessions = next.sessions.removeSession(id);
             }
         });
-        next.graph = next.graph.pruneSessions(Sets.union(next.sessions.open().keySet(), next.sessions.closed().keySet()));
+        next.graph = next.graph.pruneSessions(
+                Sets.union(next.sessions.open().keySet(), next.sessions.closed().keySet()));
     }
 }

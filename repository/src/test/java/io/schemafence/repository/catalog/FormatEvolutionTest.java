@@ -3,7 +3,6 @@ package io.schemafence.repository.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.stream.IntStream;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.repair.RepositoryRepair;
@@ -14,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What this version does with the records and checkpoints of older and newer formats. */
@@ -65,9 +65,16 @@ class FormatEvolutionTest {
         fixture.append(new RetentionEvents.ManagerPolicyPublished("b", new ManagerPolicy(true, null, List.of(), log)));
         fixture.append(new RetentionEvents.ManagerPolicyRemoved("b"));
 
-        assertThat(store.get(RecordLog.getKey(10))).asString().contains("\"min_reader_version\":2,\"min_writer_version\":2");
-        assertThat(store.list("catalog/checkpoints/")).as("at position 10, and at the upgrade").hasSize(2);
-        for (byte[] stored : List.of(store.get(RecordLog.getKey(11)), store.get(RecordLog.getKey(12)), CatalogCodec.encodeState(catalog.read()))) {
+        assertThat(store.get(RecordLog.getKey(10)))
+                .asString()
+                .contains("\"min_reader_version\":2,\"min_writer_version\":2");
+        assertThat(store.list("catalog/checkpoints/"))
+                .as("at position 10, and at the upgrade")
+                .hasSize(2);
+        for (byte[] stored : List.of(
+                store.get(RecordLog.getKey(11)),
+                store.get(RecordLog.getKey(12)),
+                CatalogCodec.encodeState(catalog.read()))) {
             assertThat(stored).asString().contains("\"min_reader_version\":3", "\"min_writer_version\":3");
         }
     }

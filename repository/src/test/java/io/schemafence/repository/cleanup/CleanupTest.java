@@ -3,7 +3,6 @@ package io.schemafence.repository.cleanup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.ArrayList;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.repository.catalog.CatalogFixture;
 import io.schemafence.repository.store.ForwardingObjectStore;
@@ -15,6 +14,7 @@ import io.schemafence.repository.store.StoreErrorKind;
 import io.schemafence.repository.store.StoreException;
 import io.schemafence.repository.store.StoredObject;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Random;
@@ -33,42 +33,44 @@ class CleanupTest {
 
     @Property(seed = "7", tries = 80, shrinking = ShrinkingMode.OFF)
     void deletesExactlyTheUnreferencedObjectsDespitePausesAndCrashes(@ForAll long seed) {
-checkRandomHistory(seed, false);
-}
-
-@Property(seed = "8", tries = 80, shrinking = ShrinkingMode.OFF)
-void deletesExactlyTheUnreferencedObjectsOfSessions(@ForAll long seed) {
-checkRandomHistory(seed, true);
-}
-
-@Test
-void overlappingSessionsDoNotMakeACleanupReadEveryBackup() {
-    List<BackupId> kept = new ArrayList<>();
-    for (int hour = 0; hour < 60; hour++) {
-        history.openSession();
-        history.closeSessions(2);
-        BackupId thinned = history.takeBackup();
-        kept.add(history.takeBackup());
-        history.expireBackup(thinned);
-        runCleanup(fixture.getStore(), CleanupOptions.DEFAULT);
+        checkRandomHistory(seed, false);
     }
-    history.expireBackup(kept.remove(30));
 
-    // Its two sessions span three hours, and each end has gained a neighbor from a thinned backup.
-    assertThat(CleanupPlan.create(fixture.getCatalog().read(), CleanupOptions.DEFAULT).protectedBackups()).hasSizeBetween(2, 4);
-    kept.subList(1, 57).forEach(history::expireBackup);
-    runCleanup(fixture.getStore(), CleanupOptions.DEFAULT);
-    assertThat(listStoredKeys()).isEqualTo(history.getRetainedKeys());
-    assertThat(fixture.getCatalog().read().cleanup().graph().groups()).hasSizeLessThanOrEqualTo(5);
-}
+    @Property(seed = "8", tries = 80, shrinking = ShrinkingMode.OFF)
+    void deletesExactlyTheUnreferencedObjectsOfSessions(@ForAll long seed) {
+        checkRandomHistory(seed, true);
+    }
 
-private void checkRandomHistory(long seed, boolean hasSessions) {
+    @Test
+    void overlappingSessionsDoNotMakeACleanupReadEveryBackup() {
+        List<BackupId> kept = new ArrayList<>();
+        for (int hour = 0; hour < 60; hour++) {
+            history.openSession();
+            history.closeSessions(2);
+            BackupId thinned = history.takeBackup();
+            kept.add(history.takeBackup());
+            history.expireBackup(thinned);
+            runCleanup(fixture.getStore(), CleanupOptions.DEFAULT);
+        }
+        history.expireBackup(kept.remove(30));
+
+        // Its two sessions span three hours, and each end has gained a neighbor from a thinned backup.
+        assertThat(CleanupPlan.create(fixture.getCatalog().read(), CleanupOptions.DEFAULT)
+                        .protectedBackups())
+                .hasSizeBetween(2, 4);
+        kept.subList(1, 57).forEach(history::expireBackup);
+        runCleanup(fixture.getStore(), CleanupOptions.DEFAULT);
+        assertThat(listStoredKeys()).isEqualTo(history.getRetainedKeys());
+        assertThat(fixture.getCatalog().read().cleanup().graph().groups()).hasSizeLessThanOrEqualTo(5);
+    }
+
+    private void checkRandomHistory(long seed, boolean hasSessions) {
         Random random = new Random(seed);
         fixture = new CatalogFixture();
         history = new RandomHistory(fixture, random);
-if (hasSessions) {
-history.enableSessions();
-}
+        if (hasSessions) {
+            history.enableSessions();
+        }
         IntStream.range(0, 8).forEach(index -> history.takeBackup());
         for (int round = 0; round < 15; round++) {
             IntStream.range(0, 1 + random.nextInt(5)).forEach(index -> history.takeRandomStep());

@@ -2,8 +2,6 @@ package io.schemafence.repository.cleanup;
 
 import static io.schemafence.repository.catalog.CatalogFixture.HOSTS;
 
-import io.schemafence.repository.catalog.SessionEvents;
-import java.time.Instant;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.RingNode;
@@ -25,12 +23,14 @@ import io.schemafence.repository.catalog.RestoreEvents;
 import io.schemafence.repository.catalog.RestoreProgress;
 import io.schemafence.repository.catalog.RetentionEvents;
 import io.schemafence.repository.catalog.ReuseState;
+import io.schemafence.repository.catalog.SessionEvents;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.pack.Blobs;
 import io.schemafence.repository.store.MetadataCopies;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -55,8 +55,8 @@ public final class RandomHistory {
     private final Random random;
     private final Map<BackupId, List<String>> dataKeys = new HashMap<>();
     private final Map<BackupId, List<String>> manifestKeys = new HashMap<>();
-private final Map<SessionId, List<String>> sessionKeys = new HashMap<>();
-private boolean sessionsEnabled;
+    private final Map<SessionId, List<String>> sessionKeys = new HashMap<>();
+    private boolean sessionsEnabled;
 
     public RandomHistory(CatalogFixture fixture, Random random) {
         this.fixture = fixture;
@@ -72,19 +72,26 @@ private boolean sessionsEnabled;
 
     /** Opens a session, whose objects the backups that pin it may reuse. */
     void openSession() {
-        SessionId id = SessionId.generate(Instant.ofEpochSecond(fixture.getCatalog().read().position()), random);
+        SessionId id = SessionId.generate(
+                Instant.ofEpochSecond(fixture.getCatalog().read().position()), random);
         fixture.append(new SessionEvents.SessionOpened(id, Pins.NONE));
-        sessionKeys.put(id, HOSTS.stream().map(hostId -> ObjectKeys.getNodePrefix(hostId, id) + "pack-a-0").toList());
+        sessionKeys.put(
+                id,
+                HOSTS.stream()
+                        .map(hostId -> ObjectKeys.getNodePrefix(hostId, id) + "pack-a-0")
+                        .toList());
         sessionKeys.get(id).forEach(key -> store.put(key, new byte[1]));
     }
 
     /** Closes all but the newest {@code keptCount} sessions. */
     void closeSessions(int keptCount) {
         Set<SessionId> open = fixture.getCatalog().read().sessions().open().keySet();
-        open.stream().limit(Math.max(0, open.size() - keptCount)).forEach(id -> fixture.append(new SessionEvents.SessionClosed(id)));
+        open.stream()
+                .limit(Math.max(0, open.size() - keptCount))
+                .forEach(id -> fixture.append(new SessionEvents.SessionClosed(id)));
     }
 
-public void takeRandomStep() {
+    public void takeRandomStep() {
         if (sessionsEnabled && random.nextInt(6) == 0) {
             openSession();
             closeSessions(random.nextInt(4));
@@ -144,7 +151,7 @@ public void takeRandomStep() {
         Pins pins = fixture.getCatalog().read().reuse().pins().get(id);
         Set<String> keys = new TreeSet<>();
         pins.backups().forEach(base -> keys.addAll(dataKeys.get(base)));
-pins.sessions().forEach(session -> keys.addAll(sessionKeys.getOrDefault(session, List.of())));
+        pins.sessions().forEach(session -> keys.addAll(sessionKeys.getOrDefault(session, List.of())));
         pins.partialUploads()
                 .forEach(upload -> upload.hostIds().stream()
                         .flatMap(hostId -> store.list(ObjectKeys.getNodePrefix(hostId, upload.backupId())))
@@ -178,7 +185,7 @@ pins.sessions().forEach(session -> keys.addAll(sessionKeys.getOrDefault(session,
     Set<String> getRetainedKeys() {
         ReuseState reuse = fixture.getCatalog().read().reuse();
         Set<String> keys = new HashSet<>(getNeededKeys());
-fixture.getCatalog().read().getProtectedSessions().forEach(id -> keys.addAll(sessionKeys.get(id)));
+        fixture.getCatalog().read().getProtectedSessions().forEach(id -> keys.addAll(sessionKeys.get(id)));
         reuse.pins().values().stream()
                 .flatMap(pins -> pins.backups().stream())
                 .flatMap(this::streamKeys)
@@ -203,10 +210,10 @@ fixture.getCatalog().read().getProtectedSessions().forEach(id -> keys.addAll(ses
     }
 
     private void commitBackup(BackupId id, List<HostId> missingHosts) {
-commitBackup(id, missingHosts, fixture.getCatalog().read().getPinnedSessions(id));
-}
+        commitBackup(id, missingHosts, fixture.getCatalog().read().getPinnedSessions(id));
+    }
 
-private void commitBackup(BackupId id, List<HostId> missingHosts, List<SessionId> sessions) {
+    private void commitBackup(BackupId id, List<HostId> missingHosts, List<SessionId> sessions) {
         missingHosts.forEach(
                 hostId -> dataKeys.get(id).removeIf(key -> key.startsWith(ObjectKeys.getNodePrefix(hostId))));
         RootManifest.Builder root = RootManifest.newBuilder().setBackupId(id.value());
@@ -222,7 +229,8 @@ private void commitBackup(BackupId id, List<HostId> missingHosts, List<SessionId
                         .setCql(layer));
         BlobReference reference = RootManifests.write(store, root.build());
         manifestKeys.get(id).addAll(List.of(reference.getKey(), MetadataCopies.getCopyKey(reference.getKey())));
-        fixture.append(CatalogFixture.createCommit(id, BackupStatus.RESTORABLE, missingHosts, reference, sessions.toArray(SessionId[]::new)));
+        fixture.append(CatalogFixture.createCommit(
+                id, BackupStatus.RESTORABLE, missingHosts, reference, sessions.toArray(SessionId[]::new)));
     }
 
     private SavedNode writeNode(BackupId id, HostId hostId) {

@@ -3,11 +3,10 @@ package io.schemafence.repository.cleanup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.schemafence.repository.catalog.DamageEvents;
-import java.util.Map;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.SessionId;
 import io.schemafence.repository.catalog.CatalogFixture;
+import io.schemafence.repository.catalog.DamageEvents;
 import io.schemafence.repository.catalog.Pins;
 import io.schemafence.repository.catalog.SessionEvents;
 import io.schemafence.repository.store.ObjectKeys;
@@ -15,6 +14,7 @@ import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoredObject;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -91,21 +91,24 @@ class UploadSessionTest {
     }
 
     @Test
-void damageOfASessionsObjectIsRememberedUntilTheSessionCloses() {
-    SessionId session = openSession(Pins.NONE);
-    String key = ObjectKeys.getNodePrefix(CatalogFixture.HOSTS.get(0), session) + "pack-a-0";
-    fixture.append(new DamageEvents.DamageFound(List.of(key), Map.of())).backups().keySet().forEach(history::expireBackup);
-    Cleanup cleanup = new Cleanup(store, fixture.getCatalog(), Runnable::run);
+    void damageOfASessionsObjectIsRememberedUntilTheSessionCloses() {
+        SessionId session = openSession(Pins.NONE);
+        String key = ObjectKeys.getNodePrefix(CatalogFixture.HOSTS.get(0), session) + "pack-a-0";
+        fixture.append(new DamageEvents.DamageFound(List.of(key), Map.of()))
+                .backups()
+                .keySet()
+                .forEach(history::expireBackup);
+        Cleanup cleanup = new Cleanup(store, fixture.getCatalog(), Runnable::run);
 
-    cleanup.run("tester", CleanupOptions.DEFAULT);
-    assertThat(fixture.getCatalog().read().reuse().damagedKeys()).containsOnlyKeys(key);
+        cleanup.run("tester", CleanupOptions.DEFAULT);
+        assertThat(fixture.getCatalog().read().reuse().damagedKeys()).containsOnlyKeys(key);
 
-    fixture.append(new SessionEvents.SessionClosed(session));
-    cleanup.run("tester", CleanupOptions.DEFAULT);
-    assertThat(fixture.getCatalog().read().reuse().damagedKeys()).isEmpty();
-}
+        fixture.append(new SessionEvents.SessionClosed(session));
+        cleanup.run("tester", CleanupOptions.DEFAULT);
+        assertThat(fixture.getCatalog().read().reuse().damagedKeys()).isEmpty();
+    }
 
-private SessionId openSession(Pins pins) {
+    private SessionId openSession(Pins pins) {
         SessionId id = SessionId.generate(Instant.EPOCH, random);
         fixture.append(new SessionEvents.SessionOpened(id, pins));
         return id;

@@ -191,22 +191,24 @@ class RepositoryRepairTest {
     }
 
     @Test
-void lostSessionRecordCostsNoBackup() {
-    history.enableSessions();
-    BackupId id = history.takeBackup();
-    store.delete(List.of(getRecordKey("records", 1), getRecordKey("mirrors", 1)));
+    void lostSessionRecordCostsNoBackup() {
+        history.enableSessions();
+        BackupId id = history.takeBackup();
+        store.delete(List.of(getRecordKey("records", 1), getRecordKey("mirrors", 1)));
 
-    assertThat(repairRepository().lostPositions()).containsExactly(1L);
-    new RepositoryRepair(store, Clock.systemUTC(), Runnable::run).discardUnlistedWriters("operator");
-    runCleanup(openCatalog(store), store);
+        assertThat(repairRepository().lostPositions()).containsExactly(1L);
+        new RepositoryRepair(store, Clock.systemUTC(), Runnable::run).discardUnlistedWriters("operator");
+        runCleanup(openCatalog(store), store);
 
-    CatalogState state = openCatalog(store).confirmState();
-    assertThat(state.getBackup(id).isRestorable()).isTrue();
-    assertThat(state.log().minWriterVersion()).isEqualTo(3);
-    assertThat(history.streamKeys(id)).anyMatch(key -> key.contains("/session-")).allMatch(key -> store.findSize(key).isPresent());
-}
+        CatalogState state = openCatalog(store).confirmState();
+        assertThat(state.getBackup(id).isRestorable()).isTrue();
+        assertThat(state.log().minWriterVersion()).isEqualTo(3);
+        assertThat(history.streamKeys(id))
+                .anyMatch(key -> key.contains("/session-"))
+                .allMatch(key -> store.findSize(key).isPresent());
+    }
 
-@Property(seed = "5", tries = 150, shrinking = ShrinkingMode.OFF)
+    @Property(seed = "5", tries = 150, shrinking = ShrinkingMode.OFF)
     void repairAfterLostRecordsInventsNoCommitAndLeavesNoRestorableBackupIncomplete(@ForAll long seed) {
         Random random = new Random(seed);
         history = new RandomHistory(fixture, random);
