@@ -123,6 +123,23 @@
           </executions>
         </plugin>
         <plugin>
+          <groupId>org.codehaus.mojo</groupId>
+          <artifactId>buildnumber-maven-plugin</artifactId>
+          <version>3.3.1</version>
+          <configuration>
+            <scmConnectionUrl>scm:git:file://${maven.multiModuleProjectDirectory}</scmConnectionUrl>
+            <shortRevisionLength>7</shortRevisionLength>
+            <revisionOnScmFailure>unknown</revisionOnScmFailure>
+          </configuration>
+          <executions>
+            <execution>
+              <goals>
+                <goal>create</goal>
+              </goals>
+            </execution>
+          </executions>
+        </plugin>
+        <plugin>
           <artifactId>maven-compiler-plugin</artifactId>
           <version>3.16.0</version>
           <configuration>

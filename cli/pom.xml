@@ -142,12 +142,16 @@
         </configuration>
       </plugin>
       <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>buildnumber-maven-plugin</artifactId>
+      </plugin>
+      <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
           <archive>
-            <manifest>
-              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
-            </manifest>
+            <manifestEntries>
+              <Implementation-Version>${project.version}+${buildNumber}</Implementation-Version>
+            </manifestEntries>
           </archive>
           <outputDirectory>${schemafence.home}/lib</outputDirectory>
         </configuration>

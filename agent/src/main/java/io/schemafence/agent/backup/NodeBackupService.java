@@ -1,5 +1,6 @@
 package io.schemafence.agent.backup;
 
+import com.google.common.base.Strings;
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
@@ -139,6 +140,8 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
         CallErrors.answerCall(
                 observer,
                 () -> callPlugin(PluginMethods.GET_NODE_STATE, request).toBuilder()
+                        .setAgentVersion(
+                                Strings.nullToEmpty(getClass().getPackage().getImplementationVersion()))
                         .addAllAgentTasks(backgroundTasks.listStates())
                         .build());
     }

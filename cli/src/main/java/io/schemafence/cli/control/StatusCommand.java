@@ -111,7 +111,17 @@ final class StatusCommand extends Subcommand {
 
     private static String renderNodes(JsonNode nodes) {
         TextTable table = new TextTable()
-                .addRow("ADDRESS", "HOST ID", "DATACENTER", "RACK", "NODE", "AGENT", "CMS", "EPOCH", "LAST BACKUP");
+                .addRow(
+                        "ADDRESS",
+                        "HOST ID",
+                        "DATACENTER",
+                        "RACK",
+                        "NODE",
+                        "AGENT",
+                        "CMS",
+                        "EPOCH",
+                        "LAST BACKUP",
+                        "AGENT VERSION");
         for (JsonNode node : nodes) {
             table.addRow(
                     node.path("address"),
@@ -122,7 +132,8 @@ final class StatusCommand extends Subcommand {
                     node.path("reachable").asBoolean() ? "up" : "down",
                     node.path("cms_member").asBoolean() ? "member" : "-",
                     node.path("epoch"),
-                    node.path("last_backup_at"));
+                    node.path("last_backup_at"),
+                    node.path("agent_version"));
         }
         return nodes.isEmpty() ? "" : table + "\n";
     }

@@ -151,6 +151,10 @@ class InstallIT {
         CommandResult status = distribution.runCli(configFile, "status");
         assertThat(status.stdout())
                 .contains("cms_too_small", "nodetool cms reconfigure", "hourly (0 * * * * UTC), next at");
+        String version = runCli("--version").stdout().strip().substring("schemafence ".length());
+        assertThat(version).matches("[0-9.]+\\+([0-9a-f]{7,}|unknown)");
+        assertThat(status.stdout().lines().filter(line -> line.contains(version)))
+                .hasSameSizeAs(AGENTS);
         assertThat(status.exitCode()).isEqualTo(1);
         // The following tests must not depend on the time of day.
         runCli("schedule", "pause");

@@ -216,6 +216,10 @@ public final class StatusService {
                 nodeState.filter(NodeState::getReady).isPresent(),
                 nodeState.map(NodeState::getEpoch).orElse(null),
                 nodeState.map(NodeState::getCassandraVersion).orElse(null),
+                nodeState
+                        .map(NodeState::getAgentVersion)
+                        .map(Strings::emptyToNull)
+                        .orElse(null),
                 findLastBackupTime(node.getHostId(), state).orElse(null),
                 node.error());
     }

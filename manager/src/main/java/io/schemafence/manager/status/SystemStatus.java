@@ -47,6 +47,7 @@ public record SystemStatus(
             boolean ready,
             @Nullable Long epoch,
             @Nullable String cassandraVersion,
+            @Nullable String agentVersion,
             @Nullable Instant lastBackupAt,
             @Nullable String error) {}
 
