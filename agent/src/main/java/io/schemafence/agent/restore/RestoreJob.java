@@ -119,8 +119,9 @@ final class RestoreJob implements SstableDestination, Closeable {
             return earlier.get();
         }
         Path dataDirectory = Path.of(plan.target().getDataDirectories(task.directoryIndex()));
-        try (Closeable reservation = services.reservations().reserveSpace(dataDirectory, task.expectedBytes())) {
-            Path directory = area.createTaskDirectory(task.directoryIndex(), task.expectedBytes());
+        long requiredBytes = task.computeRequiredBytes();
+        try (Closeable reservation = services.reservations().reserveSpace(dataDirectory, requiredBytes)) {
+            Path directory = area.createTaskDirectory(task.directoryIndex(), requiredBytes);
             try {
                 BuildResult result = factory.buildSstables(directory);
                 area.recordResult(table.id(), taskName, result);

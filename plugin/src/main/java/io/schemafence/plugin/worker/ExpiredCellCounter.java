@@ -5,6 +5,7 @@ import io.schemafence.protocol.plugin.ExpiredCellsRequest;
 import io.schemafence.protocol.plugin.MergeInput;
 import java.io.IOError;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.apache.cassandra.db.DecoratedKey;
 import org.apache.cassandra.db.LivenessInfo;
@@ -12,6 +13,7 @@ import org.apache.cassandra.db.rows.Row;
 import org.apache.cassandra.db.rows.UnfilteredRowIterator;
 import org.apache.cassandra.io.sstable.SSTable;
 import org.apache.cassandra.io.sstable.metadata.StatsMetadata;
+import org.apache.cassandra.schema.TableMetadata;
 
 /** Estimates how many saved cells reach the end of their TTL within an interval. A row's primary key counts as a cell. */
 final class ExpiredCellCounter {
@@ -32,12 +34,14 @@ final class ExpiredCellCounter {
                         counter.countImage(
                                 new MemtableImageSource(files, input, new TableLayout(request.getTable())),
                                 1 / input.getSelectedFraction());
+                    } else if (input.hasLog()) {
+                        counter.countLog(files, input);
                     } else {
                         counter.countSstable(
                                 SstableSource.readStatistics(files, input).statsMetadata());
                     }
                 } catch (IOException | RuntimeException | IOError e) {
-                    // The prefix of an image ends within a partition. Staging reports a file that is corrupt.
+                    // The prefix of an image or a log ends within a partition. Staging reports a file that is corrupt.
                 }
             }
         }
@@ -70,12 +74,26 @@ final class ExpiredCellCounter {
 
     private void countImage(MemtableImageSource image, double weight) throws IOException {
         for (DecoratedKey key = image.readKey(); key != null; key = image.readKey()) {
-            UnfilteredRowIterator partition = image.readPartition(key);
-            countRow(partition.staticRow(), weight);
-            while (partition.hasNext()) {
-                if (partition.next() instanceof Row row) {
-                    countRow(row, weight);
-                }
+            countPartition(image.readPartition(key), weight);
+        }
+    }
+
+    private void countLog(InputFiles files, MergeInput input) throws IOException {
+        TableLayout layout = new TableLayout(request.getTable());
+        TableMetadata metadata =
+                layout.createLogMetadata(input.getLog().getHeader().getColumnsList());
+        LogScanner scanner = new LogScanner(files, 0, input);
+        for (Optional<LogUpdate> next = scanner.readUpdate(); next.isPresent(); next = scanner.readUpdate()) {
+            countPartition(
+                    next.get().decodeRows(layout, metadata, next.get().copyKey()), 1 / input.getSelectedFraction());
+        }
+    }
+
+    private void countPartition(UnfilteredRowIterator partition, double weight) {
+        countRow(partition.staticRow(), weight);
+        while (partition.hasNext()) {
+            if (partition.next() instanceof Row row) {
+                countRow(row, weight);
             }
         }
     }

@@ -3,6 +3,7 @@ package io.schemafence.plugin.worker;
 import io.schemafence.protocol.format.TokenRange;
 import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.plugin.MergeInput;
+import io.schemafence.protocol.plugin.SstableComponents;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,27 +12,49 @@ import java.util.List;
  *
  * @param inputIndex the index of the request's input, or {@link #INTERMEDIATE}
  * @param selectedFraction the expected fraction of the source's partitions that lie in the ranges
+ * @param selectedBytes the expected size of those partitions in the request's inputs
  */
-record MergeSource(int inputIndex, PartitionSource source, List<TokenRange> ranges, double selectedFraction) {
+record MergeSource(
+        int inputIndex,
+        PartitionSource source,
+        List<TokenRange> ranges,
+        double selectedFraction,
+        double selectedBytes) {
     static final int INTERMEDIATE = -1;
 
     private static final List<TokenRange> WHOLE_RING = TokenRanges.toRanges(TokenRanges.WHOLE_RING);
 
-    /** Opens every input of a request. */
+    /** Opens every SSTable and memtable image of a request. */
     static List<MergeSource> openInputs(InputFiles files, List<MergeInput> inputs, TableLayout layout) {
         List<MergeSource> sources = new ArrayList<>();
-        for (MergeInput input : inputs) {
-            PartitionSource source = UnreadableInputException.readInput(
-                    sources.size(),
-                    () -> input.getMemtableImage()
-                            ? new MemtableImageSource(files, input, layout)
-                            : new SstableSource(files, input, layout));
-            sources.add(new MergeSource(sources.size(), source, input.getRangesList(), input.getSelectedFraction()));
+        for (int index = 0; index < inputs.size(); index++) {
+            MergeInput input = inputs.get(index);
+            if (!input.hasLog()) {
+                PartitionSource source = UnreadableInputException.readInput(
+                        index,
+                        () -> input.getMemtableImage()
+                                ? new MemtableImageSource(files, input, layout)
+                                : new SstableSource(files, input, layout));
+                double fraction = input.getSelectedFraction();
+                sources.add(new MergeSource(
+                        index,
+                        source,
+                        input.getRangesList(),
+                        fraction,
+                        fraction
+                                * (double) input.getFilesOrThrow(SstableComponents.DATA)
+                                        .getSize()));
+            }
         }
         return sources;
     }
 
+    /** The source has applied each log's ranges, and itself attributes a bad update to its input. */
+    static MergeSource forLogs(LogSource source) {
+        return new MergeSource(INTERMEDIATE, source, WHOLE_RING, 1, (double) source.getSelectedBytes());
+    }
+
     static MergeSource forIntermediateFile(PartitionSource source) {
-        return new MergeSource(INTERMEDIATE, source, WHOLE_RING, 1);
+        return new MergeSource(INTERMEDIATE, source, WHOLE_RING, 1, 0);
     }
 }

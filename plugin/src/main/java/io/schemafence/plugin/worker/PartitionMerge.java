@@ -51,8 +51,14 @@ record PartitionMerge(List<MergeSource> sources) {
         }
     }
 
+    /** Cassandra reads a minimum deletion time after 2038 as negative. Deltas from that would overflow for earlier times. */
     EncodingStats getEncodingStats() {
-        return EncodingStats.merge(sources, input -> input.source().getEncodingStats());
+        EncodingStats stats =
+                EncodingStats.merge(sources, input -> input.source().getEncodingStats());
+        return new EncodingStats(
+                stats.minTimestamp,
+                Math.max(stats.minLocalDeletionTime, EncodingStats.NO_STATS.minLocalDeletionTime),
+                stats.minTTL);
     }
 
     /** Returns the selected partitions of all sources, times the fraction of keys that are distinct. */

@@ -48,8 +48,17 @@ final class SpillFile implements PartitionSource, Closeable {
         header = layout.createHeader(stats);
         helper = new SerializationHelper(header);
         decoder = new PartitionDecoder(layout, header.toComponent(), version);
-        output = new BufferedDataOutputStreamPlus(
+        output = openOutput(path);
+    }
+
+    static BufferedDataOutputStreamPlus openOutput(Path path) throws IOException {
+        return new BufferedDataOutputStreamPlus(
                 Channels.newChannel(new LZ4BlockOutputStream(Files.newOutputStream(path))), BUFFER_SIZE);
+    }
+
+    static NIODataInputStream openInput(Path path) throws IOException {
+        return new NIODataInputStream(
+                Channels.newChannel(LZ4BlockInputStream.newBuilder().build(Files.newInputStream(path))), BUFFER_SIZE);
     }
 
     void appendPartition(UnfilteredRowIterator partition) throws IOException {
@@ -113,8 +122,7 @@ final class SpillFile implements PartitionSource, Closeable {
 
     @Override
     public void seekAfter(long token) throws IOException {
-        input = new NIODataInputStream(
-                Channels.newChannel(LZ4BlockInputStream.newBuilder().build(Files.newInputStream(path))), BUFFER_SIZE);
+        input = openInput(path);
     }
 
     @Override

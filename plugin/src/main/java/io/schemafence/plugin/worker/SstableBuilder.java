@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.apache.cassandra.config.DatabaseDescriptor;
@@ -19,13 +20,27 @@ final class SstableBuilder {
 
     /** Returns the SSTables, or the input that cannot be read. After a failure, the caller empties the output directory. */
     static BuildResult buildSstables(BuildSstableRequest request) throws IOException {
+        return buildSstables(request, LogSource.MEMORY_BYTES);
+    }
+
+    static BuildResult buildSstables(BuildSstableRequest request, long logMemoryBytes) throws IOException {
         TableLayout layout = new TableLayout(request.getTable());
         if (request.hasSettings()) {
             DatabaseDescriptor.setColumnIndexSizeInKiB(request.getSettings().getColumnIndexKibibytes());
         }
         BuildResult.Builder result = BuildResult.newBuilder();
-        try (InputFiles files = new InputFiles(request.getStreamSocket())) {
+        try (InputFiles files = new InputFiles(request.getStreamSocket());
+                LogSource logs = new LogSource(Path.of(request.getOutputDirectory()), layout, logMemoryBytes)) {
+            double[] readFractions = new double[request.getInputsCount()];
+            for (int index = 0; index < readFractions.length; index++) {
+                if (request.getInputs(index).hasLog()) {
+                    readFractions[index] = logs.addInput(files, index, request.getInputs(index));
+                }
+            }
             List<MergeSource> inputs = MergeSource.openInputs(files, request.getInputsList(), layout);
+            if (inputs.size() < request.getInputsCount()) {
+                inputs.add(0, MergeSource.forLogs(logs));
+            }
             Optional<CompressionDictionary> dictionary = Dictionaries.findNewest(inputs)
                     .filter(unused -> layout.getMetadata().params.compression.isDictionaryCompressionEnabled());
             if (request.getAdoptInput()) {
@@ -37,7 +52,11 @@ final class SstableBuilder {
                 try (SstableMerge merge = new SstableMerge(request, layout, inputs, dictionary)) {
                     result.addAllSstables(merge.writeSstables());
                 }
-                inputs.forEach(input -> result.addReadFractions(input.source().getReadFraction()));
+                inputs.stream()
+                        .filter(input -> input.inputIndex() != MergeSource.INTERMEDIATE)
+                        .forEach(input -> readFractions[input.inputIndex()] =
+                                input.source().getReadFraction());
+                Arrays.stream(readFractions).forEach(result::addReadFractions);
             }
             if (dictionary.isPresent()) {
                 Path file = Path.of(request.getOutputDirectory(), "dictionary");

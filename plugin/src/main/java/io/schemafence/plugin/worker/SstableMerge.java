@@ -2,7 +2,6 @@ package io.schemafence.plugin.worker;
 
 import com.google.common.io.Closer;
 import io.schemafence.protocol.plugin.BuildSstableRequest;
-import io.schemafence.protocol.plugin.SstableComponents;
 import io.schemafence.protocol.plugin.SstableSettings;
 import io.schemafence.protocol.plugin.StagedSstable;
 import java.io.Closeable;
@@ -91,12 +90,8 @@ final class SstableMerge implements Closeable {
         spillFiles.close();
     }
 
-    private double sumBytes(List<MergeSource> sources) {
-        return sources.stream()
-                .map(source -> request.getInputs(source.inputIndex()))
-                .mapToDouble(input -> input.getSelectedFraction()
-                        * (double) input.getFilesOrThrow(SstableComponents.DATA).getSize())
-                .sum();
+    private static double sumBytes(List<MergeSource> sources) {
+        return sources.stream().mapToDouble(MergeSource::selectedBytes).sum();
     }
 
     /** Merges groups of sources into temporary files, until the largest rows of those that remain fit in the heap. */

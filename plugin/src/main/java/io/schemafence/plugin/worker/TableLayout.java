@@ -4,11 +4,13 @@ import io.schemafence.plugin.schema.TypeConverter;
 import io.schemafence.protocol.format.ColumnDefinition;
 import io.schemafence.protocol.format.ColumnKind;
 import io.schemafence.protocol.format.DroppedColumnDefinition;
+import io.schemafence.protocol.format.HeaderColumn;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TableOptions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.cassandra.cql3.ColumnIdentifier;
 import org.apache.cassandra.db.SerializationHeader;
@@ -78,6 +80,37 @@ final class TableLayout {
     }
 
     /**
+     * Returns the table with which the updates of a log are decoded. It has the columns of {@code header}, which describes
+     * the log's cut, and discards the same cells as {@link #createHelper}.
+     */
+    TableMetadata createLogMetadata(List<HeaderColumn> header) throws IOException {
+        TableMetadata.Builder builder = keyMetadata.unbuild().offline();
+        for (HeaderColumn column : header) {
+            ColumnIdentifier name = new ColumnIdentifier(column.getName(), true);
+            AbstractType<?> type = TypeConverter.toAbstractType(definition.getKeyspace(), column.getType());
+            boolean isStatic = column.getKind() == ColumnKind.COLUMN_KIND_STATIC;
+            ColumnMetadata live = metadata.getColumn(name);
+            if (live == null) {
+                requireDropped(column.getName());
+            } else if (live.isStatic() == isStatic
+                    && live.type.isMultiCell() == type.isMultiCell()
+                    && live.type.valueLengthIfFixed() == type.valueLengthIfFixed()) {
+                // Both types read the same bytes, and the cells of all inputs of a merge must have one type.
+                type = live.type;
+            } else {
+                throw new IOException("The log has the column " + column.getName() + " as " + column.getKind() + " "
+                        + type.asCQL3Type() + ", but the schema has it as " + live.kind + " " + live.type.asCQL3Type());
+            }
+            if (isStatic) {
+                builder.addStaticColumn(name, type);
+            } else {
+                builder.addRegularColumn(name, type);
+            }
+        }
+        return builder.droppedColumns(dropMetadata.droppedColumns).build();
+    }
+
+    /**
      * Returns a helper that discards every cell of a dropped column and, for a column that was added again, the cells
      * written up to its drop.
      */
@@ -108,15 +141,18 @@ final class TableLayout {
         for (Map.Entry<ByteBuffer, AbstractType<?>> column : headerColumns.entrySet()) {
             if (metadata.getColumn(column.getKey()) == null) {
                 String name = ByteBufferUtil.string(column.getKey());
-                if (definition.getDroppedColumnsList().stream()
-                        .noneMatch(drop -> drop.getName().equals(name))) {
-                    throw new IOException(
-                            "A saved file has the column " + name + ", which is neither live nor dropped");
-                }
+                requireDropped(name);
                 dropped.put(new ColumnIdentifier(name, true), column.getValue());
             }
         }
         return dropped;
+    }
+
+    private void requireDropped(String name) throws IOException {
+        if (definition.getDroppedColumnsList().stream()
+                .noneMatch(drop -> drop.getName().equals(name))) {
+            throw new IOException("A saved file has the column " + name + ", which is neither live nor dropped");
+        }
     }
 
     private static TableMetadata buildKeyMetadata(TableDefinition definition) {

@@ -17,10 +17,12 @@ final class UnreadableInputException extends RuntimeException {
         this.inputIndex = inputIndex;
     }
 
-    /** Runs {@code step}, and attributes its failure to the input. Cassandra reports some I/O failures as errors. */
+    /** Runs {@code step}, and attributes a failure that names no input to this one. Cassandra reports some as errors. */
     static <T> T readInput(int inputIndex, InputStep<T> step) {
         try {
             return step.run();
+        } catch (UnreadableInputException e) {
+            throw e;
         } catch (IOException | RuntimeException | IOError | AssertionError e) {
             throw new UnreadableInputException(inputIndex, e);
         }

@@ -3,8 +3,10 @@ package io.schemafence.repository.manifest;
 import com.google.common.base.Suppliers;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.DataEntry;
+import io.schemafence.protocol.format.LogRun;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.SegmentReference;
+import io.schemafence.protocol.format.TableBase;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.repository.store.ObjectStore;
 import java.util.ArrayList;
@@ -35,6 +37,21 @@ public final class NodeManifestReader {
     /** Reads the manifest's top level with one request. */
     public static NodeManifestReader open(ObjectStore store, BlobReference reference) {
         return new NodeManifestReader(store, NodeManifests.read(store, reference));
+    }
+
+    /** Returns a reader of the live entries of one segment. */
+    public static NodeManifestReader forSegment(ObjectStore store, SegmentReference segment) {
+        return new NodeManifestReader(
+                store, NodeManifest.newBuilder().addSegments(segment).build());
+    }
+
+    /** Returns a reader of the entries of one run, which the reader of its manifest neither returns nor retains. */
+    public static NodeManifestReader forRun(ObjectStore store, LogRun run) {
+        return run.hasIndex()
+                ? forSegment(
+                        store,
+                        SegmentReference.newBuilder().setIndex(run.getIndex()).build())
+                : new NodeManifestReader(store, NodeManifest.getDefaultInstance());
     }
 
     public NodeManifest getManifest() {
@@ -75,6 +92,17 @@ public final class NodeManifestReader {
         List<DataEntry> entries = new ArrayList<>();
         forEachEntry(tableFilter, entries::add);
         return entries;
+    }
+
+    /** Returns the base of each table that has one. Reads every segment. */
+    public Map<TableId, TableBase> readBases() {
+        Map<TableId, TableBase> bases = new HashMap<>();
+        forEachEntry(tableId -> true, entry -> {
+            if (entry.getKind() == DataEntry.Kind.TABLE_BASE) {
+                bases.put(TableId.fromBytes(entry.getTableId()), entry.getBase());
+            }
+        });
+        return bases;
     }
 
     private static LiveSegment openSegment(ObjectStore store, SegmentReference reference) {

@@ -14,16 +14,31 @@ import java.util.function.Supplier;
 public final class NodeManifests {
     public static final int FORMAT_VERSION = 1;
 
+    /** The version of a manifest with a cut. A reader of version 1 would restore its bases without their log. */
+    private static final int LOG_FORMAT_VERSION = 2;
+
     private NodeManifests() {}
 
     /** Stores {@code manifest} under a new key. Everything that it references must already be stored. */
     public static BlobReference write(ObjectStore store, NodeManifest manifest) {
+        if (manifest.getLogRunsCount() > 0) {
+            LogRuns.findGap(
+                            manifest,
+                            manifest.getLogRunsList(),
+                            manifest.getLogRuns(0).getStart())
+                    .ifPresent(gap -> {
+                        throw new IllegalArgumentException(
+                                "The node manifest of backup " + manifest.getBackupId() + " is invalid: " + gap);
+                    });
+        }
         Supplier<String> keyFactory = () -> ObjectKeys.createNodeKey(
                 HostId.fromBytes(manifest.getHostId()), BackupId.parse(manifest.getBackupId()), "manifest");
         return Blobs.writeMessage(
                 store,
                 keyFactory,
-                manifest.toBuilder().setFormatVersion(FORMAT_VERSION).build());
+                manifest.toBuilder()
+                        .setFormatVersion(manifest.hasCut() ? LOG_FORMAT_VERSION : FORMAT_VERSION)
+                        .build());
     }
 
     /**
@@ -33,9 +48,10 @@ public final class NodeManifests {
      */
     public static NodeManifest read(ObjectStore store, BlobReference reference) {
         NodeManifest manifest = Blobs.readMessage(store, reference, NodeManifest.parser());
-        if (manifest.getFormatVersion() != FORMAT_VERSION) {
-            throw new StoreException("Node manifest " + reference.getKey() + " has format version "
-                    + manifest.getFormatVersion() + ", but this release reads version " + FORMAT_VERSION);
+        if (manifest.getFormatVersion() != FORMAT_VERSION && manifest.getFormatVersion() != LOG_FORMAT_VERSION) {
+            throw new StoreException(
+                    "Node manifest " + reference.getKey() + " has format version " + manifest.getFormatVersion()
+                            + ", but this release reads versions " + FORMAT_VERSION + " and " + LOG_FORMAT_VERSION);
         }
         return manifest;
     }

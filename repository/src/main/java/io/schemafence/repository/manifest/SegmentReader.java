@@ -157,10 +157,18 @@ public final class SegmentReader {
             }
             for (int i = 0; i < block.entryCount(); i++) {
                 if (selected.get(block.firstEntry() + i)) {
-                    consumer.accept(entries.getEntries(i), block.firstEntry() + i);
+                    consumer.accept(checkKind(key, entries.getEntries(i)), block.firstEntry() + i);
                 }
             }
         }
+    }
+
+    private static DataEntry checkKind(String key, DataEntry entry) {
+        if (entry.getKind() == DataEntry.Kind.UNRECOGNIZED) {
+            throw new StoreException("Segment " + key + " has an entry of kind " + entry.getKindValue()
+                    + ", which this release does not know");
+        }
+        return entry;
     }
 
     private record Block(BlobReference blob, int firstEntry, int entryCount) {}

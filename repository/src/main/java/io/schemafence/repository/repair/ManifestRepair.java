@@ -1,6 +1,7 @@
 package io.schemafence.repository.repair;
 
 import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.LogRun;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.ObjectSeries;
 import io.schemafence.protocol.format.RootManifest;
@@ -127,8 +128,12 @@ final class ManifestRepair {
                                 + BitSet.valueOf(series.getNumbers().toByteArray())
                                         .nextSetBit(0)));
         boolean isIntact = missing.isEmpty();
-        for (SegmentReference segment : manifest.getSegmentsList()) {
-            BlobReference index = segment.getIndex();
+        for (BlobReference index : Stream.concat(
+                        manifest.getSegmentsList().stream().map(SegmentReference::getIndex),
+                        manifest.getLogRunsList().stream()
+                                .filter(LogRun::hasIndex)
+                                .map(LogRun::getIndex))
+                .toList()) {
             if (MetadataCopies.isCopiedKind(index.getKey())) {
                 isIntact &= repairObject(
                         index.getKey(),

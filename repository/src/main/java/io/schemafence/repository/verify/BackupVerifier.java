@@ -117,7 +117,7 @@ public final class BackupVerifier {
                 HostId hostId = HostId.fromBytes(node.getNode().getHostId());
                 findings.readOrRecord(hostId, () -> NodeManifests.read(store, node.getManifest()))
                         .ifPresent(manifest -> new NodeVerifier(store, hostId, findings, readExecutor)
-                                .verifyManifest(manifest, options));
+                                .verifyManifest(node.getManifest().getKey(), manifest, options));
             });
         } finally {
             readExecutor.shutdownNow();

@@ -1,12 +1,18 @@
 package io.schemafence.repository.verify;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.Extent;
+import io.schemafence.protocol.format.LogRun;
+import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.SegmentReference;
+import io.schemafence.protocol.format.TableBase;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.repository.manifest.DataEntries;
+import io.schemafence.repository.manifest.LogRuns;
+import io.schemafence.repository.manifest.NodeManifestReader;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.manifest.SegmentReader;
@@ -21,6 +27,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the damaged tables in one node's manifests. Each segment is read once, however many of them share it. */
@@ -55,6 +63,7 @@ final class NodeDamageScanner {
                 .ifPresent(manifest -> {
                     ReferencedObjects referenced = ReferencedObjects.of(manifest);
                     manifest.getSegmentsList().forEach(segment -> addSegmentDamage(segment, referenced, damage));
+                    addLogDamage(reference.getKey(), manifest, referenced, damage);
                     List<Extent> schemaExtents = NodeVerifier.listSchemaExtents(manifest).stream()
                             .filter(this::isSuspect)
                             .toList();
@@ -69,12 +78,47 @@ final class NodeDamageScanner {
         }
         BitSet deadEntries = BitSet.valueOf(reference.getDeadEntries().toByteArray());
         for (SuspectExtent suspect : segment.extents()) {
-            // Cleanup does not protect a pack that the manifest's list of objects lacks.
-            if (!deadEntries.get(suspect.entryIndex())
-                    && (damagedExtents.contains(suspect.extent()) || !referenced.contains(suspect.getKey()))) {
+            if (!deadEntries.get(suspect.entryIndex()) && isLost(suspect, referenced)) {
                 damage.addTable(suspect.getKey(), hostId, suspect.tableId());
             }
         }
+    }
+
+    /** Few manifests share a run, so the runs and bases of a manifest are read only if it references a suspect object. */
+    private void addLogDamage(
+            String manifestKey, NodeManifest manifest, ReferencedObjects referenced, BackupDamage damage) {
+        if (!manifest.hasCut()
+                || Stream.concat(Stream.of(manifestKey), referenced.streamKeys())
+                        .noneMatch(suspects::isSuspect)) {
+            return;
+        }
+        Map<TableId, TableBase> bases = suspects.readOrReport(
+                        new NodeManifestReader(store, manifest)::readBases, key -> damage.addNode(key, hostId))
+                .orElse(Map.of());
+        bases.forEach((tableId, base) -> {
+            var unused = suspects.readOrReport(
+                    () -> LogRuns.selectRuns(manifestKey, manifest, base),
+                    key -> damage.addTable(key, hostId, tableId));
+        });
+        for (LogRun run : Iterables.filter(manifest.getLogRunsList(), LogRun::hasIndex)) {
+            Predicate<TableId> isReplayed = LogRuns.selectTables(run, bases, manifest.getCut());
+            ScannedSegment segment = segments.computeIfAbsent(run.getIndex(), this::scanSegment);
+            if (segment.unreadableKey() != null) {
+                bases.keySet().stream()
+                        .filter(isReplayed)
+                        .forEach(tableId -> damage.addTable(run.getIndex().getKey(), hostId, tableId));
+            }
+            for (SuspectExtent suspect : segment.extents()) {
+                if (isReplayed.test(suspect.tableId()) && isLost(suspect, referenced)) {
+                    damage.addTable(suspect.getKey(), hostId, suspect.tableId());
+                }
+            }
+        }
+    }
+
+    /** Cleanup does not protect a pack that the manifest's list of objects lacks. */
+    private boolean isLost(SuspectExtent suspect, ReferencedObjects referenced) {
+        return damagedExtents.contains(suspect.extent()) || !referenced.contains(suspect.getKey());
     }
 
     private ScannedSegment scanSegment(BlobReference index) {

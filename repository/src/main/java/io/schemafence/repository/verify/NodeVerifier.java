@@ -3,12 +3,15 @@ package io.schemafence.repository.verify;
 import com.google.common.collect.Lists;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.Extent;
+import io.schemafence.protocol.format.LogRun;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.NodeSchema;
 import io.schemafence.protocol.format.SegmentReference;
+import io.schemafence.protocol.format.TableBase;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.repository.manifest.DataEntries;
+import io.schemafence.repository.manifest.LogRuns;
 import io.schemafence.repository.manifest.NodeManifestReader;
 import io.schemafence.repository.manifest.NumberedKey;
 import io.schemafence.repository.manifest.ObjectListing;
@@ -24,7 +27,9 @@ import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoredObject;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -51,7 +56,7 @@ final class NodeVerifier {
         this.readExecutor = readExecutor;
     }
 
-    void verifyManifest(NodeManifest manifest, VerifyOptions options) {
+    void verifyManifest(String manifestKey, NodeManifest manifest, VerifyOptions options) {
         ReferencedObjects referenced = ReferencedObjects.of(manifest);
         Set<String> archivedKeys = ConcurrentHashMap.newKeySet();
         Predicate<StoredObject> filter = object -> {
@@ -74,13 +79,31 @@ final class NodeVerifier {
             }
         });
         ReferencedObjects sampledPacks = samplePacks(referenced, options);
+        Map<TableId, TableBase> bases = new HashMap<>();
         for (SegmentReference segment : manifest.getSegmentsList()) {
-            NodeManifestReader reader = new NodeManifestReader(
-                    store, NodeManifest.newBuilder().addSegments(segment).build());
+            NodeManifestReader reader = NodeManifestReader.forSegment(store, segment);
             findings.runCheck(
                     hostId,
-                    () -> reader.forEachEntry(
-                            tableId -> true, entry -> checkEntry(entry, referenced, listing, sampledPacks)));
+                    () -> reader.forEachEntry(tableId -> true, entry -> {
+                        if (entry.getKind() == DataEntry.Kind.TABLE_BASE) {
+                            bases.put(TableId.fromBytes(entry.getTableId()), entry.getBase());
+                        }
+                        checkEntry(entry, referenced, listing, sampledPacks);
+                    }));
+        }
+        bases.forEach((tableId, base) -> {
+            if (findings.readOrRecord(hostId, () -> LogRuns.selectRuns(manifestKey, manifest, base))
+                    .isEmpty()) {
+                findings.addTable(manifestKey, tableId);
+            }
+        });
+        for (LogRun run : manifest.getLogRunsList()) {
+            findings.runCheck(
+                    hostId,
+                    () -> NodeManifestReader.forRun(store, run)
+                            .forEachEntry(
+                                    LogRuns.selectTables(run, bases, manifest.getCut()),
+                                    entry -> checkEntry(entry, referenced, listing, sampledPacks)));
         }
         readBatch();
         if (options.readData()) {

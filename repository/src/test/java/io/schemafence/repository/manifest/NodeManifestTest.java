@@ -115,9 +115,9 @@ class NodeManifestTest {
         BlobReference reference = Blobs.writeMessage(
                 store,
                 () -> "manifest",
-                NodeManifest.newBuilder().setFormatVersion(2).build());
+                NodeManifest.newBuilder().setFormatVersion(3).build());
 
-        assertThatThrownBy(() -> NodeManifests.read(store, reference)).hasMessageContaining("has format version 2");
+        assertThatThrownBy(() -> NodeManifests.read(store, reference)).hasMessageContaining("has format version 3");
     }
 
     private static NodeManifestReader writeManifest(ObjectStore store, List<DataEntry> entries, byte[] deadEntries) {

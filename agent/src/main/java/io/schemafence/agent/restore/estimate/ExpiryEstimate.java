@@ -39,7 +39,7 @@ final class ExpiryEstimate {
     private static final int MAX_UNDIVIDED_TABLE_COUNT = 64;
 
     private static final int MAX_ENTRY_COUNT = 16;
-    private static final int IMAGE_PREFIX_BYTES = 256 << 10;
+    private static final int DATA_PREFIX_BYTES = 256 << 10;
     private static final int MAX_BATCH_BYTES = 8 << 20;
 
     private final SourceNodes sources;
@@ -52,7 +52,7 @@ final class ExpiryEstimate {
         int getLength() {
             return Math.min(
                     Extents.getContentLength(extent),
-                    entry.memtableImage() ? IMAGE_PREFIX_BYTES : MAX_BATCH_BYTES / MAX_ENTRY_COUNT);
+                    entry.isSstable() ? MAX_BATCH_BYTES / MAX_ENTRY_COUNT : DATA_PREFIX_BYTES);
         }
     }
 
@@ -108,7 +108,7 @@ final class ExpiryEstimate {
         for (int index = 0; index < count; index++) {
             ReplicaEntry entry = candidates.get(index * candidates.size() / count);
             SavedFile file =
-                    entry.files().get(entry.memtableImage() ? SstableComponents.DATA : SstableComponents.STATISTICS);
+                    entry.files().get(entry.isSstable() ? SstableComponents.STATISTICS : SstableComponents.DATA);
             if (file != null) {
                 Iterables.limit(file.getExtents(), 1).forEach(extent -> probes.add(new Probe(entry, extent)));
             }
@@ -144,6 +144,7 @@ final class ExpiryEstimate {
 
     private static boolean mayHaveTtl(MergeInput input) {
         return input.getMemtableImage()
+                || input.hasLog()
                 || SavedStatistics.mayHaveTtl(
                         input.getFilesOrThrow(SstableComponents.STATISTICS).getContent());
     }
@@ -172,12 +173,14 @@ final class ExpiryEstimate {
     }
 
     private static MergeInput describeInput(ReplicaEntry entry, ByteString content) {
-        return MergeInput.newBuilder()
-                .setMemtableImage(entry.memtableImage())
+        MergeInput.Builder input = MergeInput.newBuilder();
+        // The whole prefix can precede the base. It is a sample of the log's updates nevertheless.
+        entry.log().ifPresent(log -> input.setLog(log.toBuilder().clearReplayFrom()));
+        return input.setMemtableImage(entry.memtableImage())
                 .setName(entry.name())
                 .setSelectedFraction((double) content.size() / (double) entry.size())
                 .putFiles(
-                        entry.memtableImage() ? SstableComponents.DATA : SstableComponents.STATISTICS,
+                        entry.isSstable() ? SstableComponents.STATISTICS : SstableComponents.DATA,
                         InputFile.newBuilder()
                                 .setSize(content.size())
                                 .setContent(content)

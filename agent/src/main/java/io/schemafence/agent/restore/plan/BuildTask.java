@@ -39,6 +39,16 @@ public record BuildTask(
         return hasher.hash().toString();
     }
 
+    /** Returns the disk space that the task needs: its SSTables, and the temporary files in which its logs are sorted. */
+    public long computeRequiredBytes() {
+        return expectedBytes
+                + (long) inputs.stream()
+                        .filter(input -> input.source().isLog())
+                        .mapToDouble(input ->
+                                (double) input.source().size() * input.source().computeFraction(input.ranges()))
+                        .sum();
+    }
+
     /** Returns the merge of one input alone. */
     public BuildTask selectInput(TaskInput input) {
         return new BuildTask(

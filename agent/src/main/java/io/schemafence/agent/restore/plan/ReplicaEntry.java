@@ -9,14 +9,18 @@ import io.schemafence.agent.restore.stream.SavedFile;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.SerializationHeader;
 import io.schemafence.protocol.format.StoredFile;
+import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.plugin.LogInput;
 import io.schemafence.protocol.plugin.SstableComponents;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /**
- * An SSTable or memtable image of a source node.
+ * An SSTable, a memtable image or one table's log of a source node.
  *
+ * @param log present for a log, whose files in all runs are concatenated as one Data.db
  * @param files the files that a restore can use, by component. No text of the manifest becomes a key
  * @param size the bytes of all components except those of secondary indexes
  * @param bounds the tokens from the first partition to the last
@@ -27,6 +31,7 @@ public record ReplicaEntry(
         HostId hostId,
         String name,
         boolean memtableImage,
+        Optional<LogInput> log,
         SerializationHeader header,
         Map<String, SavedFile> files,
         long size,
@@ -37,6 +42,10 @@ public record ReplicaEntry(
     /** Returns the entry of a node that replicated {@code ownedRanges}. */
     static ReplicaEntry create(HostId hostId, DataEntry entry, ImmutableRangeSet<Long> ownedRanges, ExtentSpool spool) {
         boolean image = entry.getKind() == DataEntry.Kind.MEMTABLE_IMAGE;
+        if (!image && entry.getKind() != DataEntry.Kind.SSTABLE) {
+            throw new IllegalArgumentException("The manifest of node " + hostId + " lists an entry of kind "
+                    + entry.getKind() + " among its SSTables");
+        }
         Map<String, SavedFile> files = new HashMap<>();
         long size = 0;
         for (StoredFile file : entry.getFilesList()) {
@@ -51,6 +60,7 @@ public record ReplicaEntry(
                 hostId,
                 entry.getName(),
                 image,
+                Optional.empty(),
                 HEADERS.intern(entry.getHeader()),
                 Map.copyOf(files),
                 size,
@@ -58,8 +68,33 @@ public record ReplicaEntry(
                 ownedRanges.subRangeSet(bounds));
     }
 
+    static ReplicaEntry createForLog(HostId hostId, LogInput log, SavedFile data, ImmutableRangeSet<Long> ownedRanges) {
+        SerializationHeader header = HEADERS.intern(log.getHeader());
+        return new ReplicaEntry(
+                hostId,
+                "log-" + log.getReplayFrom() + "-" + log.getCutPosition(),
+                false,
+                Optional.of(log.toBuilder().setHeader(header).build()),
+                header,
+                Map.of(SstableComponents.DATA, data),
+                data.getSize(),
+                TokenRanges.WHOLE_RING.span(),
+                ownedRanges);
+    }
+
+    public boolean isLog() {
+        return log.isPresent();
+    }
+
+    public boolean isSstable() {
+        return !memtableImage && !isLog();
+    }
+
+    /** Returns the tokens that the entry can hold. The log that follows a base can hold any. */
     static Range<Long> getBounds(DataEntry entry) {
-        return Range.openClosed(Math.max(entry.getFirstToken(), Long.MIN_VALUE + 1) - 1, entry.getLastToken());
+        return entry.getKind() == DataEntry.Kind.TABLE_BASE
+                ? TokenRanges.WHOLE_RING.span()
+                : Range.openClosed(Math.max(entry.getFirstToken(), Long.MIN_VALUE + 1) - 1, entry.getLastToken());
     }
 
     /** Returns whether a token can be found without reading the partitions before it. */

@@ -37,10 +37,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.DoubleAdder;
@@ -62,6 +64,7 @@ public final class SourceNodes implements Closeable {
     private final RootManifest root;
     private final Executor executor;
     private final ExtentSpool spool;
+    private final SavedLogs logs;
     private final Map<HostId, BlobReference> manifestReferences = new TreeMap<>();
 
     /** The replicas of system_auth that were read from nodes without a manifest. */
@@ -93,6 +96,7 @@ public final class SourceNodes implements Closeable {
         coverage = new SavedCoverageCache(root);
         this.executor = executor;
         this.spool = new ExtentSpool(temporaryDirectory);
+        logs = new SavedLogs(store, executor, spool);
         root.getNodesList()
                 .forEach(node ->
                         manifestReferences.put(HostId.fromBytes(node.getNode().getHostId()), node.getManifest()));
@@ -164,9 +168,12 @@ public final class SourceNodes implements Closeable {
         return coverage.findRangesAtRisk(table.sourceKeyspace(), table.id(), nodes);
     }
 
-    /** Returns the bytes of each table on the nodes from which it is read. It reads only the manifests' indexes. */
+    /** Returns the bytes of each table on the nodes from which it is read. It reads only indexes and runs' segments. */
     public Map<TableId, Long> sumSavedBytes(List<PlannedTable> tables) {
-        return sumByTable(tables, LongUnaryOperator.identity());
+        Map<TableId, Long> totals = sumByTable(tables, LongUnaryOperator.identity());
+        indexLogs(tables);
+        totals.replaceAll((tableId, bytes) -> bytes + logs.getIndexedBytes(tableId));
+        return totals;
     }
 
     /**
@@ -175,6 +182,8 @@ public final class SourceNodes implements Closeable {
      */
     public List<List<PlannedTable>> groupTables(List<PlannedTable> tables) {
         Map<TableId, Long> entryCounts = sumByTable(tables, size -> 1);
+        // One pass over the runs serves all groups.
+        indexLogs(tables);
         List<List<PlannedTable>> groups = new ArrayList<>();
         List<PlannedTable> group = null;
         long groupEntryCount = 0;
@@ -201,7 +210,17 @@ public final class SourceNodes implements Closeable {
     /** Returns the entries of each table of a group, in the group's order. */
     public List<TableEntries> readEntries(List<PlannedTable> tables) {
         Map<HostId, List<TableEntries>> resultsByNode = new ConcurrentSkipListMap<>();
-        visitNodes(tables, (hostId, nodeTables) -> resultsByNode.put(hostId, readNodeEntries(hostId, nodeTables)));
+        Map<HostId, StoreException> damagedManifests = indexLogs(tables);
+        visitNodes(tables, (hostId, nodeTables) -> {
+            StoreException damage = damagedManifests.get(hostId);
+            resultsByNode.put(
+                    hostId,
+                    damage == null
+                            ? readNodeEntries(hostId, nodeTables)
+                            : nodeTables.stream()
+                                    .map(table -> describeDamage(hostId, table, damage))
+                                    .toList());
+        });
         Map<TableId, TableEntries> results = createResults(tables);
         for (TableEntries nodeResult : Iterables.concat(resultsByNode.values())) {
             TableEntries result = requireNonNull(results.get(nodeResult.table().id()));
@@ -247,12 +266,16 @@ public final class SourceNodes implements Closeable {
         Map<TableId, TableEntries> results = createResults(tables);
         Optional<StoreException> damage = DamagedObjects.catchDamage(() -> forEachEntry(hostId, tables, entry -> {
             TableEntries result = requireNonNull(results.get(TableId.fromBytes(entry.getTableId())));
-            result.entries()
-                    .add(ReplicaEntry.create(
-                            hostId,
-                            entry,
-                            requireNonNull(result.table().sourceRanges().get(hostId)),
-                            spool));
+            ImmutableRangeSet<Long> ownedRanges =
+                    requireNonNull(result.table().sourceRanges().get(hostId));
+            if (entry.getKind() == DataEntry.Kind.TABLE_BASE) {
+                String manifestKey =
+                        requireNonNull(manifestReferences.get(hostId)).getKey();
+                logs.findLog(hostId, manifestKey, openManifest(hostId).getManifest(), entry, ownedRanges)
+                        .ifPresent(result.entries()::add);
+            } else {
+                result.entries().add(ReplicaEntry.create(hostId, entry, ownedRanges, spool));
+            }
         }));
         if (damage.isEmpty()) {
             return List.copyOf(results.values());
@@ -263,12 +286,29 @@ public final class SourceNodes implements Closeable {
                     .flatMap(table -> readNodeEntries(hostId, List.of(table)).stream())
                     .toList();
         }
-        PlannedTable table = tables.get(0);
-        return List.of(new TableEntries(
+        return List.of(describeDamage(hostId, tables.get(0), damage.get()));
+    }
+
+    private static TableEntries describeDamage(HostId hostId, PlannedTable table, StoreException damage) {
+        return new TableEntries(
                 table,
                 List.of(),
-                List.of(new UnreadableReplicaException(
-                        hostId, selectRanges(table, hostId), "The manifest", damage.get()))));
+                List.of(new UnreadableReplicaException(hostId, selectRanges(table, hostId), "The manifest", damage)));
+    }
+
+    /** Indexes the tables' files in the runs of their source nodes, and returns the nodes whose manifests are damaged. */
+    private Map<HostId, StoreException> indexLogs(List<PlannedTable> tables) {
+        Map<HostId, StoreException> damagedManifests = new ConcurrentHashMap<>();
+        Queue<SavedLogs.NodeRuns> nodes = new ConcurrentLinkedQueue<>();
+        visitNodes(tables, (hostId, nodeTables) -> {
+            if (manifestReferences.containsKey(hostId)) {
+                DamagedObjects.catchDamage(() -> nodes.add(new SavedLogs.NodeRuns(
+                                hostId, openManifest(hostId).getManifest().getLogRunsList(), nodeTables)))
+                        .ifPresent(damage -> damagedManifests.put(hostId, damage));
+            }
+        });
+        nodes.stream().filter(node -> !node.runs().isEmpty()).forEach(logs::indexRuns);
+        return damagedManifests;
     }
 
     private static Map<TableId, TableEntries> createResults(List<PlannedTable> tables) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import io.schemafence.agent.restore.stream.SavedFile;
 import io.schemafence.protocol.format.Extent;
 import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.plugin.LogInput;
 import io.schemafence.repository.pack.Extents;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -32,6 +33,9 @@ public record TableWork(
     private static final int MAX_PREFETCHED_TABLE_BYTES = 8 << 20;
     private static final int DEFINITION_MEMORY_BYTES = 32 << 10;
 
+    /** The description of the extent that a log has in each of up to hundreds of runs. */
+    private static final int LOG_FILE_MEMORY_BYTES = 512;
+
     /** Plans the tasks. If {@code counterSalt} is not empty, counter shards get IDs that are derived from it. */
     public static TableWork planTable(PlannedTable table, List<ReplicaEntry> entries, String counterSalt) {
         TableDefinition definition = table.parseDefinition();
@@ -51,7 +55,12 @@ public record TableWork(
         Set<Extent> smallExtents = selectSmallExtents(files);
         long memoryBytes = DEFINITION_MEMORY_BYTES
                 + SourceNodes.ENTRY_MEMORY_BYTES * entries.size()
-                + smallExtents.stream().mapToLong(Extents::getContentLength).sum();
+                + smallExtents.stream().mapToLong(Extents::getContentLength).sum()
+                + LOG_FILE_MEMORY_BYTES
+                        * entries.stream()
+                                .flatMap(entry -> entry.log().stream())
+                                .mapToLong(LogInput::getFileSizesCount)
+                                .sum();
         return new TableWork(table, definition, salt, tasks, taskCount, sharedFiles, smallExtents, memoryBytes);
     }
 

@@ -47,6 +47,7 @@ public record TaskInput(ReplicaEntry source, ImmutableRangeSet<Long> ranges, Set
                 .setName(source.name())
                 .addAllRanges(TokenRanges.toRanges(ranges))
                 .setSelectedFraction(source.computeFraction(ranges));
+        source.log().ifPresent(input::setLog);
         getFiles()
                 .forEach((component, file) -> input.putFiles(
                         component,
@@ -55,10 +56,8 @@ public record TaskInput(ReplicaEntry source, ImmutableRangeSet<Long> ranges, Set
     }
 
     public UnreadableReplicaException describeFailure(Throwable cause) {
+        String otherName = source.isLog() ? "The log" : "A memtable image";
         return new UnreadableReplicaException(
-                source.hostId(),
-                ranges,
-                source.memtableImage() ? "A memtable image" : "SSTable " + source.name(),
-                cause);
+                source.hostId(), ranges, source.isSstable() ? "SSTable " + source.name() : otherName, cause);
     }
 }

@@ -27,6 +27,9 @@ final class TaskPlanner {
     /** A merge holds a few extents of each large input. This output per input keeps them under half of the output. */
     private static final long MIN_SLICE_BYTES_PER_INPUT = 128L << 20;
 
+    /** Logs of this total size are sorted in a task of their own, concurrently with the merge of their bases. */
+    private static final long MIN_LOG_TASK_BYTES = 8L << 20;
+
     private static final long LARGE_INPUT_BYTES = 16L << 20;
     private static final long MAX_SLICE_BYTES = 2L << 30;
     private static final int PARALLEL_SLICE_COUNT = 8;
@@ -70,7 +73,7 @@ final class TaskPlanner {
                 }
             }
             if (!merged.isEmpty()) {
-                tasks.add(planMerges(merged, disk, ranges, merged.size() < onDisk.size()));
+                tasks.add(planMergesWithLogs(merged, disk, ranges, merged.size() < onDisk.size()));
             }
         }
         return Iterables.concat(tasks);
@@ -92,7 +95,34 @@ final class TaskPlanner {
                 return false;
             }
         }
-        return !source.memtableImage();
+        return source.isSstable();
+    }
+
+    /** A log is not in token order, so it is never sliced: one task reads it for all of {@code ranges}. */
+    private Iterable<BuildTask> planMergesWithLogs(
+            List<ReplicaEntry> entries, TargetDisk disk, ImmutableRangeSet<Long> ranges, boolean besideCopies) {
+        List<ReplicaEntry> logs = entries.stream().filter(ReplicaEntry::isLog).toList();
+        List<ReplicaEntry> bases =
+                entries.stream().filter(source -> !source.isLog()).toList();
+        if (logs.isEmpty()) {
+            return planMerges(bases, disk, ranges, besideCopies);
+        }
+        Iterable<BuildTask> baseTasks = bases.isEmpty() ? List.of() : planMerges(bases, disk, ranges, besideCopies);
+        boolean separate = Iterables.size(Iterables.limit(baseTasks, 2)) > 1
+                || Math.min(sumBytes(logs), sumBytes(bases)) >= MIN_LOG_TASK_BYTES;
+        return separate
+                ? Iterables.concat(planUnsliced(logs, disk, ranges, true), baseTasks)
+                : planUnsliced(entries, disk, ranges, besideCopies);
+    }
+
+    private Iterable<BuildTask> planUnsliced(
+            List<ReplicaEntry> entries, TargetDisk disk, ImmutableRangeSet<Long> ranges, boolean overlapping) {
+        return planSlices(
+                entries, List.of(ranges), disk, describeDisk(disk, estimateMergedBytes(entries, ranges), overlapping));
+    }
+
+    private static long sumBytes(List<ReplicaEntry> entries) {
+        return entries.stream().mapToLong(ReplicaEntry::size).sum();
     }
 
     private Iterable<BuildTask> planMerges(
@@ -104,9 +134,7 @@ final class TaskPlanner {
         // again.
         List<ReplicaEntry> unindexed =
                 entries.stream().filter(TaskPlanner::isCostlyToSlice).toList();
-        long maxScanCount = 1
-                + expectedBytes
-                        / (1 + unindexed.stream().mapToLong(ReplicaEntry::size).sum());
+        long maxScanCount = 1 + expectedBytes / (1 + sumBytes(unindexed));
         // Counts are powers of 2, so that slices end where the shards of the unified compaction strategy do.
         long parallelCount =
                 Long.highestOneBit(Math.min(maxScanCount, countParallelSlices(entries, ranges, expectedBytes)));
@@ -120,12 +148,7 @@ final class TaskPlanner {
         List<ReplicaEntry> indexed =
                 entries.stream().filter(source -> !isCostlyToSlice(source)).toList();
         return Iterables.concat(
-                planSlices(
-                        unindexed,
-                        List.of(ranges),
-                        disk,
-                        describeDisk(disk, estimateMergedBytes(unindexed, ranges), true)),
-                planSlices(indexed, slices, disk, contents));
+                planUnsliced(unindexed, disk, ranges, true), planSlices(indexed, slices, disk, contents));
     }
 
     private static boolean isCostlyToSlice(ReplicaEntry source) {

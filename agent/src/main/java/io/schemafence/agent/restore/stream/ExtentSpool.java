@@ -2,54 +2,55 @@ package io.schemafence.agent.restore.stream;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemafence.protocol.format.Extent;
-import io.schemafence.protocol.format.StoredFile;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** An unlinked temporary file for the extent lists of large saved files. It is created on first use. Thread-safe. */
+/** An unlinked temporary file for the extent lists of large saved files and of logs. It is created on first use. Thread-safe. */
 public final class ExtentSpool implements Closeable {
     private final Path directory;
 
     /** Not a channel, which the interrupt of one reader would close for all. */
     private @Nullable RandomAccessFile file;
 
-    /** Where a list is stored. */
-    record Location(long offset, int length) {}
-
     public ExtentSpool(Path directory) {
         this.directory = directory;
     }
 
-    synchronized Location writeExtents(List<Extent> extents) {
-        byte[] bytes = StoredFile.newBuilder().addAllExtents(extents).build().toByteArray();
+    /** Appends {@code message}, and returns its offset. */
+    public synchronized long writeMessage(MessageLite message) {
+        byte[] bytes = message.toByteArray();
         try {
             if (file == null) {
                 Path path = Files.createTempFile(directory, "extents-", ".tmp");
                 file = new RandomAccessFile(path.toFile(), "rw");
                 Files.delete(path);
             }
-            Location location = new Location(file.length(), bytes.length);
-            file.seek(location.offset());
-            file.write(bytes);
-            return location;
+            long offset = file.length();
+            file.seek(offset);
+            file.write(Bytes.concat(Ints.toByteArray(bytes.length), bytes));
+            return offset;
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot write a temporary file in " + directory + ": " + e, e);
         }
     }
 
-    synchronized List<Extent> readExtents(Location location) {
+    public synchronized <T> T readMessage(long offset, Parser<T> parser) {
         try {
-            byte[] bytes = new byte[location.length()];
-            requireNonNull(file).seek(location.offset());
+            byte[] length = new byte[Integer.BYTES];
+            requireNonNull(file).seek(offset);
+            file.readFully(length);
+            byte[] bytes = new byte[Ints.fromByteArray(length)];
             file.readFully(bytes);
-            return StoredFile.parseFrom(bytes).getExtentsList();
+            return parser.parseFrom(bytes);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot read a temporary file in " + directory + ": " + e, e);
         }

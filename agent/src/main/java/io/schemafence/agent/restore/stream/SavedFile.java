@@ -19,7 +19,7 @@ public final class SavedFile {
     private final long size;
     private final int extentCount;
     private final List<Extent> inlineExtents;
-    private final List<ExtentSpool.Location> pages = new ArrayList<>(0);
+    private final List<Long> pages = new ArrayList<>(0);
     private final long[] pageOffsets;
     private final ExtentSpool spool;
 
@@ -42,7 +42,8 @@ public final class SavedFile {
         long offset = 0;
         for (List<Extent> list : lists) {
             pageOffsets[pages.size()] = offset;
-            pages.add(spool.writeExtents(list));
+            pages.add(spool.writeMessage(
+                    StoredFile.newBuilder().addAllExtents(list).build()));
             offset += list.stream().mapToLong(Extents::getContentLength).sum();
         }
     }
@@ -57,7 +58,7 @@ public final class SavedFile {
 
     /** Returns the extents in order, reading them as they are consumed. */
     public Iterable<Extent> getExtents() {
-        return pages.isEmpty() ? inlineExtents : Iterables.concat(Lists.transform(pages, spool::readExtents));
+        return pages.isEmpty() ? inlineExtents : Iterables.concat(Lists.transform(pages, this::readPage));
     }
 
     /** Returns the extent that holds the byte at {@code offset}. */
@@ -68,7 +69,7 @@ public final class SavedFile {
             int searchResult = Arrays.binarySearch(pageOffsets, offset);
             int pageIndex = searchResult >= 0 ? searchResult : -searchResult - 2;
             start = pageOffsets[pageIndex];
-            extents = spool.readExtents(pages.get(pageIndex));
+            extents = readPage(pages.get(pageIndex));
         }
         for (Extent extent : extents) {
             Piece piece = new Piece(start, extent);
@@ -78,5 +79,9 @@ public final class SavedFile {
             start = piece.getEndOffset();
         }
         throw new EOFException("Offset " + offset + " is past the end of " + name);
+    }
+
+    private List<Extent> readPage(long spoolOffset) {
+        return spool.readMessage(spoolOffset, StoredFile.parser()).getExtentsList();
     }
 }
