@@ -108,7 +108,7 @@ public final class Plugin implements AutoCloseable {
         CommitLogArchive log = CommitLogArchive.start();
         resources.push(log);
         log.register(methods);
-        SnapshotHandlers snapshots = new SnapshotHandlers(instanceId, spoolDirectory, converter);
+        SnapshotHandlers snapshots = new SnapshotHandlers(instanceId, spoolDirectory, converter, log);
         resources.push(snapshots);
 
         resources.push(BulkEntryRecorder.start());

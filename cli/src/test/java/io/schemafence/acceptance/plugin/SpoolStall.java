@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -37,7 +38,7 @@ final class SpoolStall implements AutoCloseable {
         pipes = IntStream.rangeClosed(1, PIPE_COUNT)
                 .mapToObj(number -> directory.resolve(number + ".images"))
                 .filter(Files::notExists)
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
         CommandResult.runCommand(
                         Stream.concat(Stream.of("mkfifo"), pipes.stream().map(Path::toString))
                                 .toList(),
@@ -79,8 +80,14 @@ final class SpoolStall implements AutoCloseable {
             reader.close();
         }
         Polling.waitUntil("the snapshot ends", snapshot::isDone);
+        deletePipes();
+    }
+
+    /** Lets other captures write files. The stalled one keeps its open pipe. */
+    void deletePipes() throws IOException {
         for (Path pipe : pipes) {
             Files.deleteIfExists(pipe);
         }
+        pipes.clear();
     }
 }

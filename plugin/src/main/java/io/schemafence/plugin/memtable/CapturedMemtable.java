@@ -40,6 +40,15 @@ record CapturedMemtable(
         return Stream.concat(Stream.of(rowHashes), images.stream().map(MemtableImage::region));
     }
 
+    CapturedMemtable retainRegions() {
+        streamRegions().forEach(SpoolRegion::retain);
+        return this;
+    }
+
+    void releaseRegions() {
+        streamRegions().forEach(SpoolRegion::release);
+    }
+
     List<MemtableImage> retainImages() {
         images.forEach(image -> image.region().retain());
         return images;

@@ -54,8 +54,8 @@ final class ImageWriter {
             SerializationHeader header,
             long partitionCountEstimate)
             throws IOException {
-        this.output = outputs.images();
-        this.hashOutput = outputs.hashes();
+        this.output = outputs.getImageWriter();
+        this.hashOutput = outputs.getHashWriter();
         this.previousHashes = previousHashes;
         this.guard = guard;
         helper = new SerializationHelper(header);

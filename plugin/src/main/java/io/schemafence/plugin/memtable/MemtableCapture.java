@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Captures memtables in place, and keeps their images until they are flushed, so that the next capture writes only the
- * changed rows. Different tables may be captured concurrently, but not while images are being removed.
+ * changed rows. Thread-safe: concurrent captures of one memtable extend the same images, and neither waits for the other.
  */
 public final class MemtableCapture {
     /** Bounds the heap that descriptions take. Above it, a changed memtable is reduced to one image. */
@@ -49,11 +49,36 @@ public final class MemtableCapture {
             throws IOException {
         for (Memtable memtable : store.getTracker().getView().getAllMemtables()) {
             long operationCount = memtable.operationCount();
-            CapturedMemtable previous = capturesByMemtableId.get(memtable.getMemtableId());
-            if (previous != null && previous.operationCount() == operationCount) {
-                previous.retainImages().forEach(consumer);
-            } else if (operationCount > 0) {
-                scanMemtable(store, memtable, previous, output, yieldPoint).forEach(consumer);
+            CapturedMemtable previous = capturesByMemtableId.computeIfPresent(
+                    memtable.getMemtableId(), (memtableId, capture) -> capture.retainRegions());
+            try {
+                if (previous != null && previous.operationCount() == operationCount) {
+                    previous.retainImages().forEach(consumer);
+                } else if (operationCount > 0) {
+                    scanMemtable(store, memtable, previous, output, yieldPoint).forEach(consumer);
+                }
+            } finally {
+                if (previous != null) {
+                    previous.releaseRegions();
+                }
+            }
+        }
+    }
+
+    /**
+     * Makes the images of {@code output} readable, and offers them to later captures. A capture is not kept if the one
+     * that it extends has been removed or replaced meanwhile.
+     */
+    public void commitOutput(CaptureOutput output) throws IOException {
+        for (CaptureOutput.NewCapture added : output.finishCaptures()) {
+            CapturedMemtable previous = added.previous();
+            if (previous == null
+                    ? capturesByMemtableId.putIfAbsent(added.memtableId(), added.capture()) == null
+                    : capturesByMemtableId.replace(added.memtableId(), previous, added.capture())) {
+                imageCount.addAndGet(added.capture().images().size());
+                releaseCapture(previous);
+            } else {
+                added.capture().releaseRegions();
             }
         }
     }
@@ -63,8 +88,8 @@ public final class MemtableCapture {
             throws IOException {
         CompressionDictionary dictionary = store.compressionDictionaryManager().getCurrent();
         if (dictionary != null) {
-            consumer.accept(
-                    DictionaryImage.writeImage(output.images(), store.metadata(), dictionary, handles.getAsLong()));
+            consumer.accept(DictionaryImage.writeImage(
+                    output.getImageWriter(), store.metadata(), dictionary, handles.getAsLong()));
         }
     }
 
@@ -83,9 +108,10 @@ public final class MemtableCapture {
         } catch (MemtableGuard.MemtableRemovedException e) {
             return List.of();
         }
-        removeCapture(memtable.getMemtableId());
-        capturesByMemtableId.put(memtable.getMemtableId(), capture);
-        imageCount.addAndGet(capture.images().size());
+        if (previous != null && !extend) {
+            removeCapture(memtable.getMemtableId(), previous);
+        }
+        output.addCapture(new CaptureOutput.NewCapture(memtable.getMemtableId(), extend ? previous : null, capture));
         return capture.retainImages();
     }
 
@@ -98,20 +124,26 @@ public final class MemtableCapture {
         capturesByMemtableId.forEach((memtableId, capture) -> {
             if (!MemtableGuard.containsMemtable(capture.store().getTracker().getView(), memtableId)
                     || (compact && capture.streamRegions().anyMatch(SpoolRegion::isInSparseFile))) {
-                removeCapture(memtableId);
+                removeCapture(memtableId, capture);
             }
         });
     }
 
+    /** Pinned images stay on disk until they are released. */
     public void removeAllImages() {
-        capturesByMemtableId.keySet().forEach(this::removeCapture);
+        capturesByMemtableId.keySet().forEach(memtableId -> releaseCapture(capturesByMemtableId.remove(memtableId)));
     }
 
-    private void removeCapture(long memtableId) {
-        CapturedMemtable capture = capturesByMemtableId.remove(memtableId);
+    private void removeCapture(long memtableId, CapturedMemtable capture) {
+        if (capturesByMemtableId.remove(memtableId, capture)) {
+            releaseCapture(capture);
+        }
+    }
+
+    private void releaseCapture(@Nullable CapturedMemtable capture) {
         if (capture != null) {
             imageCount.addAndGet(-capture.images().size());
-            capture.streamRegions().forEach(SpoolRegion::release);
+            capture.releaseRegions();
         }
     }
 }

@@ -60,7 +60,7 @@ final class MemtableScan {
             return captureRows(null);
         }
         try {
-            output.hashes().startRegion(guard, null);
+            output.getHashWriter().startRegion(guard, null);
             if (previous == null) {
                 header = writeImages(header, new RowHashes(null, guard), operationCount);
             } else {
@@ -75,7 +75,7 @@ final class MemtableScan {
                     operationCount,
                     List.copyOf(images),
                     header,
-                    output.hashes().finishRegion(),
+                    output.getHashWriter().finishRegion(),
                     contentBytes);
         } catch (IOException | RuntimeException | Error e) {
             images.forEach(image -> image.region().release());

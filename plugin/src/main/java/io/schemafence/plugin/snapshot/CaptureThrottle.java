@@ -2,6 +2,7 @@ package io.schemafence.plugin.snapshot;
 
 import io.schemafence.plugin.node.ClientLatency;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
@@ -11,9 +12,13 @@ import org.apache.cassandra.utils.NativeLibrary;
 final class CaptureThrottle {
     private static final long MAX_DIRTY_BYTES = 1 << 20;
 
-    private final CapturePacer pacer = new CapturePacer(ClientLatency::countRequests, System.nanoTime());
+    private final CapturePacer pacer;
     private final Set<Path> dirtyFiles = new HashSet<>();
     private long dirtyBytes;
+
+    CaptureThrottle(Duration pacingDelay) {
+        pacer = new CapturePacer(ClientLatency::countRequests, System.nanoTime() + pacingDelay.toNanos());
+    }
 
     void pauseIfDue() {
         LockSupport.parkNanos(pacer.reservePauseNanos(System.nanoTime()));

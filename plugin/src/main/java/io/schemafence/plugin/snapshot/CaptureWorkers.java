@@ -8,96 +8,79 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.cassandra.schema.TableId;
-import org.apache.cassandra.schema.TableMetadata;
 
-/** Pins the tables of one snapshot at a time, on at most a quarter of the node's processors. Thread-safe. */
+/** Pins the tables of one snapshot at a time, on a fixed number of threads. Thread-safe. */
 final class CaptureWorkers implements AutoCloseable {
-    private static final int THREAD_COUNT =
-            Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
-
-    private final ExecutorService executor =
-            Executors.newFixedThreadPool(THREAD_COUNT, PluginThreads.createFactory("capture"));
-    /** Held while tables are captured or images removed. */
     private final Semaphore permit = new Semaphore(1);
-
-    private final AtomicBoolean imagesInvalid = new AtomicBoolean();
+    private final int threadCount;
+    private final ExecutorService executor;
     private final MemtableCapture memtables;
     private final TablePinner pinner;
 
-    CaptureWorkers(MemtableCapture memtables, SstablePinner sstables) {
+    CaptureWorkers(String purpose, int threadCount, MemtableCapture memtables, SstablePinner sstables) {
+        this.threadCount = threadCount;
         this.memtables = memtables;
+        executor = Executors.newFixedThreadPool(threadCount, PluginThreads.createFactory(purpose));
         pinner = new TablePinner(memtables, sstables);
     }
 
-    /** Returns the tables that were left out because they are being dropped. Any failure ends the snapshot. */
-    List<TableId> pinTables(Snapshot snapshot, List<TableMetadata> tables) {
-        Queue<TableMetadata> pendingTables = new ConcurrentLinkedQueue<>(tables);
+    /**
+     * Returns the tables that were left out because they are being dropped. Any failure ends the snapshot.
+     *
+     * @param pacingDelay for how long the threads run at full speed
+     */
+    Set<TableId> pinTables(Snapshot snapshot, List<TablePinner.Task> tasks, Duration pacingDelay) {
+        Queue<TablePinner.Task> pendingTasks = new ConcurrentLinkedQueue<>(tasks);
         Queue<TableId> droppedTables = new ConcurrentLinkedQueue<>();
         while (!Uninterruptibles.tryAcquireUninterruptibly(permit, Duration.ofSeconds(1))) {
             snapshot.checkActive();
         }
         try {
-            removeImages();
+            memtables.removeObsoleteImages();
             CompletableFuture.allOf(Stream.generate(() -> CompletableFuture.runAsync(
-                                    () -> runWorker(snapshot, pendingTables, droppedTables), executor))
-                            .limit(THREAD_COUNT)
+                                    () -> runWorker(
+                                            snapshot, pendingTasks, droppedTables, new CaptureThrottle(pacingDelay)),
+                                    executor))
+                            .limit(threadCount)
                             .toArray(CompletableFuture<?>[]::new))
                     .join();
         } finally {
             permit.release();
         }
         snapshot.checkActive();
-        return List.copyOf(droppedTables);
+        return Set.copyOf(droppedTables);
     }
 
-    private void runWorker(Snapshot snapshot, Queue<TableMetadata> pendingTables, Queue<TableId> droppedTables) {
-        CaptureThrottle throttle = new CaptureThrottle();
+    private void runWorker(
+            Snapshot snapshot,
+            Queue<TablePinner.Task> pendingTasks,
+            Queue<TableId> droppedTables,
+            CaptureThrottle throttle) {
         Runnable yieldPoint = () -> {
             throttle.pauseIfDue();
             snapshot.checkActive();
         };
         try (CaptureOutput output = memtables.openOutput(throttle::recordWrite)) {
-            for (TableMetadata table = pendingTables.poll(); table != null; table = pendingTables.poll()) {
-                if (!pinner.pinTable(snapshot, table, output, yieldPoint)) {
-                    droppedTables.add(table.id);
+            for (TablePinner.Task task = pendingTasks.poll(); task != null; task = pendingTasks.poll()) {
+                if (!pinner.pinTable(snapshot, task, output, yieldPoint)) {
+                    droppedTables.add(task.table().id);
                 }
             }
+            memtables.commitOutput(output);
         } catch (IOException | RuntimeException | Error e) {
-            // Images of this worker's earlier tables may not have reached the disk.
-            invalidateImages();
-            snapshot.fail(e);
-        }
-    }
-
-    /** Has all kept images removed before the next capture. Pinned ones stay on disk until they are released. */
-    void invalidateImages() {
-        imagesInvalid.set(true);
-    }
-
-    /** Does nothing during a capture. */
-    void removeUnusedImages() {
-        if (permit.tryAcquire()) {
-            try {
-                removeImages();
-            } finally {
-                permit.release();
+            if (snapshot.isActive()) {
+                // The cause can be a damaged spool file.
+                memtables.removeAllImages();
             }
-        }
-    }
-
-    private void removeImages() {
-        if (imagesInvalid.getAndSet(false)) {
-            memtables.removeAllImages();
-        } else {
-            memtables.removeObsoleteImages();
+            snapshot.fail(e);
         }
     }
 

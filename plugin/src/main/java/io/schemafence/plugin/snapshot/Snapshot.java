@@ -40,6 +40,11 @@ final class Snapshot {
         return request;
     }
 
+    /** Returns whether the snapshot renews bases in the background, and belongs to no backup. */
+    boolean isRenewal() {
+        return request.getCut().getRefreshTableIdsCount() > 0;
+    }
+
     CompletableFuture<PinnedSnapshot> getResult() {
         return result;
     }

@@ -1,6 +1,8 @@
 package io.schemafence.plugin.snapshot;
 
 import com.google.protobuf.Empty;
+import io.schemafence.plugin.base.BasePlanner;
+import io.schemafence.plugin.log.MutationLog;
 import io.schemafence.plugin.memtable.MemtableCapture;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.plugin.spool.Spool;
@@ -20,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import org.apache.cassandra.tcm.ClusterMetadata;
 
 /** Serves the snapshot calls. */
 public final class SnapshotHandlers implements AutoCloseable {
@@ -28,17 +31,19 @@ public final class SnapshotHandlers implements AutoCloseable {
     private final SnapshotProcedure procedure;
     private final RawSchemaDump rawSchema;
     private final Snapshots snapshots;
-    private final CaptureWorkers workers;
+    private final MemtableCapture memtables;
+    private final BasePlanner planner;
 
-    public SnapshotHandlers(String instanceId, Path spoolDirectory, SchemaConverter converter) {
+    public SnapshotHandlers(String instanceId, Path spoolDirectory, SchemaConverter converter, MutationLog log) {
         this.instanceId = instanceId;
         this.converter = converter;
         LongSupplier handles = new AtomicLong()::incrementAndGet;
         SstablePinner sstables = new SstablePinner(handles);
-        workers = new CaptureWorkers(new MemtableCapture(new Spool(spoolDirectory), handles), sstables);
-        procedure = new SnapshotProcedure(workers, converter);
+        memtables = new MemtableCapture(new Spool(spoolDirectory), handles);
+        planner = new BasePlanner(log);
+        procedure = new SnapshotProcedure(memtables, sstables, new CutProcedure(planner), converter);
         rawSchema = new RawSchemaDump(sstables, converter, spoolDirectory);
-        snapshots = Snapshots.start(workers);
+        snapshots = Snapshots.start(memtables);
     }
 
     public void register(MethodTable methods) {
@@ -49,6 +54,10 @@ public final class SnapshotHandlers implements AutoCloseable {
                     Duration.ofMillis(request.getTimeoutMillis()));
         });
         methods.register(PluginMethods.CREATE_SNAPSHOT, this::createSnapshot);
+        methods.register(
+                PluginMethods.LIST_FALLBACK_TABLES,
+                request -> planner.listFallbackTables(
+                        request, SnapshotProcedure.filterTables(ClusterMetadata.current(), planner::isLogged)));
         methods.register(PluginMethods.DESCRIBE_ENTRIES, this::describeEntries);
         methods.register(PluginMethods.GET_DEFINITIONS, this::getDefinitions);
         methods.register(
@@ -60,7 +69,7 @@ public final class SnapshotHandlers implements AutoCloseable {
             return Empty.getDefaultInstance();
         });
         methods.register(PluginMethods.DISCARD_IMAGES, request -> {
-            workers.invalidateImages();
+            memtables.removeAllImages();
             return Empty.getDefaultInstance();
         });
         methods.register(PluginMethods.RENEW_SNAPSHOT, request -> {
@@ -127,5 +136,7 @@ public final class SnapshotHandlers implements AutoCloseable {
     @Override
     public void close() {
         snapshots.close();
+        procedure.close();
+        planner.close();
     }
 }

@@ -1,5 +1,8 @@
 package io.schemafence.plugin.snapshot;
 
+import com.google.protobuf.ByteString;
+import io.schemafence.plugin.base.BasePlan;
+import io.schemafence.plugin.memtable.MemtableCapture;
 import io.schemafence.plugin.metadata.DecidedMetadata;
 import io.schemafence.plugin.node.NodeStateReader;
 import io.schemafence.plugin.schema.SchemaConverter;
@@ -10,30 +13,43 @@ import io.schemafence.protocol.selection.TableSelection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.cassandra.schema.KeyspaceMetadata;
 import org.apache.cassandra.schema.SchemaConstants;
 import org.apache.cassandra.schema.TableId;
 import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.tcm.ClusterMetadata;
 
-/** Pins every selected table, and then reads the node's epoch. */
-final class SnapshotProcedure {
+/** Pins every selected table that no valid base describes, and then reads the node's epoch. */
+final class SnapshotProcedure implements AutoCloseable {
     private static final Duration DROP_TIMEOUT = Duration.ofMinutes(2);
 
-    private final CaptureWorkers workers;
+    /** A cut's usual fallbacks end within this time. Only a larger capture is paced. */
+    private static final Duration CUT_PACING_DELAY = Duration.ofSeconds(1);
+
+    private final CaptureWorkers backupWorkers;
+    private final CaptureWorkers renewalWorkers;
+    private final CutProcedure cuts;
     private final SchemaConverter converter;
 
-    SnapshotProcedure(CaptureWorkers workers, SchemaConverter converter) {
-        this.workers = workers;
+    /** Backups use at most a quarter of the node's processors. Renewals have their own thread, so none delays a backup. */
+    SnapshotProcedure(MemtableCapture memtables, SstablePinner sstables, CutProcedure cuts, SchemaConverter converter) {
+        int threadCount = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
+        backupWorkers = new CaptureWorkers("capture", threadCount, memtables, sstables);
+        renewalWorkers = new CaptureWorkers("renewal", 1, memtables, sstables);
+        this.cuts = cuts;
         this.converter = converter;
     }
 
     PinnedSnapshot.Builder pinTables(Snapshot snapshot) {
         boolean wasReady = NodeStateReader.isReady();
         ClusterMetadata start = ClusterMetadata.current();
-        CreateSnapshotRequest request = snapshot.getRequest();
-        TableSelection selection = new TableSelection(request.getIncludesList(), request.getExcludesList());
-        long dropEpoch = workers.pinTables(snapshot, selectTables(start, selection)).stream()
+        List<TableMetadata> tables = listRequestedTables(start, snapshot);
+        Optional<BasePlan> plan = cuts.startCut(snapshot, tables);
+        Set<TableId> droppedIds = pinData(snapshot, tables, plan);
+        long dropEpoch = droppedIds.stream()
                 .mapToLong(SnapshotProcedure::resolveDropEpoch)
                 .max()
                 .orElse(Long.MIN_VALUE);
@@ -51,18 +67,49 @@ final class SnapshotProcedure {
                         .setRestoreId(definition.getFillingRestoreId());
             }
         }
+        plan.ifPresent(value -> result.setCutResult(cuts.describeCut(snapshot, value, droppedIds)));
         return result;
     }
 
+    /** Returns the tables that are being dropped. A renewal for a log that has ended pins nothing. */
+    private Set<TableId> pinData(Snapshot snapshot, List<TableMetadata> tables, Optional<BasePlan> plan) {
+        Optional<List<TablePinner.Task>> tasks = plan.map(value -> CutProcedure.listTasks(snapshot, value));
+        if (snapshot.isRenewal()) {
+            return renewalWorkers.pinTables(snapshot, tasks.orElse(List.of()), Duration.ZERO);
+        }
+        if (tasks.isPresent()) {
+            return backupWorkers.pinTables(snapshot, tasks.get(), CUT_PACING_DELAY);
+        }
+        return backupWorkers.pinTables(
+                snapshot,
+                tables.stream().map(table -> new TablePinner.Task(table, true)).toList(),
+                Duration.ZERO);
+    }
+
+    private static List<TableMetadata> listRequestedTables(ClusterMetadata metadata, Snapshot snapshot) {
+        CreateSnapshotRequest request = snapshot.getRequest();
+        if (!snapshot.isRenewal()) {
+            return selectTables(metadata, new TableSelection(request.getIncludesList(), request.getExcludesList()));
+        }
+        Set<ByteString> tableIds = Set.copyOf(request.getCut().getRefreshTableIdsList());
+        return filterTables(metadata, table -> true).stream()
+                .filter(table -> tableIds.contains(SchemaConverter.convertId(table.id)))
+                .toList();
+    }
+
     static List<TableMetadata> selectTables(ClusterMetadata metadata, TableSelection selection) {
+        return filterTables(metadata, table -> selection.matches(table.keyspace, table.name));
+    }
+
+    /** Returns the tables of system_auth, and the other replicated tables that {@code filter} accepts. */
+    static List<TableMetadata> filterTables(ClusterMetadata metadata, Predicate<TableMetadata> filter) {
         List<TableMetadata> tables = new ArrayList<>();
         for (KeyspaceMetadata keyspace : metadata.schema.getKeyspaces()) {
             if (keyspace.params.replication.isMeta() || keyspace.params.replication.isLocal()) {
                 continue;
             }
             for (TableMetadata table : keyspace.tablesAndViews()) {
-                if (keyspace.name.equals(SchemaConstants.AUTH_KEYSPACE_NAME)
-                        || selection.matches(keyspace.name, table.name)) {
+                if (keyspace.name.equals(SchemaConstants.AUTH_KEYSPACE_NAME) || filter.test(table)) {
                     tables.add(table);
                 }
             }
@@ -79,5 +126,11 @@ final class SnapshotProcedure {
                     metadata.epoch.getEpoch() + 1, DROP_TIMEOUT.minusNanos(System.nanoTime() - startNanos), next -> {});
         }
         return metadata.epoch.getEpoch();
+    }
+
+    @Override
+    public void close() {
+        backupWorkers.close();
+        renewalWorkers.close();
     }
 }

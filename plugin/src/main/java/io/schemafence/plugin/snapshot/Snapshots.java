@@ -1,5 +1,6 @@
 package io.schemafence.plugin.snapshot;
 
+import io.schemafence.plugin.memtable.MemtableCapture;
 import io.schemafence.plugin.node.PluginDirectory;
 import io.schemafence.plugin.node.PluginThreads;
 import io.schemafence.protocol.id.AttemptId;
@@ -17,14 +18,14 @@ final class Snapshots implements AutoCloseable {
     private final Map<AttemptId, Snapshot> snapshots = new ConcurrentHashMap<>();
     private final ScheduledExecutorService monitor =
             Executors.newSingleThreadScheduledExecutor(PluginThreads.createFactory("lease"));
-    private final CaptureWorkers workers;
+    private final MemtableCapture memtables;
 
-    private Snapshots(CaptureWorkers workers) {
-        this.workers = workers;
+    private Snapshots(MemtableCapture memtables) {
+        this.memtables = memtables;
     }
 
-    static Snapshots start(CaptureWorkers workers) {
-        Snapshots snapshots = new Snapshots(workers);
+    static Snapshots start(MemtableCapture memtables) {
+        Snapshots snapshots = new Snapshots(memtables);
         var unused = snapshots.monitor.scheduleWithFixedDelay(snapshots::enforceLimits, 1, 1, TimeUnit.SECONDS);
         return snapshots;
     }
@@ -65,7 +66,7 @@ final class Snapshots implements AutoCloseable {
                     endIfDiskIsLow(snapshot);
                 }
             });
-            workers.removeUnusedImages();
+            memtables.removeObsoleteImages();
         } catch (RuntimeException | Error e) {
             // An exception would cancel the periodic task.
             PluginThreads.logFailure("Cannot check the snapshots' leases", e);
@@ -77,7 +78,7 @@ final class Snapshots implements AutoCloseable {
         for (Path directory : PluginDirectory.getDataDirectories()) {
             long usableBytes = directory.toFile().getUsableSpace();
             if (usableBytes < minimumBytes) {
-                workers.invalidateImages();
+                memtables.removeAllImages();
                 snapshot.end(new PluginException(
                         CallStatus.Code.RESOURCE_EXHAUSTED,
                         "Data directory %s has %d bytes of free space, below the minimum of %d"
@@ -96,6 +97,5 @@ final class Snapshots implements AutoCloseable {
     public void close() {
         monitor.shutdown();
         snapshots.keySet().forEach(this::endSnapshot);
-        workers.close();
     }
 }

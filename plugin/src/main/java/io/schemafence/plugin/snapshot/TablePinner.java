@@ -2,6 +2,7 @@ package io.schemafence.plugin.snapshot;
 
 import io.schemafence.plugin.memtable.CaptureOutput;
 import io.schemafence.plugin.memtable.MemtableCapture;
+import io.schemafence.plugin.node.TableStores;
 import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.PluginException;
 import java.io.IOException;
@@ -10,19 +11,19 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
 import org.apache.cassandra.db.ColumnFamilyStore;
-import org.apache.cassandra.db.Keyspace;
 import org.apache.cassandra.db.lifecycle.View;
 import org.apache.cassandra.schema.DistributedSchema;
 import org.apache.cassandra.schema.KeyspaceMetadata;
 import org.apache.cassandra.schema.TableId;
 import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.tcm.ClusterMetadata;
-import org.jspecify.annotations.Nullable;
 
 /** Adds one table's memtables, SSTables and definition to a snapshot. */
 final class TablePinner {
     private final MemtableCapture memtables;
     private final SstablePinner sstables;
+
+    record Task(TableMetadata table, boolean includesMemtables) {}
 
     TablePinner(MemtableCapture memtables, SstablePinner sstables) {
         this.memtables = memtables;
@@ -30,14 +31,19 @@ final class TablePinner {
     }
 
     /** Returns false if the table is being dropped, in which case a part of its data may already be gone. */
-    boolean pinTable(Snapshot snapshot, TableMetadata table, CaptureOutput output, Runnable yieldPoint) {
+    boolean pinTable(Snapshot snapshot, Task task, CaptureOutput output, Runnable yieldPoint) {
+        TableMetadata table = task.table();
         List<Pin> pins = new ArrayList<>();
         try {
-            ColumnFamilyStore store = findStore(table.keyspace, table.id);
+            ColumnFamilyStore store = TableStores.findStore(table.keyspace, table.id);
             if (store == null) {
                 return false;
             }
-            pinData(store, output, yieldPoint, pins);
+            if (task.includesMemtables()) {
+                pinData(store, output, yieldPoint, pins);
+            } else {
+                sstables.pinTable(store, pins);
+            }
             // Read after the pins, the definition describes every column that they hold.
             DistributedSchema schema = ClusterMetadata.current().schema;
             TableMetadata definition = schema.getTableMetadata(table.id);
@@ -52,7 +58,7 @@ final class TablePinner {
             return true;
         } catch (Exception | AssertionError e) {
             snapshot.checkActive();
-            if (findStore(table.keyspace, table.id) == null) {
+            if (TableStores.findStore(table.keyspace, table.id) == null) {
                 return false;
             }
             throw new PluginException(CallStatus.Code.INTERNAL, "Cannot snapshot table " + table + ": " + e, e);
@@ -68,12 +74,12 @@ final class TablePinner {
     private static boolean existsAfterRunningTruncation(KeyspaceMetadata keyspace, TableMetadata table) {
         TableId baseTableId =
                 keyspace.views.get(table.name).map(view -> view.baseTableId).orElse(table.id);
-        ColumnFamilyStore baseStore = findStore(table.keyspace, baseTableId);
+        ColumnFamilyStore baseStore = TableStores.findStore(table.keyspace, baseTableId);
         if (baseStore == null) {
             return false;
         }
         synchronized (baseStore) {
-            return findStore(table.keyspace, table.id) != null;
+            return TableStores.findStore(table.keyspace, table.id) != null;
         }
     }
 
@@ -90,10 +96,5 @@ final class TablePinner {
             }
         }
         memtables.captureDictionary(store, output, image -> pins.add(new ImagePin(store.metadata.id, image)));
-    }
-
-    private static @Nullable ColumnFamilyStore findStore(String keyspaceName, TableId tableId) {
-        Keyspace keyspace = ClusterMetadata.current().schema.getKeyspace(keyspaceName);
-        return keyspace == null ? null : keyspace.getIfExists(tableId);
     }
 }

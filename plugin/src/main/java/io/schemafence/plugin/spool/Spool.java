@@ -22,7 +22,7 @@ public final class Spool {
         return files.stream().mapToLong(SpoolFile::getExcessDeadBytes).sum() > TOLERATED_DEAD_BYTES;
     }
 
-    /** Returns whether someone else has deleted a file that is in use. No writer may be open. */
+    /** Returns whether someone else has deleted a file that is completely written and in use. */
     public boolean hasMissingFile() {
         return files.stream().anyMatch(SpoolFile::isMissing);
     }

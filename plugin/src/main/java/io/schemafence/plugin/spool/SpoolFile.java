@@ -10,6 +10,7 @@ final class SpoolFile {
     private final Path path;
     private final Consumer<SpoolFile> deletionListener;
     private int referenceCount = 1;
+    private boolean hasWriter = true;
     private long liveBytes;
     private long deadBytes;
 
@@ -28,7 +29,12 @@ final class SpoolFile {
     }
 
     synchronized boolean isMissing() {
-        return liveBytes > 0 && Files.notExists(path);
+        return !hasWriter && liveBytes > 0 && Files.notExists(path);
+    }
+
+    synchronized void releaseWriter() {
+        hasWriter = false;
+        releaseBytes(0);
     }
 
     synchronized void retainBytes(long byteCount) {

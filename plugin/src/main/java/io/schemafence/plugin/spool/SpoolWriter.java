@@ -55,7 +55,7 @@ public final class SpoolWriter extends BufferedDataOutputStreamPlus {
         if (position() >= TARGET_FILE_BYTES) {
             regionDisk.runOperation(() -> {
                 closeOutput();
-                file.releaseBytes(0);
+                file.releaseWriter();
                 file = spool.allocateFile(extension);
                 flushedBytes = 0;
                 regionOffset = 0;
@@ -161,7 +161,7 @@ public final class SpoolWriter extends BufferedDataOutputStreamPlus {
         try {
             closeOutput();
         } finally {
-            file.releaseBytes(0);
+            file.releaseWriter();
         }
     }
 }

@@ -1,0 +1,476 @@
+package io.schemafence.acceptance.plugin;
+
+import static io.schemafence.protocol.log.FallbackCause.FALLBACK_CAUSE_ACCORD;
+import static io.schemafence.protocol.log.FallbackCause.FALLBACK_CAUSE_COMPACT_STORAGE;
+import static io.schemafence.protocol.log.FallbackCause.FALLBACK_CAUSE_COUNTER;
+import static io.schemafence.protocol.log.FallbackCause.FALLBACK_CAUSE_GC_GRACE;
+import static io.schemafence.protocol.log.FallbackCause.FALLBACK_CAUSE_GENERATION_CHANGED;
+import static io.schemafence.protocol.log.FallbackCause.FALLBACK_CAUSE_LOG_GAP;
+import static io.schemafence.protocol.log.FallbackCause.FALLBACK_CAUSE_NOT_DURABLE;
+import static io.schemafence.protocol.log.FallbackCause.FALLBACK_CAUSE_NOT_SELECTED;
+import static io.schemafence.protocol.log.FallbackCause.FALLBACK_CAUSE_NO_BASE;
+import static io.schemafence.protocol.log.FallbackCause.FALLBACK_CAUSE_OPEN_STREAM;
+import static io.schemafence.protocol.log.FallbackCause.FALLBACK_CAUSE_SYSTEM_TABLE;
+import static io.schemafence.protocol.log.FallbackCause.FALLBACK_CAUSE_VIEW;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import com.datastax.oss.driver.api.core.cql.Row;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import io.schemafence.acceptance.AcceptanceFixture;
+import io.schemafence.acceptance.TestCluster;
+import io.schemafence.acceptance.continuous.TableFiles;
+import io.schemafence.acceptance.plugin.PluginProbe.OpenSnapshot;
+import io.schemafence.protocol.format.ColumnKind;
+import io.schemafence.protocol.format.DataEntry;
+import io.schemafence.protocol.format.HeaderColumn;
+import io.schemafence.protocol.format.TableBase;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.log.CutResult;
+import io.schemafence.protocol.log.FallbackCause;
+import io.schemafence.protocol.log.FallbackSummary;
+import io.schemafence.protocol.plugin.CreateSnapshotRequest;
+import io.schemafence.protocol.plugin.PinnedDefinitionsRequest;
+import io.schemafence.protocol.plugin.PinnedEntry;
+import io.schemafence.protocol.plugin.PluginMethods;
+import io.schemafence.protocol.plugin.SnapshotAttemptRequest;
+import io.schemafence.testkit.cluster.CassandraNode;
+import io.schemafence.testkit.cluster.JmxClient;
+import io.schemafence.testkit.process.Polling;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** When the plugin uses a base instead of a snapshot. Tests with a {@link SpoolStall} run first, while spool file numbers are low. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class CutIT {
+    @RegisterExtension
+    static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
+
+    private static final int ROW_BYTES = 10_000;
+    private static final String REPLICATION =
+            " WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}";
+
+    private static TestCluster cluster;
+    private static CassandraNode node;
+    private static PluginProbe plugin;
+
+    private CutProbe cuts;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = FIXTURE.startCluster(settings -> settings.nodeCount(1)
+                .cmsCount(1)
+                .disableServices()
+                .configureNodes(nodeSettings -> nodeSettings
+                        .putYaml("accord", Map.of("enabled", true))
+                        .putYaml("drop_compact_storage_enabled", true)
+                        .putYaml("stream_entire_sstables", false)));
+        node = cluster.getNode(1);
+        plugin = new PluginProbe(node);
+        plugin.awaitReady();
+        cluster.executeDdl("CREATE KEYSPACE shop" + REPLICATION);
+    }
+
+    @BeforeEach
+    void startLog() {
+        cuts = CutProbe.startLog(plugin, "*.excluded");
+    }
+
+    @Test
+    @Order(1)
+    void stalledRenewalDelaysNoCutAndItsCancellationKeepsImages() throws IOException {
+        createTable("shop.stalled", 200);
+        UUID stalledId = readId("shop.stalled");
+        List<PinnedEntry> firstImages;
+        try (OpenSnapshot first = plugin.openSnapshot(cuts.describeRenewal(toBytes(stalledId)))) {
+            firstImages = first.describeTable(stalledId);
+        }
+        insertRows("shop.stalled", 200, 400);
+        CreateSnapshotRequest renewal = cuts.describeRenewal(toBytes(stalledId));
+        List<PinnedEntry> cutImages;
+        try (SpoolStall stall = new SpoolStall(node, () -> plugin.openSnapshot(renewal))) {
+            stall.deletePipes();
+            try (OpenSnapshot cut = plugin.openSnapshot(cuts.describeCut("shop.stalled"))) {
+                cutImages = cut.describeTable(stalledId);
+                assertThat(cut.pinned().getCutResult().getBaseEntriesList()).hasSize(1);
+                assertThat(cutImages).hasSize(2).containsAll(firstImages);
+                assertThat(PluginProbe.sumBytes(cutImages)).isBetween(400L * ROW_BYTES, 410L * ROW_BYTES);
+            }
+            assertThat(stall.getSnapshot()).isNotDone();
+
+            plugin.client()
+                    .call(
+                            PluginMethods.END_SNAPSHOT,
+                            SnapshotAttemptRequest.newBuilder()
+                                    .setAttemptId(renewal.getAttemptId())
+                                    .build());
+            assertThatThrownBy(stall::resumeCapture).hasMessageContaining("it was ended");
+        }
+        try (OpenSnapshot later = plugin.openSnapshot("shop.stalled")) {
+            assertThat(later.describeTable(stalledId)).isEqualTo(cutImages);
+        }
+    }
+
+    @Test
+    @Order(2)
+    void truncationDuringCaptureInvalidatesNewBase() throws IOException {
+        ByteString tableId = createTable("shop.raced", 200);
+        try (SpoolStall stall = new SpoolStall(node, () -> plugin.openSnapshot(cuts.describeRenewal(tableId)))) {
+            cluster.executeDdl("TRUNCATE shop.raced");
+            try (OpenSnapshot renewal = stall.resumeCapture()) {
+                cuts.bases()
+                        .put(
+                                tableId,
+                                renewal.pinned()
+                                        .getCutResult()
+                                        .getBaseEntries(0)
+                                        .getBase());
+            }
+        }
+        assertRenewed("shop.raced", FALLBACK_CAUSE_GENERATION_CHANGED);
+    }
+
+    @Test
+    void reusedTableHasDefinitionAndNoPins() {
+        ByteString tableId = createTable("shop.reused", 2);
+        CutResult first = cuts.takeCut("shop.reused");
+        assertThat(findCauses(first, "shop.reused")).containsExactly(FALLBACK_CAUSE_NO_BASE);
+        assertThat(findCauses(first, "system_auth.roles")).containsExactly(FALLBACK_CAUSE_SYSTEM_TABLE);
+        assertThat(first.getBaseEntries(0).getBase().getReplayFrom())
+                .isEqualTo(first.getCut().getPosition());
+
+        insertRows("shop.reused", 2, 4);
+        try (OpenSnapshot cut = plugin.openSnapshot(cuts.describeCut("shop.reused"))) {
+            CutResult result = cut.pinned().getCutResult();
+            assertThat(result.getReusedTableIdsList()).containsExactly(tableId);
+            assertThat(result.getBaseEntriesList()).isEmpty();
+            assertThat(result.getCut().getPosition())
+                    .isGreaterThan(first.getCut().getPosition());
+            assertThat(cut.pinned().getTableIdsList()).contains(tableId);
+            assertThat(cut.describeTable(readId("shop.reused"))).isEmpty();
+
+            cluster.executeDdl("DROP TABLE shop.reused");
+            PinnedDefinitionsRequest request = PinnedDefinitionsRequest.newBuilder()
+                    .setAttemptId(cut.attemptId())
+                    .addTableIds(tableId)
+                    .build();
+            assertThat(plugin.client()
+                            .call(PluginMethods.GET_DEFINITIONS, request)
+                            .getTables(0)
+                            .getTable()
+                            .getName())
+                    .isEqualTo("reused");
+        }
+        assertThat(cuts.listFallbacks().getAbsentTableIdsList()).containsExactly(tableId);
+    }
+
+    @Test
+    void baseOutlivesFlushCompactionAndIndexes() {
+        createTable("shop.stable", 2);
+        assertRenewed("shop.stable", FALLBACK_CAUSE_NO_BASE);
+
+        node.flushTables("shop", "stable");
+        insertRows("shop.stable", 2, 4);
+        node.flushTables("shop", "stable");
+        node.compactTables("shop", "stable");
+        cluster.executeDdl(
+                "CREATE INDEX ON shop.stable (id) USING 'sai'",
+                "CREATE INDEX ON shop.stable (payload)",
+                "ALTER TABLE shop.stable WITH gc_grace_seconds = 3600 AND compaction = {'class': 'LeveledCompactionStrategy'}");
+        assertReused("shop.stable");
+    }
+
+    @Test
+    void changeThatLogDoesNotDescribeInvalidatesOnlyItsTable() {
+        createTable("shop.changed", 2);
+        createTable("shop.unchanged", 2);
+        node.flushTables("shop", "changed");
+        cuts.takeCut("shop.*changed");
+        Path files = TableFiles.exportTable(node, "shop", "changed");
+        Map<String, Runnable> changes = new LinkedHashMap<>();
+        changes.put("stream", () -> node.getJmx().invoke(JmxClient.STORAGE_SERVICE, "bulkLoad", files.toString()));
+        changes.put("import", () -> runNodetool("import", "shop", "changed", files.toString()));
+        changes.put("scrub", () -> runNodetool("scrub", "--no-snapshot", "shop", "changed"));
+        changes.put("garbagecollect", () -> runNodetool("garbagecollect", "shop", "changed"));
+        changes.put("truncation", () -> cluster.executeDdl("TRUNCATE shop.changed"));
+        changes.put(
+                "column",
+                () -> cluster.executeDdl(
+                        "ALTER TABLE shop.changed DROP payload",
+                        "ALTER TABLE shop.changed ADD payload blob",
+                        "ALTER TABLE shop.changed DROP payload"));
+        changes.put(
+                "gc_grace_seconds",
+                () -> cluster.executeDdl(
+                        "ALTER TABLE shop.changed WITH gc_grace_seconds = 600",
+                        "ALTER TABLE shop.changed WITH gc_grace_seconds = 864000"));
+        changes.put(
+                "table",
+                () -> cluster.executeDdl(
+                        "DROP TABLE shop.changed",
+                        "CREATE TABLE shop.changed (id int PRIMARY KEY) WITH id = " + readId("shop.changed")));
+
+        changes.forEach((name, change) -> {
+            change.run();
+            assertThat(cuts.findCause(toBytes(readId("shop.changed"))))
+                    .as(name)
+                    .contains(FALLBACK_CAUSE_GENERATION_CHANGED);
+            assertRenewed("shop.changed", FALLBACK_CAUSE_GENERATION_CHANGED);
+            assertReused("shop.unchanged");
+        });
+    }
+
+    @Test
+    void alteredTableKeepsBaseAndGetsHeaderWithDroppedColumns() {
+        cluster.executeDdl(
+                "CREATE TYPE shop.address (city text)",
+                "CREATE TABLE shop.altered (id int, line int, amount int, tags set<text> STATIC, origin frozen<address>, PRIMARY KEY (id, line))");
+        TableBase base = cuts.takeCut("shop.altered").getBaseEntries(0).getBase();
+
+        cluster.executeDdl(
+                "ALTER TABLE shop.altered DROP (amount, tags)",
+                "ALTER TABLE shop.altered RENAME line TO amount",
+                "ALTER TABLE shop.altered ADD note text");
+        CutResult altered = cuts.takeCut("shop.altered");
+
+        assertThat(altered.getReusedTableIdsList()).hasSize(1);
+        DataEntry entry = altered.getBaseEntries(0);
+        assertThat(entry.getBase().toBuilder()
+                        .setHeaderDigest(base.getHeaderDigest())
+                        .build())
+                .isEqualTo(base);
+        assertThat(entry.getHeader().getColumnsList())
+                .extracting(HeaderColumn::getName, HeaderColumn::getKind)
+                .containsExactlyInAnyOrder(
+                        tuple("tags", ColumnKind.COLUMN_KIND_STATIC),
+                        tuple("amount", ColumnKind.COLUMN_KIND_REGULAR),
+                        tuple("note", ColumnKind.COLUMN_KIND_REGULAR),
+                        tuple("origin", ColumnKind.COLUMN_KIND_REGULAR));
+        assertReused("shop.altered");
+
+        cluster.executeDdl("ALTER TYPE shop.address ADD street text");
+        assertThat(cuts.takeCut("shop.altered").getBaseEntries(0).getHeader().toString())
+                .contains("street");
+    }
+
+    @Test
+    void ineligibleTableIsPinnedAndYieldsNoBase() {
+        cluster.executeDdl(
+                "CREATE KEYSPACE volatile" + REPLICATION + " AND durable_writes = false",
+                "CREATE TABLE shop.counters (id int PRIMARY KEY, total counter)",
+                "CREATE TABLE shop.compacted (id int PRIMARY KEY, total int) WITH COMPACT STORAGE",
+                "CREATE TABLE shop.accord (id int PRIMARY KEY) WITH transactional_mode = 'full'",
+                "CREATE TABLE shop.purged (id int PRIMARY KEY) WITH gc_grace_seconds = 599");
+        List.of("volatile.items", "shop.excluded", "shop.viewed").forEach(table -> createTable(table, 1));
+        createView("shop.viewed");
+
+        Map.of(
+                        "volatile.items", FALLBACK_CAUSE_NOT_DURABLE,
+                        "shop.counters", FALLBACK_CAUSE_COUNTER,
+                        "shop.compacted", FALLBACK_CAUSE_COMPACT_STORAGE,
+                        "shop.accord", FALLBACK_CAUSE_ACCORD,
+                        "shop.purged", FALLBACK_CAUSE_GC_GRACE,
+                        "shop.excluded", FALLBACK_CAUSE_NOT_SELECTED,
+                        "shop.viewed", FALLBACK_CAUSE_VIEW,
+                        "shop.viewed_view", FALLBACK_CAUSE_VIEW)
+                .forEach(this::assertIneligible);
+    }
+
+    @Test
+    void renewalPinsNoMemtableOfIneligibleTable() {
+        List<ByteString> tableIds = List.of(createTable("shop.renewed", 1), createTable("shop.prefetched", 1));
+        cluster.executeDdl("ALTER TABLE shop.prefetched WITH gc_grace_seconds = 0");
+        node.flushTables("shop", "renewed", "prefetched");
+        insertRows("shop.renewed", 1, 2);
+        insertRows("shop.prefetched", 1, 2);
+
+        try (OpenSnapshot renewal = plugin.openSnapshot(
+                cuts.describeRenewal(tableIds.get(0), tableIds.get(1), toBytes(UUID.randomUUID())))) {
+            assertThat(renewal.pinned().getTableIdsList()).containsExactlyInAnyOrderElementsOf(tableIds);
+            assertThat(renewal.pinned().getCutResult().hasCut()).isFalse();
+            assertThat(renewal.pinned().getCutResult().getBaseEntriesList())
+                    .extracting(DataEntry::getTableId)
+                    .containsExactly(tableIds.get(0));
+            assertThat(renewal.describeTable(readId("shop.renewed")))
+                    .hasSize(2)
+                    .anyMatch(PinnedEntry::hasMemtableImage);
+            assertThat(renewal.describeTable(readId("shop.prefetched")))
+                    .hasSize(1)
+                    .allMatch(PinnedEntry::hasSstable);
+        }
+    }
+
+    @Test
+    void ineligibilityBetweenTwoCutsInvalidatesBase() {
+        cluster.executeDdl("CREATE KEYSPACE toggled" + REPLICATION);
+        List<String> tables = List.of("shop.was_viewed", "shop.was_purged", "toggled.was_volatile");
+        tables.forEach(table -> createTable(table, 1));
+        tables.forEach(table -> assertRenewed(table, FALLBACK_CAUSE_NO_BASE));
+
+        createView("shop.was_viewed");
+        cluster.executeDdl(
+                "DROP MATERIALIZED VIEW shop.was_viewed_view",
+                "ALTER TABLE shop.was_purged WITH gc_grace_seconds = 0",
+                "ALTER TABLE shop.was_purged WITH gc_grace_seconds = 864000",
+                "ALTER KEYSPACE toggled WITH durable_writes = false",
+                "ALTER KEYSPACE toggled WITH durable_writes = true");
+
+        for (String table : tables) {
+            ByteString tableId = toBytes(readId(table));
+            Polling.waitUntil(
+                    table + " is eligible",
+                    () -> cuts.findCause(tableId).orElseThrow() == FALLBACK_CAUSE_GENERATION_CHANGED);
+            assertRenewed(table, FALLBACK_CAUSE_GENERATION_CHANGED);
+        }
+    }
+
+    @Test
+    void streamThatWasOpenAtDropOfViewKeepsTableIneligible() {
+        ByteString tableId = createTable("shop.streamed", 0);
+        cluster.executeDdl("ALTER TABLE shop.streamed WITH compression = {'enabled': false}");
+        insertRows("shop.streamed", 0, 1000);
+        Path files = TableFiles.exportTable(node, "shop", "streamed");
+        assertRenewed("shop.streamed", FALLBACK_CAUSE_NO_BASE);
+        createView("shop.streamed");
+
+        runNodetool("setstreamthroughput", "1");
+        try {
+            node.getJmx().invoke(JmxClient.STORAGE_SERVICE, "bulkLoadAsync", files.toString());
+            Polling.waitUntil(
+                    "the stream has sent data",
+                    () -> cluster.executeCql("SELECT status, bytes_sent FROM system_views.streaming").all().stream()
+                            .anyMatch(row -> "start".equals(row.getString(0)) && row.getLong(1) > 0));
+            cluster.executeDdl("DROP MATERIALIZED VIEW shop.streamed_view");
+            assertIneligible("shop.streamed", FALLBACK_CAUSE_OPEN_STREAM);
+
+            createTable("shop.not_streamed", 1);
+            assertRenewed("shop.not_streamed", FALLBACK_CAUSE_NO_BASE);
+        } finally {
+            runNodetool("setstreamthroughput", "0");
+        }
+        Polling.waitUntil(
+                "the table is eligible",
+                () -> cuts.findCause(tableId).orElseThrow() == FALLBACK_CAUSE_GENERATION_CHANGED);
+        assertRenewed("shop.streamed", FALLBACK_CAUSE_GENERATION_CHANGED);
+    }
+
+    @Test
+    void baseOlderThanGcGraceIsRenewed() {
+        ByteString tableId = createTable("shop.aged", 1);
+        TableBase base = cuts.takeCut("shop.aged").getBaseEntries(0).getBase();
+        cuts.bases()
+                .put(
+                        tableId,
+                        base.toBuilder()
+                                .setPinnedAtNanos(base.getPinnedAtNanos()
+                                        - Duration.ofHours(1).toNanos())
+                                .build());
+        assertReused("shop.aged");
+
+        cluster.executeDdl("ALTER TABLE shop.aged WITH gc_grace_seconds = 3600");
+        assertRenewed("shop.aged", FALLBACK_CAUSE_GC_GRACE);
+    }
+
+    @Test
+    void cutOfEndedLogIsPlainSnapshot() {
+        ByteString tableId = createTable("shop.gapped", 1);
+        assertRenewed("shop.gapped", FALLBACK_CAUSE_NO_BASE);
+
+        plugin.client().call(PluginMethods.STOP_LOG, Empty.getDefaultInstance());
+        assertThat(cuts.listFallbacks().hasEnd()).isFalse();
+        CutProbe next = CutProbe.startLog(plugin);
+        assertThat(cuts.findCause(tableId)).contains(FALLBACK_CAUSE_LOG_GAP);
+        try (OpenSnapshot cut = plugin.openSnapshot(cuts.describeCut("shop.gapped"));
+                OpenSnapshot renewal = plugin.openSnapshot(cuts.describeRenewal(tableId))) {
+            assertThat(cut.pinned().hasCutResult()).isFalse();
+            assertThat(cut.describeTable(readId("shop.gapped"))).isNotEmpty();
+            assertThat(renewal.pinned().hasCutResult()).isFalse();
+            assertThat(renewal.pinned().getHandlesList()).isEmpty();
+        }
+        next.bases().putAll(cuts.bases());
+        assertThat(next.takeCut("shop.gapped").getReusedTableIdsList()).isEmpty();
+    }
+
+    private void assertReused(String table) {
+        CutResult result = cuts.takeCut(table);
+        assertThat(result.getReusedTableIdsList()).as("%s", result).containsExactly(toBytes(readId(table)));
+        assertThat(result.getBaseEntriesList()).isEmpty();
+    }
+
+    /** Requires that a cut pins {@code table} for {@code cause}, and that the next one uses the resulting base. */
+    private void assertRenewed(String table, FallbackCause cause) {
+        CutResult result = cuts.takeCut(table);
+        assertThat(findCauses(result, table)).as(table).containsExactly(cause);
+        assertThat(result.getReusedTableIdsList()).isEmpty();
+        assertReused(table);
+    }
+
+    private void assertIneligible(String table, FallbackCause cause) {
+        try (OpenSnapshot cut = plugin.openSnapshot(cuts.describeCut(table))) {
+            CutResult result = cut.pinned().getCutResult();
+            assertThat(findCauses(result, table)).as(table).containsExactly(cause);
+            assertThat(result.getReusedTableIdsList()).isEmpty();
+            assertThat(result.getBaseEntriesList()).isEmpty();
+            assertThat(cut.pinned().getTableIdsList()).contains(toBytes(readId(table)));
+        }
+    }
+
+    private static List<FallbackCause> findCauses(CutResult result, String table) {
+        return result.getFallbacksList().stream()
+                .filter(summary -> summary.getTablesList().contains(table))
+                .map(FallbackSummary::getCause)
+                .toList();
+    }
+
+    private static ByteString createTable(String table, int rowCount) {
+        cluster.executeDdl("CREATE TABLE " + table + " (bucket int, id int, payload text, PRIMARY KEY (bucket, id))");
+        insertRows(table, 0, rowCount);
+        return toBytes(readId(table));
+    }
+
+    private static void createView(String table) {
+        cluster.executeDdl("CREATE MATERIALIZED VIEW " + table + "_view AS SELECT bucket, id FROM " + table
+                + " WHERE bucket IS NOT NULL AND id IS NOT NULL PRIMARY KEY (id, bucket)");
+    }
+
+    private static void insertRows(String table, int firstId, int endId) {
+        IntStream.range(firstId, endId)
+                .forEach(id -> cluster.executeCql(
+                        "INSERT INTO " + table + " (bucket, id, payload) VALUES (?, ?, ?)",
+                        id % 20,
+                        id,
+                        "x".repeat(ROW_BYTES)));
+    }
+
+    private static UUID readId(String table) {
+        String kind = table.endsWith("_view") ? "view" : "table";
+        Row row = cluster.executeCql(
+                        "SELECT id FROM system_schema." + kind + "s WHERE keyspace_name = ? AND " + kind + "_name = ?",
+                        (Object[]) table.split("\\.", 2))
+                .one();
+        return row.getUuid(0);
+    }
+
+    private static ByteString toBytes(UUID tableId) {
+        return new TableId(tableId).toBytes();
+    }
+
+    private static void runNodetool(String... arguments) {
+        node.runNodetool(arguments).requireSuccess();
+    }
+}

@@ -1,0 +1,49 @@
+package io.schemafence.plugin.base;
+
+import io.schemafence.protocol.format.LogCut;
+import io.schemafence.protocol.format.TableBase;
+import io.schemafence.protocol.log.FallbackCause;
+import io.schemafence.protocol.log.FallbackSummary;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.cassandra.schema.KeyspaceMetadata;
+import org.apache.cassandra.schema.TableMetadata;
+
+/** Divides tables into those that a base and the log up to {@code cut} describe, and those that need a snapshot. */
+public record BasePlan(LogCut cut, List<ReusedTable> reusedTables, List<Fallback> fallbacks) {
+    private static final int MAX_NAME_COUNT = 10;
+
+    /** The definition has every column of the records up to the cut. If it has no restore mark, {@code base} has every import. */
+    public record ReusedTable(KeyspaceMetadata keyspace, TableMetadata table, TableBase base) {}
+
+    /** A snapshot of {@code table} is {@code newBase}, if it starts after every write up to the cut is in its memtable. */
+    public record Fallback(TableMetadata table, FallbackCause cause, Optional<TableBase> newBase) {}
+
+    public boolean hasNewBases() {
+        return fallbacks.stream().anyMatch(fallback -> fallback.newBase().isPresent());
+    }
+
+    public BasePlan discardNewBases() {
+        return new BasePlan(
+                cut,
+                reusedTables,
+                fallbacks.stream()
+                        .map(fallback -> new Fallback(fallback.table(), fallback.cause(), Optional.empty()))
+                        .toList());
+    }
+
+    public List<FallbackSummary> summarizeFallbacks() {
+        Map<FallbackCause, FallbackSummary.Builder> summaries = new EnumMap<>(FallbackCause.class);
+        for (Fallback fallback : fallbacks) {
+            FallbackSummary.Builder summary = summaries.computeIfAbsent(
+                    fallback.cause(), cause -> FallbackSummary.newBuilder().setCause(cause));
+            summary.setTableCount(summary.getTableCount() + 1);
+            if (summary.getTablesCount() < MAX_NAME_COUNT) {
+                summary.addTables(fallback.table().keyspace + "." + fallback.table().name);
+            }
+        }
+        return summaries.values().stream().map(FallbackSummary.Builder::build).toList();
+    }
+}

@@ -1,0 +1,151 @@
+package io.schemafence.plugin.base;
+
+import com.google.common.base.Suppliers;
+import com.google.protobuf.ByteString;
+import io.schemafence.plugin.log.MutationLog;
+import io.schemafence.plugin.schema.SchemaConverter;
+import io.schemafence.protocol.format.LogCut;
+import io.schemafence.protocol.format.TableBase;
+import io.schemafence.protocol.log.CutRequest;
+import io.schemafence.protocol.log.FallbackCause;
+import io.schemafence.protocol.log.FallbackTables;
+import io.schemafence.protocol.log.KnownBase;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.apache.cassandra.schema.DistributedSchema;
+import org.apache.cassandra.schema.KeyspaceMetadata;
+import org.apache.cassandra.schema.TableId;
+import org.apache.cassandra.schema.TableMetadata;
+import org.apache.cassandra.tcm.ClusterMetadata;
+
+/** Compares the agent's bases with the node's tables. It waits for no operation of Cassandra. Thread-safe. */
+public final class BasePlanner implements AutoCloseable {
+    private final MutationLog log;
+    private final TableGenerations generations;
+
+    public BasePlanner(MutationLog log) {
+        this.log = log;
+        generations = new TableGenerations(log);
+    }
+
+    public boolean isLogged(TableMetadata table) {
+        return log.isSelected(table);
+    }
+
+    /** Plans a cut or a renewal of {@code tables}. Returns empty unless the node's log is that of {@code request}. */
+    public Optional<BasePlan> planSnapshot(CutRequest request, List<TableMetadata> tables) {
+        return createPlan(request, tables, request.getRefreshTableIdsCount() == 0 ? log::cutLog : log::findEnd)
+                .filter(plan -> plan.cut().getLogId().equals(request.getLogId()));
+    }
+
+    /** Returns those of {@code tables} for which a cut would not use a base, or an empty message without a log. */
+    public FallbackTables listFallbackTables(CutRequest request, List<TableMetadata> tables) {
+        FallbackTables.Builder result = FallbackTables.newBuilder();
+        createPlan(request, tables, log::findEnd).ifPresent(plan -> {
+            Map<ByteString, TableBase> absentBases = indexBases(request);
+            tables.forEach(table -> absentBases.remove(SchemaConverter.convertId(table.id)));
+            result.setEnd(plan.cut())
+                    .addAllSummaries(plan.summarizeFallbacks())
+                    .addAllAbsentTableIds(absentBases.keySet());
+            plan.fallbacks()
+                    .forEach(fallback -> result.addTablesBuilder()
+                            .setTableId(SchemaConverter.convertId(fallback.table().id))
+                            .setCause(fallback.cause()));
+        });
+        return result.build();
+    }
+
+    /**
+     * Reads the generations, the position, the schema, the streams, and the generations again. The order matters:
+     *
+     * <ul>
+     *   <li>A new base's generation precedes its position, or the log after it could hold rows that were truncated.
+     *   <li>The schema follows the position, so it has the columns of every record.
+     *   <li>A known base is compared after the schema was read, so it is invalid if it lacks an import of a restore whose
+     *       mark is gone, or the writes of a period of ineligibility that has ended.
+     * </ul>
+     */
+    private Optional<BasePlan> createPlan(
+            CutRequest request, List<TableMetadata> tables, Supplier<Optional<LogCut>> positionReader) {
+        Map<ByteString, TableBase> knownBases = indexBases(request);
+        List<Optional<Generation>> earlierGenerations =
+                tables.stream().map(generations::readGeneration).toList();
+        LogCut cut = positionReader.get().orElse(null);
+        if (cut == null) {
+            return Optional.empty();
+        }
+        DistributedSchema schema = ClusterMetadata.current().schema;
+        Supplier<Set<TableId>> streamedIds = Suppliers.memoize(IncomingStreams::listTableIds);
+        List<BasePlan.ReusedTable> reusedTables = new ArrayList<>();
+        List<BasePlan.Fallback> fallbacks = new ArrayList<>();
+        for (int index = 0; index < tables.size(); index++) {
+            TableMetadata table = schema.getTableMetadata(tables.get(index).id);
+            Optional<Generation> generation = earlierGenerations.get(index);
+            if (table == null || generation.isEmpty() || !generation.equals(generations.readGeneration(table))) {
+                fallbacks.add(new BasePlan.Fallback(
+                        tables.get(index), FallbackCause.FALLBACK_CAUSE_GENERATION_CHANGED, Optional.empty()));
+                continue;
+            }
+            KeyspaceMetadata keyspace = schema.getKeyspaceMetadata(table.keyspace);
+            Optional<FallbackCause> ineligibility = BaseRules.findIneligibility(keyspace, table)
+                    .or(() -> log.isSelected(table)
+                            ? generation
+                                    .get()
+                                    .findIneligibility(
+                                            System.nanoTime(),
+                                            () -> streamedIds.get().contains(table.id))
+                            : Optional.of(FallbackCause.FALLBACK_CAUSE_NOT_SELECTED));
+            if (ineligibility.isPresent()) {
+                fallbacks.add(new BasePlan.Fallback(table, ineligibility.get(), Optional.empty()));
+                continue;
+            }
+            TableBase newBase = TableBase.newBuilder()
+                    .setGeneration(generation.get().computeValue(cut.getLogId()))
+                    .setReplayFrom(cut.getPosition())
+                    .setPinnedAtNanos(cut.getMonotonicNanos())
+                    .build();
+            Optional<TableBase> knownBase = Optional.ofNullable(knownBases.get(SchemaConverter.convertId(table.id)));
+            findInvalidity(table, knownBase, newBase, cut.getLogId().equals(request.getLogId()))
+                    .ifPresentOrElse(
+                            cause -> fallbacks.add(new BasePlan.Fallback(table, cause, Optional.of(newBase))),
+                            () -> reusedTables.add(new BasePlan.ReusedTable(keyspace, table, knownBase.orElseThrow())));
+        }
+        // Otherwise isSelected may have answered for another log.
+        return log.getLogId().filter(cut.getLogId()::equals).map(unused -> new BasePlan(cut, reusedTables, fallbacks));
+    }
+
+    private static Optional<FallbackCause> findInvalidity(
+            TableMetadata table, Optional<TableBase> knownBase, TableBase newBase, boolean isSameLog) {
+        if (knownBase.isEmpty()) {
+            return Optional.of(FallbackCause.FALLBACK_CAUSE_NO_BASE);
+        } else if (!isSameLog || knownBase.get().getReplayFrom() > newBase.getReplayFrom()) {
+            return Optional.of(FallbackCause.FALLBACK_CAUSE_LOG_GAP);
+        } else if (knownBase.get().getGeneration() != newBase.getGeneration()) {
+            return Optional.of(FallbackCause.FALLBACK_CAUSE_GENERATION_CHANGED);
+        } else if (BaseRules.isExpired(
+                table,
+                Duration.ofNanos(newBase.getPinnedAtNanos() - knownBase.get().getPinnedAtNanos()))) {
+            return Optional.of(FallbackCause.FALLBACK_CAUSE_GC_GRACE);
+        }
+        return Optional.empty();
+    }
+
+    private static Map<ByteString, TableBase> indexBases(CutRequest request) {
+        Map<ByteString, TableBase> bases = new HashMap<>();
+        for (KnownBase known : request.getKnownBasesList()) {
+            bases.put(known.getTableId(), known.getBase());
+        }
+        return bases;
+    }
+
+    @Override
+    public void close() {
+        generations.close();
+    }
+}

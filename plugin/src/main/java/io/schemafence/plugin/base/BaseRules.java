@@ -1,0 +1,95 @@
+package io.schemafence.plugin.base;
+
+import com.google.common.collect.Iterables;
+import io.schemafence.protocol.log.FallbackCause;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.cassandra.db.compaction.OperationType;
+import org.apache.cassandra.db.memtable.Memtable;
+import org.apache.cassandra.net.MessagingService;
+import org.apache.cassandra.notifications.INotification;
+import org.apache.cassandra.notifications.InitialSSTableAddedNotification;
+import org.apache.cassandra.notifications.MemtableRenewedNotification;
+import org.apache.cassandra.notifications.SSTableAddedNotification;
+import org.apache.cassandra.notifications.SSTableListChangedNotification;
+import org.apache.cassandra.notifications.TruncationNotification;
+import org.apache.cassandra.schema.ColumnMetadata;
+import org.apache.cassandra.schema.KeyspaceMetadata;
+import org.apache.cassandra.schema.SchemaConstants;
+import org.apache.cassandra.schema.TableMetadata;
+
+/** Decides which tables can have a base, and which events invalidate one. */
+final class BaseRules {
+    /** A base expires at gc_grace_seconds. Below this, its renewals would cost more than the snapshots that they save. */
+    private static final Duration MIN_GC_GRACE = Duration.ofMinutes(10);
+
+    /** These leave the result of every read unchanged. */
+    private static final Set<OperationType> NEUTRAL_OPERATIONS = Set.of(
+            OperationType.COMPACTION,
+            OperationType.MAJOR_COMPACTION,
+            OperationType.TOMBSTONE_COMPACTION,
+            OperationType.ANTICOMPACTION,
+            OperationType.INDEX_SUMMARY);
+
+    private BaseRules() {}
+
+    /** Returns why a table with this definition can have no base. */
+    static Optional<FallbackCause> findIneligibility(KeyspaceMetadata keyspace, TableMetadata table) {
+        Memtable.Factory memtables = table.params.memtable.factory();
+        if (SchemaConstants.isSystemKeyspace(keyspace.name)) {
+            return Optional.of(FallbackCause.FALLBACK_CAUSE_SYSTEM_TABLE);
+        } else if (MessagingService.current_version < MessagingService.VERSION_60) {
+            return Optional.of(FallbackCause.FALLBACK_CAUSE_COMPATIBILITY_MODE);
+        } else if (table.isView() || !Iterables.isEmpty(keyspace.views.forTable(table.id))) {
+            return Optional.of(FallbackCause.FALLBACK_CAUSE_VIEW);
+        } else if (table.requiresAccordSupport()) {
+            return Optional.of(FallbackCause.FALLBACK_CAUSE_ACCORD);
+        } else if (!keyspace.params.durableWrites
+                || memtables.writesShouldSkipCommitLog()
+                || memtables.streamToMemtable()) {
+            return Optional.of(FallbackCause.FALLBACK_CAUSE_NOT_DURABLE);
+        } else if (table.isCounter()) {
+            return Optional.of(FallbackCause.FALLBACK_CAUSE_COUNTER);
+        } else if (table.isCompactTable()) {
+            return Optional.of(FallbackCause.FALLBACK_CAUSE_COMPACT_STORAGE);
+        } else if (isExpired(table, MIN_GC_GRACE)) {
+            return Optional.of(FallbackCause.FALLBACK_CAUSE_GC_GRACE);
+        }
+        return Optional.empty();
+    }
+
+    /** Returns whether the node may have purged a tombstone that was written after a base of age {@code baseAge}. */
+    static boolean isExpired(TableMetadata table, Duration baseAge) {
+        return baseAge.compareTo(Duration.ofSeconds(table.params.gcGraceSeconds)) > 0;
+    }
+
+    /** Returns whether {@code notification} reports a change of the table's rows that the log does not describe. */
+    static boolean invalidatesBase(INotification notification) {
+        if (notification instanceof SSTableAddedNotification added) {
+            return added.memtable().isEmpty();
+        }
+        if (notification instanceof SSTableListChangedNotification changed) {
+            return !NEUTRAL_OPERATIONS.contains(changed.compactionType);
+        }
+        return notification instanceof TruncationNotification
+                || notification instanceof MemtableRenewedNotification
+                || notification instanceof InitialSSTableAddedNotification;
+    }
+
+    /**
+     * Returns whether {@code after} cannot stand for {@code before} in a cut. A column that is added again can have another
+     * type, and a higher gc_grace_seconds would hide that a base has expired.
+     */
+    static boolean invalidatesBase(TableMetadata before, TableMetadata after) {
+        return after.params.gcGraceSeconds > before.params.gcGraceSeconds
+                || before.droppedColumns.values().stream()
+                        .anyMatch(dropped ->
+                                !hasValueColumn(before, dropped.column) && hasValueColumn(after, dropped.column));
+    }
+
+    private static boolean hasValueColumn(TableMetadata table, ColumnMetadata dropped) {
+        ColumnMetadata column = table.getColumn(dropped.name);
+        return column != null && !column.isPrimaryKeyColumn();
+    }
+}

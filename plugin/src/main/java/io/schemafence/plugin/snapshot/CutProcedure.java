@@ -1,0 +1,99 @@
+package io.schemafence.plugin.snapshot;
+
+import io.schemafence.plugin.base.BaseEntries;
+import io.schemafence.plugin.base.BasePlan;
+import io.schemafence.plugin.base.BasePlanner;
+import io.schemafence.plugin.schema.SchemaConverter;
+import io.schemafence.protocol.log.CutResult;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.cassandra.db.Keyspace;
+import org.apache.cassandra.schema.TableId;
+import org.apache.cassandra.schema.TableMetadata;
+import org.apache.cassandra.utils.concurrent.OpOrder;
+
+/** The steps by which a cut and a renewal of bases differ from a plain snapshot. See journal/cut.md. */
+final class CutProcedure {
+    /** Writes can wait for a flush or for the disk. A cut then yields no new base instead of waiting too. */
+    private static final Duration CUT_WRITE_TIMEOUT = Duration.ofSeconds(1);
+
+    private static final Duration RENEWAL_WRITE_TIMEOUT = Duration.ofMinutes(1);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
+
+    private final BasePlanner planner;
+    private final BaseEntries entries = new BaseEntries();
+
+    CutProcedure(BasePlanner planner) {
+        this.planner = planner;
+    }
+
+    /**
+     * Takes the log position and adds the reused tables to {@code snapshot}. Returns empty for a plain snapshot.
+     *
+     * <p>A reused table needs no wait for a truncation or a drop: either changes the generation before it discards a row,
+     * and the table is then pinned with those waits.
+     */
+    Optional<BasePlan> startCut(Snapshot snapshot, List<TableMetadata> tables) {
+        if (!snapshot.getRequest().hasCut()) {
+            return Optional.empty();
+        }
+        return planner.planSnapshot(snapshot.getRequest().getCut(), tables).map(plan -> {
+            for (BasePlan.ReusedTable reused : plan.reusedTables()) {
+                snapshot.addTable(new Snapshot.PinnedDefinition(reused.keyspace(), reused.table()), new ArrayList<>());
+            }
+            return !plan.hasNewBases() || awaitLoggedWrites(snapshot) ? plan : plan.discardNewBases();
+        });
+    }
+
+    /** A renewal has no use for the memtables of a table that gets no base. */
+    static List<TablePinner.Task> listTasks(Snapshot snapshot, BasePlan plan) {
+        return plan.fallbacks().stream()
+                .map(fallback -> new TablePinner.Task(
+                        fallback.table(),
+                        !snapshot.isRenewal() || fallback.newBase().isPresent()))
+                .toList();
+    }
+
+    CutResult describeCut(Snapshot snapshot, BasePlan plan, Set<TableId> droppedIds) {
+        CutResult.Builder result = CutResult.newBuilder().addAllFallbacks(plan.summarizeFallbacks());
+        if (!snapshot.isRenewal()) {
+            result.setCut(plan.cut());
+        }
+        for (BasePlan.ReusedTable reused : plan.reusedTables()) {
+            result.addReusedTableIds(SchemaConverter.convertId(reused.table().id));
+            if (!entries.hasCurrentHeader(reused.table(), reused.base())) {
+                result.addBaseEntries(entries.createEntry(reused.table(), reused.base()));
+            }
+        }
+        for (BasePlan.Fallback fallback : plan.fallbacks()) {
+            if (!droppedIds.contains(fallback.table().id)) {
+                fallback.newBase()
+                        .ifPresent(base -> result.addBaseEntries(entries.createEntry(
+                                snapshot.getDefinition(fallback.table().id.asUUID())
+                                        .table(),
+                                base)));
+            }
+        }
+        return result.build();
+    }
+
+    /** A write is logged before it reaches its memtable. Returns false if one is still between the two at the timeout. */
+    private static boolean awaitLoggedWrites(Snapshot snapshot) {
+        Duration timeout = snapshot.isRenewal() ? RENEWAL_WRITE_TIMEOUT : CUT_WRITE_TIMEOUT;
+        long startNanos = System.nanoTime();
+        OpOrder.Barrier barrier = Keyspace.writeOrder.newBarrier();
+        barrier.issue();
+        while (!barrier.getSyncPoint().isFinished()) {
+            snapshot.checkActive();
+            if (System.nanoTime() - startNanos > timeout.toNanos()) {
+                return false;
+            }
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
+        return true;
+    }
+}
