@@ -31,6 +31,7 @@ public interface StoredLog {
          * Stores the log up to {@code cut} at once, and returns {@link #listRuns} followed by the runs that reach it.
          *
          * @throws IOException if the log has ended before {@code cut} could be read
+         * @throws io.schemafence.repository.store.StoreException if a write fails; the log continues
          */
         List<StoredRun> awaitRuns(LogCut cut) throws IOException, InterruptedException;
 
@@ -47,7 +48,7 @@ public interface StoredLog {
     /** Lets later leases omit the runs of {@code logId} that end at or before {@code position}. */
     void dropRunsBefore(String logId, LogPosition position);
 
-    /** Returns the uncompressed bytes of each table in the runs that end after its position. A table with none is absent. */
+    /** Returns the uncompressed bytes of each table in the runs that end after its position. Only the largest tables of each run count. */
     Map<TableId, Long> getTableUsage(Map<TableId, LogPosition> positions);
 
     /** Returns the IDs of the sessions under which a run is being written or merged. */

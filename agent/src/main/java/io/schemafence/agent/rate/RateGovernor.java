@@ -17,6 +17,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Sets the rate of a {@link Throttle}: unlimited on a node without client traffic, and otherwise what client latency
  * allows, raised to what the running uploads require. It never exceeds the operator's cap. Thread-safe.
+ *
+ * <p>The log and background uploads never end, and their rates do not depend on latency. So they are part of the load
+ * under which the baseline is measured (journal/log-runs.md).
  */
 public final class RateGovernor {
     /** How often {@link #sampleIfDue} must be called. Traffic that starts during an upload is noticed within this time. */
@@ -35,12 +38,26 @@ public final class RateGovernor {
     /** A stalled node completes no requests either. An upload that has seen traffic waits this long before it speeds up. */
     private static final double MAX_STALL_SECONDS = 5;
 
-    private final Throttle throttle = new Throttle();
+    static final double BACKGROUND_BYTES_PER_SECOND = 5_000_000;
+
+    /** A run is sent in half of the time in which it was logged. */
+    private static final double LOG_RATE_RATIO = 2;
+
+    /** A merge transfers each byte twice, and must be faster than the log. */
+    private static final double MERGE_RATE_RATIO = 4;
+
+    /** The part of the cap that background uploads keep if the log could use all of it. */
+    private static final double MIN_BACKGROUND_CAP_FRACTION = 0.125;
+
+    private final TokenBucket cap = new TokenBucket(Throttle.MAX_READ_CREDIT);
+    private final Throttle throttle = new Throttle(cap);
+    private final Throttle backgroundThrottle = new Throttle(cap);
+    private final Set<DoubleSupplier> backgroundRates = new HashSet<>();
     private final RateController controller = new RateController();
     private final Set<DoubleSupplier> requiredRates = new HashSet<>();
     private final Supplier<ClientLatencySample> latencyProbe;
     private final LongSupplier nanoClock;
-    private double capBytesPerSecond = Double.POSITIVE_INFINITY;
+    private double logBytesPerSecond;
     private Observation latencyWindowStart;
     private Observation trafficWindowStart;
     private double quietSeconds = MAX_STALL_SECONDS;
@@ -60,10 +77,37 @@ public final class RateGovernor {
         return throttle;
     }
 
+    /** Returns the throttle of the uploads for which no backup waits. */
+    public Throttle getBackgroundThrottle() {
+        return backgroundThrottle;
+    }
+
+    /** Returns the pacer of a run of {@code storedBytes}, which were read from the log over {@code duration}. */
+    public synchronized RunPacer createRunPacer(long storedBytes, Duration duration) {
+        logBytesPerSecond = (double) storedBytes * 1000 / (double) Math.max(1, duration.toMillis());
+        applyRate();
+        // A backlog is read much faster than it was logged, and is then sent at a backup's rate.
+        return new RunPacer(
+                cap, nodeIdle ? throttle.getRate() : Math.min(throttle.getRate(), LOG_RATE_RATIO * logBytesPerSecond));
+    }
+
+    /** Registers an upload that uses {@link #getBackgroundThrottle}, by the rate below which it would fall behind. */
+    public synchronized void addBackgroundUpload(DoubleSupplier requiredRate) {
+        backgroundRates.add(requiredRate);
+        applyRate();
+    }
+
+    /** Registers a merge of runs as a background upload, until the result is closed. It may read and write all of the log. */
+    public Closeable addMerge() {
+        DoubleSupplier requiredRate = () -> MERGE_RATE_RATIO * Math.min(logBytesPerSecond, controller.getRate());
+        addBackgroundUpload(requiredRate);
+        return () -> removeUpload(requiredRate);
+    }
+
     /** Sets the operator's cap. 0 means none. */
     public synchronized void setCap(long bytesPerSecond) {
         checkArgument(bytesPerSecond >= 0, "max_bytes_per_second must not be negative, but is %s", bytesPerSecond);
-        capBytesPerSecond = bytesPerSecond == 0 ? Double.POSITIVE_INFINITY : (double) bytesPerSecond;
+        cap.setRate(bytesPerSecond == 0 ? Double.POSITIVE_INFINITY : (double) bytesPerSecond);
         applyRate();
     }
 
@@ -91,6 +135,7 @@ public final class RateGovernor {
 
     public synchronized void removeUpload(DoubleSupplier requiredRate) {
         requiredRates.remove(requiredRate);
+        backgroundRates.remove(requiredRate);
         applyRate();
     }
 
@@ -111,7 +156,7 @@ public final class RateGovernor {
     }
 
     private synchronized boolean isSampleDue() {
-        return !requiredRates.isEmpty()
+        return hasUploads()
                 || latencyWindowStart.getSecondsUntil(nanoClock.getAsLong()) >= RateController.WINDOW_SECONDS;
     }
 
@@ -129,7 +174,7 @@ public final class RateGovernor {
                             || trafficWindowStart.countReplicaRequestsUntil(now)
                                     < IDLE_REPLICA_REQUESTS_PER_SECOND * trafficSeconds);
             quietSeconds = quiet ? quietSeconds + trafficSeconds : 0;
-            if (requiredRates.isEmpty()) {
+            if (!hasUploads()) {
                 quietSeconds = MAX_STALL_SECONDS;
             }
             nodeIdle = quiet && quietSeconds >= MAX_STALL_SECONDS;
@@ -155,14 +200,23 @@ public final class RateGovernor {
         }
     }
 
+    private boolean hasUploads() {
+        return !requiredRates.isEmpty() || !backgroundRates.isEmpty();
+    }
+
     private void applyRate() {
+        double capRate = cap.getRate();
+        throttle.setRate(Math.min(capRate, computeRate(requiredRates, controller.getRate())));
+        backgroundThrottle.setRate(Math.min(
+                Math.max(MIN_BACKGROUND_CAP_FRACTION * capRate, capRate - LOG_RATE_RATIO * logBytesPerSecond),
+                computeRate(backgroundRates, BACKGROUND_BYTES_PER_SECOND)));
+    }
+
+    private double computeRate(Set<DoubleSupplier> uploads, double defaultRate) {
         double requiredRate = Math.min(
                 RequiredRate.MAX_BYTES_PER_SECOND,
-                requiredRates.stream().mapToDouble(DoubleSupplier::getAsDouble).sum());
-        throttle.setRate(
-                nodeIdle
-                        ? capBytesPerSecond
-                        : Math.min(capBytesPerSecond, Math.max(requiredRate, controller.getRate())));
+                uploads.stream().mapToDouble(DoubleSupplier::getAsDouble).sum());
+        return nodeIdle ? Double.POSITIVE_INFINITY : Math.max(requiredRate, defaultRate);
     }
 
     /** The node's cumulative histograms, and the bytes that the agent had read by then. */

@@ -1,17 +1,10 @@
 package io.schemafence.agent.rate;
 
 import io.schemafence.repository.store.ObjectContent;
-import java.io.FilterInputStream;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.InterruptedIOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 
-/** Paces the disk reads and the network writes of all uploads of an agent. Initially unlimited. Thread-safe. */
+/** Paces the disk reads and the network writes of one class of an agent's uploads. Initially unlimited. Thread-safe. */
 public final class Throttle {
     /** One thread reads and hashes faster than this. */
     private static final double SLOW_BYTES_PER_SECOND = 200 << 20;
@@ -22,15 +15,23 @@ public final class Throttle {
     /** Sending must keep up with reading, but a higher ratio makes bursts that saturate a link below its mean capacity. */
     private static final double SEND_RATE_RATIO = 1.1;
 
-    /** A client's packet waits behind one socket write. Smaller writes than these cost more CPU time than they save. */
-    private static final int MIN_SEND_BYTES = 32 << 10;
+    static final Duration MAX_SEND_CREDIT = Duration.ofMillis(5);
+    static final Duration MAX_READ_CREDIT = Duration.ofMillis(20);
 
-    private static final int SENDS_PER_SECOND = 500;
-
-    private final TokenBucket reads = new TokenBucket(Duration.ofMillis(20));
-    private final TokenBucket sends = new TokenBucket(Duration.ofMillis(5));
+    private final TokenBucket cap;
+    private final TokenBucket reads = new TokenBucket(MAX_READ_CREDIT);
+    private final TokenBucket sends = new TokenBucket(MAX_SEND_CREDIT);
     private final LongAdder readBytes = new LongAdder();
     private final LongAdder waitNanos = new LongAdder();
+
+    public Throttle() {
+        this(new TokenBucket(MAX_READ_CREDIT));
+    }
+
+    /** {@code cap} limits the sum of this throttle's reads and the agent's other transfers. */
+    Throttle(TokenBucket cap) {
+        this.cap = cap;
+    }
 
     /** Sets the limit, also for the callers that are waiting. Infinity means none. */
     public void setRate(double bytesPerSecond) {
@@ -61,6 +62,7 @@ public final class Throttle {
     public void acquireRead(int byteCount) throws InterruptedException {
         long startNanos = System.nanoTime();
         reads.acquireBytes(byteCount);
+        cap.acquireBytes(byteCount);
         waitNanos.add(System.nanoTime() - startNanos);
         readBytes.add(byteCount);
     }
@@ -68,35 +70,5 @@ public final class Throttle {
     /** Spreads the sending of a pack over time. At line rate, it would queue ahead of the database's own packets. */
     public ObjectContent paceContent(ObjectContent content) {
         return Double.isInfinite(getRate()) ? content : new PacedContent(content, sends);
-    }
-
-    private record PacedContent(ObjectContent content, TokenBucket bucket) implements ObjectContent {
-        @Override
-        public long getLength() {
-            return content.getLength();
-        }
-
-        @Override
-        public Optional<List<ByteBuffer>> findBuffers() {
-            return content.findBuffers();
-        }
-
-        @Override
-        public InputStream openStream() {
-            return new FilterInputStream(content.openStream()) {
-                @Override
-                public int read(byte[] bytes, int offset, int length) throws IOException {
-                    int maxCount = (int) Math.max(MIN_SEND_BYTES, bucket.getRate() / SENDS_PER_SECOND);
-                    int count = super.read(bytes, offset, Math.min(length, maxCount));
-                    try {
-                        bucket.acquireBytes(Math.max(count, 0));
-                    } catch (InterruptedException e) {
-                        Thread.currentThread().interrupt();
-                        throw new InterruptedIOException("the upload was cancelled");
-                    }
-                    return count;
-                }
-            };
-        }
     }
 }

@@ -38,6 +38,12 @@ final class TokenBucket {
         debtBytes += (double) byteCount;
     }
 
+    /** Makes later acquisitions wait for {@code byteCount} more bytes. */
+    synchronized void chargeBytes(long byteCount) {
+        repayDebt();
+        debtBytes += (double) byteCount;
+    }
+
     private void repayDebt() {
         long nowNanos = System.nanoTime();
         debtBytes = Double.isInfinite(bytesPerSecond)

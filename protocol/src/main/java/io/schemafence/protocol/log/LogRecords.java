@@ -5,6 +5,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -21,6 +22,35 @@ public final class LogRecords {
     public record LogRecord(LogPosition position, ByteString update) {}
 
     private LogRecords() {}
+
+    /**
+     * Writes the records of {@code files} as one file. Only the first position of each is encoded anew.
+     *
+     * @throws IOException if a file ends within a record, or starts before the previous one ends
+     */
+    public static void joinFiles(List<ByteString> files, OutputStream output) throws IOException {
+        CodedOutputStream deltas = CodedOutputStream.newInstance(output, Writer.BUFFER_BYTES);
+        long position = 0;
+        for (ByteString file : files) {
+            if (file.isEmpty()) {
+                continue;
+            }
+            CodedInputStream input = file.newCodedInput();
+            long firstPosition = input.readUInt64();
+            if (firstPosition < position) {
+                throw new IOException("The record at position " + firstPosition + " follows the one at " + position);
+            }
+            deltas.writeUInt64NoTag(firstPosition - position);
+            deltas.flush();
+            file.substring(input.getTotalBytesRead()).writeTo(output);
+            position = firstPosition;
+            input.skipRawBytes(input.readUInt32());
+            while (!input.isAtEnd()) {
+                position += input.readUInt64();
+                input.skipRawBytes(input.readUInt32());
+            }
+        }
+    }
 
     /** Encodes records in ascending order of position. Not thread-safe. */
     public static final class Writer {

@@ -71,6 +71,10 @@ public final class SegmentReader {
         return live;
     }
 
+    public SegmentIndex getIndex() {
+        return index;
+    }
+
     public int getEntryCount() {
         return index.getEntrySizesCount();
     }

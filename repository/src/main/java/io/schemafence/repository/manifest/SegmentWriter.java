@@ -6,6 +6,7 @@ import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.BlockReference;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.EntryBlock;
+import io.schemafence.protocol.format.LogMark;
 import io.schemafence.protocol.format.SegmentIndex;
 import io.schemafence.protocol.format.TableRun;
 import io.schemafence.repository.pack.Blobs;
@@ -38,6 +39,10 @@ public final class SegmentWriter {
         if (blockBytes >= BLOCK_BYTES) {
             finishBlock();
         }
+    }
+
+    public void addMarks(List<LogMark> marks) {
+        index.addAllMarks(marks);
     }
 
     /** Returns the stored size of the blocks that are complete. */

@@ -1,0 +1,96 @@
+package io.schemafence.agent.log;
+
+import com.google.common.collect.Comparators;
+import io.schemafence.agent.rate.RunPacer;
+import io.schemafence.protocol.log.RetainedRun;
+import io.schemafence.repository.pack.Extents;
+import io.schemafence.repository.store.StoreException;
+import io.schemafence.repository.store.UploadLimiter;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes one run, and writes it until it is stored or cancelled. Thread-safe. */
+final class RunUpload {
+    /** Smaller requests than the limiter's threshold wait for no other upload, are sent in parallel, and are hedged early. */
+    private static final int MAX_CUT_PACK_BYTES = UploadLimiter.LARGE_WRITE_BYTES - (16 << 10);
+
+    private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(250);
+    private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(8);
+
+    private final LogContext context;
+    private final RunQueue queue;
+    private final RunBuffer buffer;
+    private final Duration readDuration;
+    private final CompletableFuture<Boolean> expedited = new CompletableFuture<>();
+    private final Semaphore retrySignal = new Semaphore(0);
+    private final FutureTask<Boolean> task = new FutureTask<>(this::uploadRun, true);
+    private volatile @Nullable StoreException lastFailure;
+
+    /** Takes ownership of {@code buffer}, which was filled over {@code readDuration}. */
+    RunUpload(LogContext context, RunQueue queue, RunBuffer buffer, Duration readDuration) {
+        this.context = context;
+        this.queue = queue;
+        this.buffer = buffer;
+        this.readDuration = readDuration;
+    }
+
+    void startUpload() {
+        context.executor().execute(task);
+    }
+
+    /** Ends the pacing, and the delay before a retry, because a cut waits for this run. */
+    void expediteUpload() {
+        expedited.complete(true);
+        retrySignal.release();
+    }
+
+    void cancelUpload() {
+        task.cancel(true);
+    }
+
+    /** Returns the failure of the last write, unless a later one has succeeded. */
+    Optional<StoreException> findFailure() {
+        return Optional.ofNullable(lastFailure);
+    }
+
+    private void uploadRun() {
+        try {
+            EncodedRun run = buffer.encodeRun(expedited.isDone() ? MAX_CUT_PACK_BYTES : Extents.MAX_LENGTH);
+            queue.recordCompression(run.getPackBytes(), buffer.getByteCount());
+            RunPacer pacer = context.governor().createRunPacer(run.getPackBytes(), readDuration);
+            var unused = expedited.thenRun(pacer::stopPacing);
+            Duration delay = FIRST_RETRY_DELAY;
+            while (!tryStoreRun(run, pacer)) {
+                if (retrySignal.tryAcquire(delay.toMillis(), TimeUnit.MILLISECONDS)) {
+                    retrySignal.drainPermits();
+                }
+                delay = Comparators.min(delay.multipliedBy(2), MAX_RETRY_DELAY);
+            }
+        } catch (InterruptedException | IOException | RuntimeException | Error e) {
+            // No later run could follow this one.
+            queue.endLog("The agent cannot store the run that ends at position " + buffer.getEnd() + ": " + e);
+        }
+    }
+
+    private boolean tryStoreRun(EncodedRun run, RunPacer pacer) throws InterruptedException, IOException {
+        queue.checkNotEnded();
+        try (LogSessions.Write write = context.sessions().startWrite()) {
+            RetainedRun stored = context.writer().writeRun(run, write, pacer);
+            lastFailure = null;
+            queue.awaitEarlierRuns(this);
+            write.checkOpen();
+            queue.appendRun(stored);
+            return true;
+        } catch (StoreException e) {
+            lastFailure = e;
+            queue.failCuts(e);
+            return false;
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package io.schemafence.agent.log;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import io.schemafence.agent.rate.RunPacer;
+import io.schemafence.protocol.log.RetainedRun;
+import io.schemafence.repository.store.ForwardingObjectStore;
+import io.schemafence.repository.store.ObjectContent;
+import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.ObjectWrites;
+import io.schemafence.repository.store.StoreTasks;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
+
+/** Writes the objects of runs, and counts their bytes. Thread-safe. */
+final class RunWriter {
+    private final ObjectStore store;
+    private final Executor executor;
+    private final AtomicLong uploadedBytes = new AtomicLong();
+
+    RunWriter(ObjectStore store, Executor executor) {
+        this.store = store;
+        this.executor = executor;
+    }
+
+    /** Writes the packs and the segment concurrently. If a pack ends up under another key, it writes another segment. */
+    RetainedRun writeRun(EncodedRun run, LogSessions.Write write, RunPacer pacer) throws InterruptedException {
+        if (run.entries().isEmpty() && run.marks().isEmpty()) {
+            return RetainedRun.newBuilder().setRun(run.range()).build();
+        }
+        pacer.acquireBytes(run.getPackBytes());
+        ObjectStore sessionStore = openSessionStore(write, pacer::paceContent);
+        Map<String, RunSegment.Pack> planned = Map.copyOf(Maps.transformValues(
+                run.packs(), pack -> new RunSegment.Pack(write.createPackKey(), pack.getLength())));
+        Map<String, RunSegment.Pack> acknowledged = new ConcurrentHashMap<>();
+        CompletableFuture<RetainedRun> plannedRun = new CompletableFuture<>();
+        List<Runnable> writes = new ArrayList<>();
+        run.packs()
+                .forEach((provisionalKey, pack) -> writes.add(() -> {
+                    String key = ObjectWrites.writeObject(
+                            sessionStore,
+                            requireNonNull(planned.get(provisionalKey)).key(),
+                            write::createPackKey,
+                            pack);
+                    acknowledged.put(provisionalKey, new RunSegment.Pack(key, pack.getLength()));
+                }));
+        writes.add(() -> plannedRun.complete(writeSegment(run, planned, sessionStore, write)));
+        StoreTasks.runConcurrently(executor, writes, Runnable::run);
+        RetainedRun stored =
+                acknowledged.equals(planned) ? plannedRun.join() : writeSegment(run, acknowledged, sessionStore, write);
+        pacer.chargeBytes(RunSegment.getStoredBytes(stored));
+        return stored;
+    }
+
+    /** Returns a store that applies {@code pacing} to each write, and refuses it once the session of {@code write} has ended. */
+    ObjectStore openSessionStore(LogSessions.Write write, UnaryOperator<ObjectContent> pacing) {
+        return new ForwardingObjectStore(store) {
+            @Override
+            public void put(String key, ObjectContent content) {
+                write.checkOpen();
+                super.put(key, pacing.apply(content));
+                uploadedBytes.addAndGet(content.getLength());
+            }
+        };
+    }
+
+    long getUploadedBytes() {
+        return uploadedBytes.get();
+    }
+
+    private static RetainedRun writeSegment(
+            EncodedRun run, Map<String, RunSegment.Pack> packs, ObjectStore sessionStore, LogSessions.Write write) {
+        RunSegment segment = new RunSegment();
+        segment.addEntries(run.entries(), packs);
+        segment.addMarks(run.marks());
+        return segment.writeSegment(sessionStore, write, run.range());
+    }
+}

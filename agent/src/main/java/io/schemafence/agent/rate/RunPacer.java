@@ -1,0 +1,51 @@
+package io.schemafence.agent.rate;
+
+import io.schemafence.repository.store.ObjectContent;
+import io.schemafence.repository.store.UploadLimiter;
+
+/** Paces the writes of one run of the log. Thread-safe. See journal/log-runs.md. */
+public final class RunPacer {
+    /** {@link UploadLimiter} takes a much slower request for a sign of an overloaded store. */
+    static final double MIN_BYTES_PER_SECOND = 4 << 20;
+
+    /** A small write is hedged after 300 ms even if it makes progress. A run has three of them at once. */
+    private static final double MIN_SMALL_WRITE_BYTES_PER_SECOND = 12 << 20;
+
+    private final TokenBucket cap;
+    private final TokenBucket largeWrites = new TokenBucket(Throttle.MAX_SEND_CREDIT);
+    private final TokenBucket smallWrites = new TokenBucket(Throttle.MAX_SEND_CREDIT);
+
+    RunPacer(TokenBucket cap, double bytesPerSecond) {
+        this.cap = cap;
+        setRate(bytesPerSecond);
+    }
+
+    /** Waits until the operator's cap permits a request of {@code byteCount} bytes. A request that waited would time out. */
+    public void acquireBytes(long byteCount) throws InterruptedException {
+        cap.acquireBytes(byteCount);
+    }
+
+    /** Counts bytes that have been sent against the operator's cap, without waiting. */
+    public void chargeBytes(long byteCount) {
+        cap.chargeBytes(byteCount);
+    }
+
+    public ObjectContent paceContent(ObjectContent content) {
+        return new PacedContent(
+                content, content.getLength() < UploadLimiter.LARGE_WRITE_BYTES ? smallWrites : largeWrites);
+    }
+
+    /** Leaves only the operator's cap, also for the requests that are being sent. */
+    public void stopPacing() {
+        setRate(Double.POSITIVE_INFINITY);
+    }
+
+    double getRate() {
+        return largeWrites.getRate();
+    }
+
+    private void setRate(double bytesPerSecond) {
+        largeWrites.setRate(Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond));
+        smallWrites.setRate(Math.max(MIN_SMALL_WRITE_BYTES_PER_SECOND, bytesPerSecond));
+    }
+}

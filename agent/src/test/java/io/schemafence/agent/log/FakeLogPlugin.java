@@ -1,0 +1,143 @@
+package io.schemafence.agent.log;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import io.schemafence.protocol.format.LogCut;
+import io.schemafence.protocol.format.LogMark;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.log.LogPosition;
+import io.schemafence.protocol.log.LogRecords;
+import io.schemafence.protocol.log.LogRecords.LogRecord;
+import io.schemafence.protocol.log.ReadLogRequest;
+import io.schemafence.protocol.log.ReadLogResponse;
+import io.schemafence.protocol.log.TableRecords;
+import io.schemafence.protocol.plugin.MethodTable;
+import io.schemafence.protocol.plugin.PluginMethods;
+import io.schemafence.protocol.plugin.PluginServer;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.Executors;
+
+/** Serves a log from memory on a plugin socket, with the plugin's rules for continuing one. Thread-safe. */
+final class FakeLogPlugin implements AutoCloseable {
+    static final int MESSAGING_VERSION = 14;
+
+    private final PluginServer server;
+    private final NavigableMap<Long, TableRecord> records = new TreeMap<>();
+    private final NavigableMap<Long, LogMark> marks = new TreeMap<>();
+    private int maxResponseBytes = 4 << 20;
+    private String logId = "";
+    private int logCount;
+    private long end = 100;
+    private long storedPosition;
+    private long readPosition;
+    private long epoch = 1;
+
+    record TableRecord(TableId tableId, LogRecord record) {}
+
+    FakeLogPlugin(Path socket) throws IOException {
+        MethodTable methods = new MethodTable();
+        methods.register(PluginMethods.READ_LOG, this::readLog);
+        methods.register(PluginMethods.STOP_LOG, request -> {
+            endLog();
+            return request;
+        });
+        server = PluginServer.start(socket, methods, Executors.defaultThreadFactory(), (message, cause) -> {});
+    }
+
+    static TableId getTableId(int tableIndex) {
+        return new TableId(UUID.nameUUIDFromBytes(Ints.toByteArray(tableIndex)));
+    }
+
+    synchronized void addRecord(int tableIndex, ByteString update) {
+        end += update.size() + 12;
+        records.put(end, new TableRecord(getTableId(tableIndex), new LogRecord(new LogPosition(end), update)));
+    }
+
+    /** Also advances the log, as a write to a system table does. */
+    synchronized void addMark() {
+        marks.put(
+                end + 1,
+                LogMark.newBuilder().setPosition(end + 1).setEpoch(epoch).build());
+        end += 20;
+    }
+
+    synchronized void advanceEpoch() {
+        addMark();
+        epoch++;
+        addMark();
+    }
+
+    synchronized void setMaxResponseBytes(int byteCount) {
+        maxResponseBytes = byteCount;
+    }
+
+    synchronized void endLog() {
+        logId = "";
+    }
+
+    synchronized LogCut cutLog() {
+        return LogCut.newBuilder().setLogId(logId).setPosition(end).build();
+    }
+
+    synchronized long getStoredPosition() {
+        return storedPosition;
+    }
+
+    synchronized long getReadPosition() {
+        return readPosition;
+    }
+
+    synchronized List<TableRecord> listRecords(long after, long through) {
+        return List.copyOf(records.subMap(after, false, through, true).values());
+    }
+
+    @Override
+    public void close() throws IOException {
+        server.close();
+    }
+
+    private synchronized ReadLogResponse readLog(ReadLogRequest request) throws IOException {
+        checkArgument(request.getStoredPosition() <= request.getAfter(), "stored_position exceeds after");
+        ReadLogResponse.Builder response = ReadLogResponse.newBuilder().setMessagingVersion(MESSAGING_VERSION);
+        if (!logId.isEmpty() && logId.equals(request.getLogId()) && request.getAfter() >= storedPosition) {
+            storedPosition = Math.max(storedPosition, request.getStoredPosition());
+            response.setStart(request.getAfter());
+        } else {
+            logId = "log-" + ++logCount;
+            storedPosition = end;
+            response.setStart(end).setGapCause("the log was not continued");
+        }
+        Map<TableId, ByteArrayOutputStream> outputs = new HashMap<>();
+        Map<TableId, LogRecords.Writer> writers = new HashMap<>();
+        readPosition = end;
+        for (TableRecord record : records.tailMap(response.getStart(), false).values()) {
+            OutputStream output = outputs.computeIfAbsent(record.tableId(), id -> new ByteArrayOutputStream());
+            writers.computeIfAbsent(record.tableId(), id -> new LogRecords.Writer(output))
+                    .writeRecord(record.record());
+            if (record.record().position().value() - response.getStart() >= maxResponseBytes) {
+                readPosition = record.record().position().value();
+                break;
+            }
+        }
+        outputs.forEach((id, output) -> response.addTables(TableRecords.newBuilder()
+                .setTableId(id.toBytes())
+                .setRecords(ByteString.copyFrom(output.toByteArray()))));
+        return response.setLogId(logId)
+                .setEnd(readPosition)
+                .setHasMore(readPosition < end)
+                .addAllMarks(marks.subMap(response.getStart(), false, readPosition, true)
+                        .values())
+                .build();
+    }
+}
