@@ -95,13 +95,40 @@ class BackupDuringRestoreIT {
                 .contains("owner: team a", "LeveledCompactionStrategy");
     }
 
+    @Test
+    void tableIsNamedIfItsRestoreStartsAfterTheBackupAndLosesItsMark() throws IOException {
+        String sourceId = createSourceBackup("later");
+        try (Closeable outage = blockDownloads(FIXTURE, cluster)) {
+            Restores.createItems(cluster, "slow", 2);
+            SafetyBackups.throttleUploads(cluster, "slow");
+            String backupId = cluster.runJson("backup", "--detach", "--include", "slow.*")
+                    .get("id")
+                    .asText();
+            SafetyBackups.awaitSnapshots(cluster, 2);
+            String restoreId = startRestore(cluster, sourceId, "--rename", "later.items=slow.copy");
+            awaitRestore(
+                    cluster,
+                    restoreId,
+                    "is importing",
+                    restore -> restore.get("phase").asText().equals("importing"));
+            cluster.executeDdl(
+                    "ALTER TABLE slow.copy WITH comment = '' AND compaction = {'class': 'LeveledCompactionStrategy'}");
+            cluster.getAgent(2).kill();
+            cluster.start();
+            SafetyBackups.resumeUploads(cluster);
+
+            JsonNode backup = awaitEnd(cluster, backupId);
+            cluster.runJson("cancel", restoreId);
+            assertThat(backup.path("reason_code").asText())
+                    .as(backup.toString())
+                    .isEqualTo("restore_unfinished");
+        }
+    }
+
     /** Sets {@code options} before any row is imported, checks a backup at that time, and returns the restore's ID. */
     private static String alterTableDuringRestore(String keyspace, String options, String restoreFlag)
             throws IOException {
-        // The two backups of the roles keep the one under test from reusing a blocked pack.
-        cluster.runJson("backup", "--include", "system_auth.*");
-        String backupId = createAndBackUpItems(cluster, keyspace, 2);
-        cluster.runJson("backup", "--include", "system_auth.*");
+        String backupId = createSourceBackup(keyspace);
         try (Closeable outage = blockDownloads(FIXTURE, cluster)) {
             String restoreId =
                     startRestore(cluster, backupId, "--rename", keyspace + ".items=" + keyspace + ".copy", restoreFlag);
@@ -114,6 +141,14 @@ class BackupDuringRestoreIT {
             assertBackupNamesTable(keyspace);
             return restoreId;
         }
+    }
+
+    private static String createSourceBackup(String keyspace) {
+        // The two backups of the roles keep the one under test from reusing a blocked pack.
+        cluster.runJson("backup", "--include", "system_auth.*");
+        String backupId = createAndBackUpItems(cluster, keyspace, 2);
+        cluster.runJson("backup", "--include", "system_auth.*");
+        return backupId;
     }
 
     private static void assertTableIsReportedAsUnfinished(String keyspace) {

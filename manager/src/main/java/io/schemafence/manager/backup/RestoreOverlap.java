@@ -1,5 +1,6 @@
 package io.schemafence.manager.backup;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TablePlan;
@@ -59,12 +60,13 @@ record RestoreOverlap(Map<ByteString, String> restoreIdsByTable, boolean needsNe
     }
 
     /**
-     * Returns the tables of the restores that had begun at {@code start} and have not filled them at {@code current}.
+     * Returns the tables of the restores that were unreleased at {@code start} or {@code current}, and have not filled them at {@code current}.
      * A client can remove a table's mark, and only the restore's release sets it again.
      */
     static Map<ByteString, String> findPlannedTables(CatalogState start, CatalogState current) {
         Map<ByteString, String> restoreIds = new HashMap<>();
-        for (RestoreEntry restore : start.restores().values()) {
+        for (RestoreEntry restore :
+                Iterables.concat(start.restores().values(), current.restores().values())) {
             RestorePhase currentPhase =
                     current.findRestore(restore.id()).orElse(restore).progress().phase();
             if (!restore.isReleased()
