@@ -322,6 +322,24 @@ class RacingRestoreIT {
     }
 
     @Test
+    void dropOfOneTableBeforeTheImportDoesNotStopTheOthers() throws IOException {
+        Restores.createItems(cluster, "pair", 2);
+        cluster.executeDdl("CREATE TABLE pair.dropped (k int PRIMARY KEY)");
+        cluster.executeCql("INSERT INTO pair.dropped (k) VALUES (1)");
+        String restoreId = startRestoreWithFault(
+                FIXTURE,
+                cluster,
+                () -> cluster.executeDdl("DROP TABLE pair_copy.dropped"),
+                Restores.backUpKeyspace(cluster, "pair"),
+                "--rename",
+                "pair=pair_copy");
+
+        assertThat(awaitEnd(cluster, restoreId).get("reason").asText())
+                .contains("pair_copy.dropped", "Restored 1 of 2 tables");
+        assertThat(readLocalKeys(cluster, 1, "SELECT k FROM pair_copy.items")).hasSize(100);
+    }
+
+    @Test
     void turningCompactionOnBeforeTheImportFailsTheRestore() throws IOException {
         String backupId = createAndBackUpItems(cluster, "compacted", 2);
         String restoreId = startRestoreWithFault(

@@ -202,6 +202,10 @@ final class RestoreProcedure {
             loop.runUntil(data::isImported);
             progress.enterPhase(RestorePhase.BUILDING, grants.planFinalGuard(log.getEntry()));
             grants.checkImportedRoles().ifPresent(progress::addWarning);
+            if (plan.getSavedGrants().getGrantsCount() > 0) {
+                // A table that a client has dropped gets no grants.
+                schema.checkMarks();
+            }
             grants.writeSavedGrants(log.getEntry(), schema.getFailedTables().listTables());
             long importCount = data.getReport().getImportCount();
             String ringVersion = nodes.getRing().getVersion();

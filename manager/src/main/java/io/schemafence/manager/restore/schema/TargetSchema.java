@@ -1,6 +1,7 @@
 package io.schemafence.manager.restore.schema;
 
 import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.manager.eventloop.LoopFutures;
 import io.schemafence.manager.restore.node.TargetNodes;
@@ -148,6 +149,7 @@ public final class TargetSchema {
     }
 
     /** Returns the newest epoch. A table that then lacks this restore's mark has failed. */
+    @CanIgnoreReturnValue
     public Epoch checkMarks() throws InterruptedException {
         return checkTables(SchemaSteps::requireMark);
     }
