@@ -26,8 +26,10 @@ The former schedules count for retention only. For `latest` they would make a de
 | Look for a completed restore in the catalog | A read-only restore leaves none, and a released one has dropped its target's nodes |
 | Ask the nodes once, at the adoption, whether a table of the last backup has rows | Chosen. If they do not answer, the answer is no |
 
-A restore of only roles or the schema must not end that state, so a restore records whether it loads user rows. The state
-keeps the position of its end, because the empty backup is still the newest after the restore. Rows that clients write
+A restore of only roles, the schema or some tables must not end that state, so a restore records whether it loads all tables.
+The first version ended it at any user row: after the most urgent keyspace, the next hourly backup hid all others. The
+adoption requires every keyspace, but not every table, since a cluster that only changed its addresses keeps dropping tables. The state
+keeps the position of its end, because the empty backup is still the newest after the restore. Clients that create all keyspaces and write
 before the adoption pass for a restore; the former backup is held then too, but `latest` does not name it.
 
 ## A sole replica's loss

@@ -34,6 +34,7 @@ class RecoveryIT {
                 settings -> settings.nodeCount(1).repository(repository).putConfig("retention.last", 200))) {
             ClusterOperator operator = new ClusterOperator(lost);
             operator.createTables("shop", "orders");
+            operator.createTables("billing", "invoices");
             lostIds = Stream.generate(operator::takeBackup).limit(3).toList();
             lost.runJson("expire", "--yes");
             lostManager = operator.readSystemStatus().at("/managers/0/name").asText();
@@ -54,6 +55,11 @@ class RecoveryIT {
             softly.assertAll();
 
             target.runJson("restore", lastId, "--include", "system_auth.*", "--roles");
+            target.runJson("restore", lastId, "--include", "billing.*");
+            assertThat(operator.readProblems("recovery_pending")).contains(lastId);
+            target.runJson("repository", "adopt");
+            assertThat(operator.readProblems("recovery_pending")).contains(lastId);
+            target.executeDdl("DROP KEYSPACE billing");
             target.runJson("restore", lastId, "--schema-only");
             target.runJson("repository", "adopt");
             operator.takeBackup();
@@ -64,7 +70,7 @@ class RecoveryIT {
             assertLatestIsRefused(target, lastId);
             operator.insertRow("shop.orders", 2);
             String recoveredId = operator.takeBackup();
-            target.runJson("restore", "latest", "--rename", "shop=copy");
+            target.runJson("restore", "latest", "--include", "shop.*", "--rename", "shop=copy");
             assertThat(operator.readRows("copy.orders")).containsExactly(1, 2);
 
             target.runJson("retention", "forget", lostManager, "--yes");

@@ -28,6 +28,7 @@ public record PreparedRestore(
         RestorePlan plan,
         ClusterIdentity cluster,
         boolean readOnly,
+        boolean loadsAllTables,
         long totalBytes,
         List<NodeState> nodeStates,
         List<String> warnings) {
@@ -51,15 +52,13 @@ public record PreparedRestore(
                                 warnings.stream().limit(MAX_WARNING_COUNT),
                                 Stream.of("--dry-run lists all " + warnings.size() + " warnings"))
                         .toList();
-        boolean loadsUserRows = !plan.getSchemaOnly()
-                && plan.getTablesList().stream().anyMatch(table -> table.getAction() != TablePlan.Action.MERGE);
         return new RestoreEvents.RestoreStarted(
                 id,
                 backupId,
                 cluster,
                 managerId,
                 ResumptionCodec.encodeMessage(plan),
-                new RestoreScope(plan.getTablesCount(), totalBytes, replaced.size(), replaced, loadsUserRows),
+                new RestoreScope(plan.getTablesCount(), totalBytes, replaced.size(), replaced, loadsAllTables),
                 RestoreProgress.createInitial(nodes, recordedWarnings));
     }
 }

@@ -57,7 +57,7 @@ final class RecoveryCheck {
         return last.map(BackupEntry::id);
     }
 
-    /** Returns whether one of the backup's user tables has rows in the cluster, or the backup has no such table. */
+    /** Returns whether the cluster has the keyspaces of all the backup's user tables, and rows in one such table if there is any. */
     private boolean hasRestoredRows(BackupEntry backup) throws InterruptedException {
         RootManifest root =
                 RootManifests.read(dependencies.store(), backup.requireResult().rootManifest());
@@ -70,14 +70,14 @@ final class RecoveryCheck {
             return true;
         }
         SchemaClient client = new SchemaClient(dependencies.discoverNodes(RETRY_TIMEOUT));
-        ClusterSchema schema = client.describeSchema(
-                        names.stream().map(TableName::keyspace).collect(toSet()))
-                .getSchema();
+        Set<String> keyspaces = names.stream().map(TableName::keyspace).collect(toSet());
+        ClusterSchema schema = client.describeSchema(keyspaces).getSchema();
         List<TableId> ids = schema.getTablesList().stream()
                 .filter(table -> names.contains(TableName.of(table)))
                 .map(table -> TableId.fromBytes(table.getId()))
                 .toList();
-        return !ids.isEmpty()
+        return schema.getKeyspacesCount() == keyspaces.size()
+                && !ids.isEmpty()
                 && !client.findNonEmptyTables(ids, new Epoch(schema.getEpoch())).isEmpty();
     }
 }

@@ -149,6 +149,7 @@ final class RestorePreparation {
                         plan,
                         view.getIdentity(),
                         readOnly,
+                        !plan.getSchemaOnly() && selection.includesAllTables(),
                         replicas.stream()
                                 .mapToLong(RestorePreview.Node::restoredBytes)
                                 .sum(),
@@ -168,8 +169,7 @@ final class RestorePreparation {
         return restores.stream()
                 .anyMatch(restore -> restore.id().value().equals(table.getPreviousRestoreId())
                         && restore.scope()
-                                .replacedTables()
-                                .contains(TableName.of(table.getTarget()).toString()));
+                                .mayReplaceTable(TableName.of(table.getTarget()).toString()));
     }
 
     private void offerCompleteRoles() {

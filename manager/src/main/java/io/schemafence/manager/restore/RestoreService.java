@@ -103,7 +103,7 @@ public final class RestoreService {
         return getExisting(id);
     }
 
-    /** Returns the former owner's last backup, unless this manager's cluster, {@code adopter}, has rows in one of its tables. */
+    /** Returns the former owner's last backup, unless this manager's cluster, {@code adopter}, has restored it. */
     public Optional<BackupId> findUnrestoredBackup(ClusterIdentity adopter) throws InterruptedException {
         return new RecoveryCheck(dependencies, reader).findUnrestoredBackup(catalog.read(), adopter);
     }

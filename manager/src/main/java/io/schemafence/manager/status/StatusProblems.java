@@ -174,10 +174,11 @@ final class StatusProblems {
         recovery.findUnrestoredBackup()
                 .ifPresent(id -> addProblem(
                         "recovery_pending",
-                        "This cluster has adopted the repository without restoring the former cluster's last backup, "
+                        "This cluster has adopted the repository without restoring all of the former cluster's last backup, "
                                 + id,
                         "Run `schemafence restore " + id
-                                + " --roles` first; if its data is not needed, run `schemafence release " + id + "`"));
+                                + " --roles` first; if it was restored in parts or its data is not needed, run `schemafence release "
+                                + id + "`"));
         recovery.lostKeyspaces()
                 .forEach((id, keyspaces) -> addProblem(
                         "data_lost",

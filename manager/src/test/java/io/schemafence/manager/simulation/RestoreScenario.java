@@ -237,6 +237,7 @@ final class RestoreScenario {
                 plan,
                 new ClusterIdentity("target", List.of()),
                 readOnly,
+                true,
                 0,
                 target.getMembers().stream().map(TargetNode::describeState).toList(),
                 List.of());

@@ -79,7 +79,7 @@ public final class BackupResolver {
     private static Optional<String> describeUnrestored(BackupHistory history, BackupEntry backup) {
         return history.findUnrestoredPredecessor(backup)
                 .map(last -> "Backup " + backup.id()
-                        + " is of a cluster that had adopted the repository without restoring from it. The former cluster's last backup is "
+                        + " is of a cluster that had adopted the repository without restoring all tables. The former cluster's last backup is "
                         + last.id() + ", started at " + last.start().time());
     }
 

@@ -10,7 +10,7 @@ public final class OwnershipEvents {
     /**
      * Gives the repository to {@code cluster}, fails the running backups and holds the newest restorable one.
      *
-     * @param unrestoredBackupId the former owner's last backup, if {@code cluster} has none of its rows
+     * @param unrestoredBackupId the former owner's last backup, if {@code cluster} has not restored it
      */
     public record RepositoryAdopted(
             ClusterIdentity cluster, @Nullable BackupId unrestoredBackupId) implements CatalogEvent {

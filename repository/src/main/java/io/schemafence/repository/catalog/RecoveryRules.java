@@ -24,22 +24,25 @@ final class RecoveryRules {
         }
     }
 
-    /** A restore into another cluster, of the owner's own backup, or of only roles or the schema recovers no rows. */
+    /** A restore into another cluster, of the owner's own backup, or of only some tables does not end the recovery. */
     static void applyCompletedRestore(Transition next, RestoreEntry restore) {
         CatalogState state = next.before;
         boolean recoversRows = next.recovery
                 .findUnrestoredBackup()
                 .flatMap(state::findBackup)
-                .filter(last -> restore.scope().loadsUserRows()
+                .filter(last -> restore.scope().loadsAllTables()
                         && state.acceptsCluster(restore.cluster())
-                        && state.getBackupIncludingExpired(restore.backupId())
-                                        .start()
-                                        .position()
-                                <= last.start().position())
+                        && canSubstitute(state.getBackupIncludingExpired(restore.backupId()), last))
                 .isPresent();
         if (recoversRows) {
             endRecovery(next);
         }
+    }
+
+    private static boolean canSubstitute(BackupEntry restored, BackupEntry last) {
+        return restored.start().position() <= last.start().position()
+                && TableSet.of(last.parameters().selection())
+                        .isSubsetOf(List.of(TableSet.of(restored.parameters().selection())));
     }
 
     /** Holds the last backups from before each loss that no earlier backup of the keyspace reported. */

@@ -16,9 +16,9 @@ public record RecoveryState(@Nullable Adoption adoption, Map<BackupId, List<Stri
     static final RecoveryState EMPTY = new RecoveryState(null, Map.of());
 
     /**
-     * An adoption by a cluster that had none of the rows of {@code backupId}.
+     * An adoption by a cluster that had not restored {@code backupId}.
      *
-     * @param restoredPosition the record from which it has had rows, or null
+     * @param restoredPosition the record that ended the recovery, or null
      */
     public record Adoption(BackupId backupId, @Nullable Long restoredPosition) {}
 

@@ -7,18 +7,23 @@ import java.util.List;
  *
  * @param totalBytes the estimated size of the restored data, summed over the target nodes
  * @param replacedTables the qualified names of the first {@link #MAX_NAME_COUNT} of the tables that are replaced
- * @param loadsUserRows false for a restore of only roles or the schema
+ * @param loadsAllTables whether it loads the rows of every user table of the backup
  */
 public record RestoreScope(
-        int tableCount, long totalBytes, int replacedTableCount, List<String> replacedTables, boolean loadsUserRows) {
+        int tableCount, long totalBytes, int replacedTableCount, List<String> replacedTables, boolean loadsAllTables) {
     public static final int MAX_NAME_COUNT = 100;
 
     public RestoreScope {
         replacedTables = replacedTables.stream().limit(MAX_NAME_COUNT).toList();
     }
 
-    /** Creates the scope of a restore that is not known to load user rows. */
+    /** Creates the scope of a restore that is not known to load all tables. */
     public RestoreScope(int tableCount, long totalBytes, int replacedTableCount, List<String> replacedTables) {
         this(tableCount, totalBytes, replacedTableCount, replacedTables, false);
+    }
+
+    /** Returns true for every {@code tableName} if {@code replacedTables} is truncated. */
+    public boolean mayReplaceTable(String tableName) {
+        return replacedTableCount > replacedTables.size() || replacedTables.contains(tableName);
     }
 }

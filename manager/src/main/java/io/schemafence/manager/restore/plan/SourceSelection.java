@@ -6,6 +6,7 @@ import io.schemafence.protocol.format.StandaloneTable;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.schema.TableDependencies;
 import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.protocol.selection.TableSet;
 import io.schemafence.repository.cql.SystemKeyspaces;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -62,6 +63,11 @@ public final class SourceSelection {
     /** Returns the backup's definitions of the tables whose files are restored. */
     public List<TableDefinition> getSourceTables() {
         return tables.stream().map(SelectedTable::source).toList();
+    }
+
+    /** Returns whether the request's globs select every table that the backup's did. */
+    public boolean includesAllTables() {
+        return TableSet.of(saved).isSubsetOf(List.of(TableSet.of(requested)));
     }
 
     List<KeyspaceDefinition> getKeyspaces() {
