@@ -1,5 +1,6 @@
 package io.schemafence.agent.base;
 
+import com.google.common.base.Ticker;
 import io.schemafence.agent.log.StoredLog;
 import io.schemafence.agent.rate.RateGovernor;
 import io.schemafence.agent.rate.Throttle;
@@ -24,7 +25,8 @@ record BaseContext(
         SnapshotClient snapshots,
         Uploader uploader,
         RateGovernor governor,
-        ExecutorService executor) {
+        ExecutorService executor,
+        Ticker ticker) {
     /** Like {@link Uploader#uploadSnapshot}. A saved segment that is lost, also locally, would fail every later call, so it clears the state. */
     UploadResult uploadSnapshot(
             ReuseScope scope,

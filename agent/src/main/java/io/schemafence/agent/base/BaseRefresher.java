@@ -30,7 +30,8 @@ final class BaseRefresher {
     private final BaseContext context;
     private final RefreshBackoff backoff = new RefreshBackoff();
     private PinnedSnapshot ineligibleSnapshot = PinnedSnapshot.getDefaultInstance();
-    private long nextIneligibleNanos = System.nanoTime();
+    private long nextIneligibleNanos;
+    private volatile String completedLogId = "";
 
     private ConfigureLogRequest configuration = ConfigureLogRequest.getDefaultInstance();
     private Optional<Refresh> running = Optional.empty();
@@ -39,6 +40,7 @@ final class BaseRefresher {
 
     BaseRefresher(BaseContext context) {
         this.context = context;
+        nextIneligibleNanos = context.ticker().read();
     }
 
     /** Cancels a running refresh that {@code request} no longer permits. */
@@ -77,6 +79,11 @@ final class BaseRefresher {
         return uploadedBytes + running.map(Refresh::getUploadedBytes).orElse(0L);
     }
 
+    /** Returns whether the first bases of the log {@code logId} are still being stored. */
+    synchronized boolean isStoringFirstBases(String logId) {
+        return isEnabled() && !logId.equals(completedLogId);
+    }
+
     /** Runs the refreshes that are due, and returns the delay before the next call. */
     Duration refreshTables() throws InterruptedException {
         Duration maxAge = Duration.ofMillis(getConfiguration().getMaxBaseAgeMillis());
@@ -91,10 +98,14 @@ final class BaseRefresher {
         }
         List<TableId> readyIds = backoff.selectReadyTables(
                 survey.listDueTables(context.log().getTableUsage(survey.state().listReplayPositions()), maxAge),
-                System.nanoTime());
+                context.ticker().read());
         List<TableId> batch = readyIds.subList(0, Math.min(readyIds.size(), MAX_BATCH_TABLE_COUNT));
-        if (runRefresh(batch, PinnedSnapshot.getDefaultInstance()).isPresent()) {
-            backoff.recordRenewals(batch, System.nanoTime(), maxAge.dividedBy(RefreshPolicy.SLOT_COUNT));
+        if (batch.isEmpty()
+                || runRefresh(batch, PinnedSnapshot.getDefaultInstance()).isPresent()) {
+            backoff.recordRenewals(batch, context.ticker().read(), maxAge.dividedBy(RefreshPolicy.SLOT_COUNT));
+            if (batch.size() == readyIds.size()) {
+                completedLogId = survey.state().logId();
+            }
         }
         refreshIneligibleTables(survey.listIneligibleTables());
         return batch.size() < readyIds.size()
@@ -104,10 +115,10 @@ final class BaseRefresher {
     }
 
     private void refreshIneligibleTables(List<TableId> tableIds) throws InterruptedException {
-        if (System.nanoTime() - nextIneligibleNanos >= 0) {
+        if (context.ticker().read() - nextIneligibleNanos >= 0) {
             runRefresh(tableIds, ineligibleSnapshot).ifPresent(result -> {
                 ineligibleSnapshot = result.snapshot();
-                nextIneligibleNanos = System.nanoTime()
+                nextIneligibleNanos = context.ticker().read()
                         + Comparators.max(
                                         MIN_INELIGIBLE_INTERVAL,
                                         result.listingTime().multipliedBy(LISTING_INTERVAL_FACTOR))

@@ -2,12 +2,12 @@ package io.schemafence.agent.base;
 
 import static io.schemafence.protocol.input.InvalidInputException.checkInput;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import com.google.common.collect.Lists;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.schemafence.agent.log.StoredLog;
 import io.schemafence.agent.rate.RateGovernor;
 import io.schemafence.agent.reuse.ReuseScope;
-import io.schemafence.agent.reuse.StoredEntry;
 import io.schemafence.agent.reuse.UsableObjects;
 import io.schemafence.agent.source.SnapshotClient;
 import io.schemafence.agent.upload.Uploader;
@@ -25,10 +25,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,12 +34,12 @@ import org.slf4j.LoggerFactory;
 public final class ContinuousBackup {
     private static final Logger LOG = LoggerFactory.getLogger(ContinuousBackup.class);
 
-    /** A manager configures a restarted agent within about a second, which is shorter than a snapshot under load. */
-    private static final Duration CONFIGURATION_TIMEOUT = Duration.ofSeconds(2);
+    /** A lower catalog position is accepted after this long without a request, because the catalog can be rolled back. */
+    private static final Duration POSITION_TIMEOUT = Duration.ofSeconds(30);
 
     private final BaseContext context;
     private final BaseRefresher refresher;
-    private final CountDownLatch configured = new CountDownLatch(1);
+    private final Stopwatch sinceConfiguration;
 
     /** {@code directory} holds the checkpoint, and may be old or empty. */
     public ContinuousBackup(
@@ -50,18 +48,16 @@ public final class ContinuousBackup {
             Uploader uploader,
             RateGovernor governor,
             ExecutorService executor,
-            Path directory) {
+            Path directory,
+            Ticker ticker) {
+        sinceConfiguration = Stopwatch.createStarted(ticker);
         StoredBases bases = new StoredBases(log, new BaseCheckpoint(directory, uploader.getSegmentCache()));
-        context = new BaseContext(log, bases, snapshots, uploader, governor, executor);
+        context = new BaseContext(log, bases, snapshots, uploader, governor, executor, ticker);
         refresher = new BaseRefresher(context);
     }
 
-    /** Applies {@code request} unless a later one has arrived, and returns the current status in either case. */
+    /** Calls {@link #applyConfiguration}, and returns the current status. */
     public ConfigureLogResponse configureLog(ConfigureLogRequest request) {
-        // Once the node is known, its sessions are reported even while it is down.
-        if (!request.getHostId().equals(refresher.getConfiguration().getHostId())) {
-            context.snapshots().requireNode(HostId.fromBytes(request.getHostId()));
-        }
         applyConfiguration(request);
         ConfigureLogRequest configuration = refresher.getConfiguration();
         // Read before the lease: a write that ends in between is then part of the leased state.
@@ -88,9 +84,8 @@ public final class ContinuousBackup {
         if (!scope.hasSessions()) {
             return new PlainSnapshotPlan(context.uploader(), scope, context.executor());
         }
-        boolean isLogPinned = Uninterruptibles.awaitUninterruptibly(configured, CONFIGURATION_TIMEOUT)
-                && Lists.transform(scope.resumableWriters(), WriterId::value)
-                        .contains(refresher.getConfiguration().getSessionId());
+        boolean isLogPinned = Lists.transform(scope.resumableWriters(), WriterId::value)
+                .contains(refresher.getConfiguration().getSessionId());
         return new CutPlan(context, refresher, scope, isLogPinned);
     }
 
@@ -101,9 +96,24 @@ public final class ContinuousBackup {
                 : refresher.refreshTables();
     }
 
-    private synchronized void applyConfiguration(ConfigureLogRequest request) {
-        if (request.getCatalogPosition() < refresher.getConfiguration().getCatalogPosition()) {
+    /** Returns whether a cut would be slow because of a gap. It makes no call. */
+    public boolean isCatchingUp() {
+        return !refresher.getConfiguration().getSessionId().isEmpty()
+                && (context.log().isBehind()
+                        || refresher.isStoringFirstBases(
+                                context.log().getStatus().getLogId()));
+    }
+
+    /** Applies {@code request}, unless its catalog position is negative or a later request has arrived. */
+    public synchronized void applyConfiguration(ConfigureLogRequest request) {
+        ConfigureLogRequest current = refresher.getConfiguration();
+        boolean isCurrentRecent = sinceConfiguration.elapsed().compareTo(POSITION_TIMEOUT) < 0;
+        if (request.getCatalogPosition() < (isCurrentRecent ? current.getCatalogPosition() : 0)) {
             return;
+        }
+        // Once the node is known, its sessions are reported even while it is down.
+        if (!request.getHostId().equals(current.getHostId())) {
+            context.snapshots().requireNode(HostId.fromBytes(request.getHostId()));
         }
         if (!request.getSessionId().isEmpty()) {
             checkInput(
@@ -123,7 +133,7 @@ public final class ContinuousBackup {
         if (request.getSessionId().isEmpty()) {
             context.bases().clearState();
         }
-        configured.countDown();
+        sinceConfiguration.reset().start();
     }
 
     private void discardDamagedBases(List<String> damagedKeys) {
@@ -149,12 +159,8 @@ public final class ContinuousBackup {
             LOG.debug("Cannot read the manifests that session {} pins", configuration.getSessionId(), e);
             return configuration.getOpenSessionIdsList();
         }
-        Stream<NumberedKey> runKeys = lease.findRuns().stream()
-                .flatMap(runs -> runs.listRuns().stream())
-                .flatMap(run -> run.objectLengths().keySet().stream())
-                .map(NumberedKey::parse);
-        Set<String> prefixes = Stream.concat(
-                        runKeys, StoredEntry.streamObjects(lease.getState().listEntries()))
+        Set<String> prefixes = lease.listObjects()
+                .streamKeys()
                 .filter(key -> !committed.contains(key))
                 .map(NumberedKey::prefix)
                 .collect(Collectors.toSet());

@@ -67,7 +67,7 @@ final class CutPlan implements SnapshotPlan {
         // The listing starts after the lease, so it has every object of the leased bases and runs.
         lease = context.bases().leaseBases();
         SavedState state = lease.getState();
-        reuseIndex = context.executor().submit(() -> context.uploader().loadReuseIndex(scope, state.listEntries()));
+        reuseIndex = context.executor().submit(() -> context.uploader().loadReuseIndex(scope, lease.listObjects()));
         offered = isLogPinned ? lease.selectUsableBases(pinnedObjects) : state.discardBases(tableId -> true);
         refresher.suspendRefreshes();
     }
@@ -151,9 +151,7 @@ final class CutPlan implements SnapshotPlan {
         return new UploadedLog(
                 cut,
                 needed.stream().map(StoredLog.StoredRun::run).toList(),
-                needed.stream()
-                        .flatMap(run -> run.objectLengths().keySet().stream())
-                        .toList(),
+                RunRanges.listKeys(needed),
                 context.log().getTableUsage(positions));
     }
 

@@ -3,6 +3,7 @@ package io.schemafence.agent.base;
 import io.schemafence.agent.rate.Throttle;
 import io.schemafence.agent.reuse.ReuseIndex;
 import io.schemafence.agent.reuse.ReuseScope;
+import io.schemafence.agent.reuse.SavedObjects;
 import io.schemafence.agent.source.SnapshotSource;
 import io.schemafence.agent.upload.BaseEntries;
 import io.schemafence.agent.upload.UploadCounters;
@@ -11,7 +12,6 @@ import io.schemafence.agent.upload.Uploader;
 import io.schemafence.protocol.log.CutRequest;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
 import java.io.IOException;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -27,7 +27,7 @@ public final class PlainSnapshotPlan implements SnapshotPlan {
     public PlainSnapshotPlan(Uploader uploader, ReuseScope scope, ExecutorService executor) {
         this.uploader = uploader;
         this.scope = scope;
-        this.reuseIndex = executor.submit(() -> uploader.loadReuseIndex(scope, List.of()));
+        this.reuseIndex = executor.submit(() -> uploader.loadReuseIndex(scope, SavedObjects.NONE));
     }
 
     @Override

@@ -140,7 +140,7 @@ final class Refresh {
                 return new Result(snapshot, Duration.ZERO);
             }
             Duration pinnedTime = age.elapsed();
-            ReuseIndex reuseIndex = context.uploader().loadReuseIndex(scope, state.listEntries());
+            ReuseIndex reuseIndex = context.uploader().loadReuseIndex(scope, lease.listObjects());
             Duration listingTime = age.elapsed().minus(pinnedTime);
             // The other tables' entries take part, so that their segments are merged here and not at a cut.
             SavedState others = state.retainTables(tableId -> !tableIds.contains(tableId));

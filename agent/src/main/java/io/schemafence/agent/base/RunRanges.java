@@ -34,6 +34,12 @@ final class RunRanges {
                 .toList();
     }
 
+    static List<String> listKeys(List<StoredLog.StoredRun> runs) {
+        return runs.stream()
+                .flatMap(run -> run.objectLengths().keySet().stream())
+                .toList();
+    }
+
     static boolean isUsable(StoredLog.StoredRun run, UsableObjects objects) {
         return run.objectLengths().entrySet().stream()
                 .allMatch(object -> objects.containsObject(NumberedKey.parse(object.getKey()), object.getValue()));

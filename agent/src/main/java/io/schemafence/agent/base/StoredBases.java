@@ -1,10 +1,12 @@
 package io.schemafence.agent.base;
 
 import io.schemafence.agent.log.StoredLog;
+import io.schemafence.agent.reuse.SavedObjects;
 import io.schemafence.agent.reuse.UsableObjects;
 import io.schemafence.protocol.log.LogPosition;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -40,6 +42,12 @@ final class StoredBases {
         /** Returns the state when the lease began. */
         SavedState getState() {
             return initialState;
+        }
+
+        SavedObjects listObjects() {
+            return new SavedObjects(
+                    initialState.listEntries(),
+                    RunRanges.listKeys(runs.map(StoredLog.RunLease::listRuns).orElse(List.of())));
         }
 
         /** Returns {@link #getState} with only the bases whose packs and stored runs are among {@code objects}. */

@@ -56,4 +56,7 @@ public interface StoredLog {
 
     /** Returns the fields that describe the log, and none that describes bases. */
     LogStatus getStatus();
+
+    /** Returns whether there is no log, or it has not been read to its end for some seconds, so that a cut would be slow. */
+    boolean isBehind();
 }

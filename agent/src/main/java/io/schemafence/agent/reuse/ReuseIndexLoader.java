@@ -10,13 +10,9 @@ import io.schemafence.repository.manifest.ObjectListing;
 import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.pack.PackIndexes;
 import io.schemafence.repository.store.CorruptObjectException;
-import io.schemafence.repository.store.MetadataCopies;
-import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectNotFoundException;
 import io.schemafence.repository.store.ObjectStore;
-import io.schemafence.repository.store.StoredObject;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -51,25 +47,17 @@ public final class ReuseIndexLoader {
         this.executor = executor;
     }
 
-    /**
-     * A missing or corrupt manifest or segment is skipped, so that its files are uploaded again.
-     *
-     * @param savedEntries stored entries that the manifests of {@code scope} may lack
-     */
-    public ReuseIndex loadIndex(ReuseScope scope, List<StoredEntry> savedEntries) {
+    /** A missing or corrupt manifest or segment is skipped, so that its files are uploaded again. */
+    public ReuseIndex loadIndex(ReuseScope scope, SavedObjects savedObjects) {
         List<CompletableFuture<Boolean>> confirmations =
                 manifestCache.confirmManifests(scope.baseManifests(), executor);
-        ReuseIndex index = buildIndex(scope, savedEntries);
-        return confirmations.stream().allMatch(CompletableFuture::join) ? index : loadIndex(scope, savedEntries);
+        ReuseIndex index = buildIndex(scope, savedObjects);
+        return confirmations.stream().allMatch(CompletableFuture::join) ? index : loadIndex(scope, savedObjects);
     }
 
     /** Returns the undamaged objects that the pins of {@code scope} protect from cleanup, whether or not they exist. */
     public UsableObjects readPinnedObjects(ReuseScope scope) {
-        ReferencedObjects committed = readReferencedObjects(scope.baseManifests());
-        Set<String> prefixes = scope.getResumablePrefixes();
-        UsableObjects undamaged = UsableObjects.excludeKeys(scope.damagedKeys());
-        return (key, length) -> undamaged.containsObject(key, length)
-                && (committed.contains(key) || prefixes.contains(getDirectory(key.prefix())));
+        return new PinnedObjects(scope, readNodeManifests(scope, new ArrayList<>()));
     }
 
     /** Returns what the readable ones of {@code manifests} reference or reserve. */
@@ -91,18 +79,15 @@ public final class ReuseIndexLoader {
         acknowledgedPacks.recordPack(packKey, frame);
     }
 
-    private ReuseIndex buildIndex(ReuseScope scope, List<StoredEntry> savedEntries) {
+    private ReuseIndex buildIndex(ReuseScope scope, SavedObjects savedObjects) {
         List<BlobReference> unreadable = new CopyOnWriteArrayList<>();
-        List<NodeManifest> bases = readManifests(scope.baseManifests(), unreadable)
-                .filter(manifest -> manifest.getHostId().equals(scope.hostId().toBytes()))
-                .toList();
+        List<NodeManifest> bases = readNodeManifests(scope, unreadable);
         CompletableFuture<List<StoredEntry>> baseEntries =
                 CompletableFuture.supplyAsync(() -> listLiveEntries(bases, unreadable), executor);
-        ReferencedObjects committed = new ReferencedObjects();
-        bases.forEach(committed::addAll);
+        PinnedObjects pinned = new PinnedObjects(scope, bases);
         ReferencedObjects saved = new ReferencedObjects();
-        StoredEntry.streamObjects(savedEntries).forEach(saved::add);
-        ObjectListing listing = listObjects(scope, bases, committed, saved);
+        savedObjects.streamKeys().forEach(saved::add);
+        ObjectListing listing = pinned.listObjects(store, saved, executor);
         List<PackCopy> storedCopies = bases.stream()
                 .flatMap(manifest -> manifest.getPackCopiesList().stream())
                 .filter(copy -> listing.getSize(NumberedKey.parse(copy.getKey())) > 0)
@@ -111,9 +96,9 @@ public final class ReuseIndexLoader {
         List<String> copyKeys = storedCopies.stream().map(PackCopy::getKey).toList();
         Set<String> resumablePrefixes = scope.getResumablePrefixes();
         Set<String> recordedKeys = acknowledgedPacks.pruneRecords(
-                key -> (resumablePrefixes.contains(getDirectory(key)) && !saved.contains(key))
+                key -> (resumablePrefixes.contains(PinnedObjects.getDirectory(key)) && !saved.contains(key))
                         || copyKeys.contains(key),
-                key -> committed.contains(key) || saved.contains(key));
+                key -> pinned.isCommitted(key) || saved.contains(key));
         // A session's manifests can be older than the next backup's, which would then not protect their copies.
         List<PackCopy> adoptedCopies = scope.isBackground() ? List.of() : storedCopies;
         List<NumberedKey> packs = Stream.concat(
@@ -126,32 +111,17 @@ public final class ReuseIndexLoader {
         // A saved entry that lacks a pack must not hide an equal, intact one.
         Predicate<StoredEntry> isIntact = UsableObjects.fromListing(listing)::containsPacks;
         List<StoredEntry> entries = Streams.concat(
-                        savedEntries.stream().filter(isIntact),
+                        savedObjects.entries().stream().filter(isIntact),
                         baseEntries.join().stream(),
-                        savedEntries.stream().filter(isIntact.negate()))
+                        savedObjects.entries().stream().filter(isIntact.negate()))
                 .toList();
         return new ReuseIndex(bases, entries, listing, resumableExtents, adoptedCopies, unreadable);
     }
 
-    private ObjectListing listObjects(
-            ReuseScope scope, List<NodeManifest> bases, ReferencedObjects committed, ReferencedObjects saved) {
-        Set<String> resumablePrefixes = scope.getResumablePrefixes();
-        // An archived object that is readable now is only a temporary copy.
-        Predicate<StoredObject> isUsable =
-                object -> !object.archived() && !scope.damagedKeys().contains(object.key());
-        if (!scope.hasSessions()) {
-            return ObjectListing.read(store, scope.hostId(), bases, resumablePrefixes, isUsable, executor);
-        }
-        Set<String> prefixes = new HashSet<>(resumablePrefixes);
-        Stream.concat(committed.toSeries().stream(), scope.isBackground() ? saved.toSeries().stream() : Stream.empty())
-                .map(series -> getDirectory(series.getKeyPrefix()))
-                .filter(prefix -> prefix.startsWith(ObjectKeys.getNodePrefix(scope.hostId())))
-                .forEach(prefixes::add);
-        Predicate<StoredObject> isPinned = object -> scope.isBackground()
-                || committed.contains(MetadataCopies.getOriginalKey(object.key()))
-                || resumablePrefixes.contains(getDirectory(object.key()));
-        // The node's whole prefix is never listed, because it holds the runs of every retained backup.
-        return ObjectListing.readPrefixes(store, prefixes, isUsable.and(isPinned), executor);
+    private List<NodeManifest> readNodeManifests(ReuseScope scope, List<BlobReference> unreadable) {
+        return readManifests(scope.baseManifests(), unreadable)
+                .filter(manifest -> manifest.getHostId().equals(scope.hostId().toBytes()))
+                .toList();
     }
 
     private Stream<NodeManifest> readManifests(List<BlobReference> references, List<BlobReference> unreadable) {
@@ -169,10 +139,6 @@ public final class ReuseIndexLoader {
                                 reference.getIndex(), index -> segmentCache.listLiveEntries(reference), unreadable)
                         .ifPresent(entries::addAll));
         return entries;
-    }
-
-    private static String getDirectory(String key) {
-        return key.substring(0, key.lastIndexOf('/') + 1);
     }
 
     private static <T> Optional<T> readUnlessDamaged(

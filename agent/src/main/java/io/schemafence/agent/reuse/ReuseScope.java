@@ -37,15 +37,23 @@ public record ReuseScope(
         return resumableWriters.stream().anyMatch(SessionId.class::isInstance);
     }
 
-    /** Returns the prefix of the writer's own objects. */
+    /** Returns the prefix of the upload's own objects. */
     public String getOwnPrefix() {
-        return ObjectKeys.getNodePrefix(hostId, writerId);
+        return getUploadPrefix(writerId);
     }
 
-    /** Returns the prefixes under which every pack may be referenced. */
+    /** Returns the writers of which every object may be referenced. */
+    Stream<WriterId> streamWriters() {
+        return Stream.concat(resumableWriters.stream(), Stream.of(writerId));
+    }
+
+    /** Returns the prefixes under which those writers have stored snapshots. */
     Set<String> getResumablePrefixes() {
-        return Stream.concat(resumableWriters.stream(), Stream.of(writerId))
-                .map(writer -> ObjectKeys.getNodePrefix(hostId, writer))
-                .collect(Collectors.toSet());
+        return streamWriters().map(this::getUploadPrefix).collect(Collectors.toSet());
+    }
+
+    /** A session's bases outlive its runs, so they are listed separately. */
+    private String getUploadPrefix(WriterId writer) {
+        return ObjectKeys.getNodePrefix(hostId, writer) + (writer instanceof SessionId ? "bases/" : "");
     }
 }

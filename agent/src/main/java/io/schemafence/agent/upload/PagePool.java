@@ -8,15 +8,19 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 final class PagePool {
     static final int PAGE_BYTES = 256 << 10;
 
-    private static final int MAX_PACK_COUNT = 4;
-
     /** The index of this many entries takes about as much memory as a pack. */
     private static final int ENTRIES_PER_PACK_BUFFER = 30_000;
 
     private final Deque<byte[]> freePages = new ConcurrentLinkedDeque<>();
 
+    private final int packCapacity;
     private int reservedPackCount;
-    private int maxPackCount = MAX_PACK_COUNT;
+    private int maxPackCount;
+
+    PagePool(int packCapacity) {
+        this.packCapacity = packCapacity;
+        this.maxPackCount = packCapacity;
+    }
 
     /** The right to hold one full pack. */
     interface Reservation extends AutoCloseable {
@@ -26,7 +30,7 @@ final class PagePool {
 
     /** Leaves room in the heap for the index of a node with {@code entryCount} entries. */
     synchronized void adaptToEntryCount(int entryCount) {
-        maxPackCount = entryCount < ENTRIES_PER_PACK_BUFFER ? MAX_PACK_COUNT : MAX_PACK_COUNT / 2;
+        maxPackCount = entryCount < ENTRIES_PER_PACK_BUFFER ? packCapacity : packCapacity / 2;
     }
 
     synchronized Reservation reservePack() throws InterruptedException {

@@ -30,9 +30,6 @@ final class SnapshotUpload implements EntryUploader.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotUpload.class);
     private static final int MAX_READ_ROUNDS = 5;
 
-    /** Fewer than there are readers, encoders and pack buffers, so that a cut does not wait for a paced refresh. */
-    private static final int BACKGROUND_WORKER_COUNT = 3;
-
     private final UploadResources resources;
     private final ReuseScope scope;
     private final ReuseIndex reuseIndex;
@@ -64,8 +61,7 @@ final class SnapshotUpload implements EntryUploader.Listener {
     }
 
     UploadResult uploadChanges(BaseEntries baseEntries, Throttle throttle) throws IOException, InterruptedException {
-        try (WorkerGroup workers = new WorkerGroup(
-                resources.readers(), scope.isBackground() ? BACKGROUND_WORKER_COUNT : Integer.MAX_VALUE)) {
+        try (WorkerGroup workers = new WorkerGroup(resources.readers())) {
             EntryUploader uploader = new EntryUploader(resources, scope, workers, throttle, counters, this);
             readChangedEntries(uploader);
             baseEntries.created().forEach(newEntries::addEntry);

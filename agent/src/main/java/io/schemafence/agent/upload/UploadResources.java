@@ -14,4 +14,10 @@ record UploadResources(
         PagePool pagePool,
         ChecksumFailures checksumFailures,
         BlockingDeque<SourceReader> readers,
-        BlockingDeque<ExtentEncoder> encoders) {}
+        BlockingDeque<ExtentEncoder> encoders) {
+    UploadResources withBuffers(
+            PagePool otherPool, BlockingDeque<SourceReader> otherReaders, BlockingDeque<ExtentEncoder> otherEncoders) {
+        return new UploadResources(
+                store, segmentCache, reuseIndexLoader, otherPool, checksumFailures, otherReaders, otherEncoders);
+    }
+}

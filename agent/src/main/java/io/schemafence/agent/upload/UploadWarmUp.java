@@ -5,6 +5,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.schemafence.agent.rate.Throttle;
 import io.schemafence.agent.reuse.ReuseScope;
+import io.schemafence.agent.reuse.SavedObjects;
 import io.schemafence.agent.source.Fingerprint;
 import io.schemafence.agent.source.SnapshotSource;
 import io.schemafence.agent.source.SourceEntry;
@@ -64,7 +65,7 @@ public final class UploadWarmUp {
                         hostId, BackupId.generate(), baseManifests, List.of(), Set.of(), Duration.ZERO, false);
                 UploadResult result = uploader.uploadSnapshot(
                         scope,
-                        uploader.loadReuseIndex(scope, List.of()),
+                        uploader.loadReuseIndex(scope, SavedObjects.NONE),
                         new GeneratedSnapshot(directory, run * NEW_ENTRIES_PER_RUN),
                         BaseEntries.NONE,
                         new Throttle(),

@@ -1,5 +1,6 @@
 package io.schemafence.agent.upload;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.schemafence.agent.rate.Throttle;
@@ -7,8 +8,8 @@ import io.schemafence.agent.reuse.LocalCache;
 import io.schemafence.agent.reuse.ReuseIndex;
 import io.schemafence.agent.reuse.ReuseIndexLoader;
 import io.schemafence.agent.reuse.ReuseScope;
+import io.schemafence.agent.reuse.SavedObjects;
 import io.schemafence.agent.reuse.SegmentCache;
-import io.schemafence.agent.reuse.StoredEntry;
 import io.schemafence.agent.reuse.UsableObjects;
 import io.schemafence.agent.source.Fingerprint;
 import io.schemafence.agent.source.SnapshotSource;
@@ -30,6 +31,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Stores snapshots of one node incrementally, within fixed buffers. Thread-safe. */
@@ -40,7 +42,13 @@ public final class Uploader {
     /** The number of workers that read small files at one time. Each needs 2 MiB more. */
     private static final int ENCODER_COUNT = 6;
 
+    private static final int PACK_COUNT = 4;
+
+    /** Background uploads hold their buffers while they are paced, so they have their own, fewer by this divisor. */
+    private static final int BACKGROUND_DIVISOR = 2;
+
     private final UploadResources resources;
+    private final Supplier<UploadResources> backgroundResources;
     private final Repacker repacker;
     private final AtomicLong startedUploadCount = new AtomicLong();
     private final AtomicLong endedUploadCount = new AtomicLong();
@@ -63,18 +71,24 @@ public final class Uploader {
                 store, segmentCache, new LocalCache(cacheDirectory.resolve("pack-indexes")), executor);
 
         resources = new UploadResources(
-                store, segmentCache, loader, new PagePool(), new ChecksumFailures(), readers, encoders);
+                store, segmentCache, loader, new PagePool(PACK_COUNT), new ChecksumFailures(), readers, encoders);
+        backgroundResources = Suppliers.memoize(() -> resources.withBuffers(
+                new PagePool(PACK_COUNT / BACKGROUND_DIVISOR),
+                createPool(SourceReader::new, WORKER_COUNT / BACKGROUND_DIVISOR),
+                createPool(ExtentEncoder::new, ENCODER_COUNT / BACKGROUND_DIVISOR)));
         repacker = new Repacker(resources, executor);
     }
 
     static BlockingDeque<SourceReader> createReaders() {
-        return new LinkedBlockingDeque<>(
-                Stream.generate(SourceReader::new).limit(WORKER_COUNT).toList());
+        return createPool(SourceReader::new, WORKER_COUNT);
     }
 
     static BlockingDeque<ExtentEncoder> createEncoders() {
-        return new LinkedBlockingDeque<>(
-                Stream.generate(ExtentEncoder::new).limit(ENCODER_COUNT).toList());
+        return createPool(ExtentEncoder::new, ENCODER_COUNT);
+    }
+
+    private static <T> BlockingDeque<T> createPool(Supplier<T> factory, int count) {
+        return new LinkedBlockingDeque<>(Stream.generate(factory).limit(count).toList());
     }
 
     /** Returns an uploader that shares only the workers' buffers with this one. */
@@ -85,15 +99,13 @@ public final class Uploader {
     /**
      * Reads what the repository holds, and for a backup stops any repacking. This needs no snapshot, so it can run while
      * one is taken.
-     *
-     * @param savedEntries stored entries that the manifests of {@code scope} may lack
      */
-    public ReuseIndex loadReuseIndex(ReuseScope scope, List<StoredEntry> savedEntries) {
+    public ReuseIndex loadReuseIndex(ReuseScope scope, SavedObjects savedObjects) {
         if (!scope.isBackground()) {
             repacker.cancelCopies();
         }
         long endedCount = endedUploadCount.get();
-        ReuseIndex reuseIndex = resources.reuseIndexLoader().loadIndex(scope, savedEntries);
+        ReuseIndex reuseIndex = resources.reuseIndexLoader().loadIndex(scope, savedObjects);
         // The index lacks the segments of a concurrent upload.
         if (startedUploadCount.get() == endedCount) {
             resources.segmentCache().retainSegments(reuseIndex);
@@ -137,8 +149,8 @@ public final class Uploader {
             Throttle throttle,
             UploadCounters counters)
             throws IOException, InterruptedException {
-        resources
-                .pagePool()
+        UploadResources buffers = scope.isBackground() ? backgroundResources.get() : resources;
+        buffers.pagePool()
                 .adaptToEntryCount(
                         snapshot.listHandles().size() + baseEntries.reused().size());
         ObjectListing listing = reuseIndex.getListing();
@@ -160,11 +172,11 @@ public final class Uploader {
                                 .sum());
         startedUploadCount.incrementAndGet();
         try {
-            return new SnapshotUpload(resources, scope, reuseIndex, snapshot, changes, counters)
+            return new SnapshotUpload(buffers, scope, reuseIndex, snapshot, changes, counters)
                     .uploadChanges(baseEntries, throttle);
         } finally {
             endedUploadCount.incrementAndGet();
-            resources.pagePool().clear();
+            buffers.pagePool().clear();
         }
     }
 

@@ -20,7 +20,6 @@ final class WorkerGroup implements AutoCloseable {
             .setNameFormat("upload-%d")
             .setDaemon(true)
             .build());
-    private final Semaphore taskPermits;
     private final Semaphore finishedTasks = new Semaphore(0);
     private final AtomicReference<Throwable> firstFailure = new AtomicReference<>();
     private int startedTaskCount;
@@ -29,15 +28,13 @@ final class WorkerGroup implements AutoCloseable {
         void run(SourceReader reader) throws IOException, InterruptedException;
     }
 
-    WorkerGroup(BlockingDeque<SourceReader> readers, int maxConcurrency) {
-        this.taskPermits = new Semaphore(maxConcurrency);
+    WorkerGroup(BlockingDeque<SourceReader> readers) {
         this.readers = readers;
     }
 
-    /** Blocks until a reader is free and fewer than {@code maxConcurrency} tasks run. Throws the failure of an earlier task. */
+    /** Blocks until a reader is free. Throws the failure of an earlier task. */
     void submitTask(Task task) throws IOException, InterruptedException {
         throwIfFailed();
-        taskPermits.acquire();
         SourceReader reader = readers.take();
         startedTaskCount++;
         threads.execute(() -> {
@@ -48,7 +45,6 @@ final class WorkerGroup implements AutoCloseable {
             } finally {
                 // A reader allocates its buffer at its first use, so the most recent one is preferred.
                 readers.addFirst(reader);
-                taskPermits.release();
                 finishedTasks.release();
             }
         });

@@ -11,6 +11,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.agent.rate.Throttle;
 import io.schemafence.agent.reuse.ReuseScope;
+import io.schemafence.agent.reuse.SavedObjects;
 import io.schemafence.agent.source.SnapshotSource;
 import io.schemafence.agent.source.SourceReader;
 import io.schemafence.protocol.format.BlobReference;
@@ -146,7 +147,7 @@ final class UploadFixture implements AutoCloseable {
 
     /** Loads the reuse index for a backup that has not pinned the unfinished ones, as a concurrent backup does. */
     void startConcurrentBackup() {
-        var unused = uploader.loadReuseIndex(createScope(List.of()), List.of());
+        var unused = uploader.loadReuseIndex(createScope(List.of()), SavedObjects.NONE);
     }
 
     private ReuseScope createScope(List<WriterId> resumableBackups) {
@@ -176,7 +177,7 @@ final class UploadFixture implements AutoCloseable {
         try {
             UploadResult result = uploader.uploadSnapshot(
                     scope,
-                    uploader.loadReuseIndex(scope, List.of()),
+                    uploader.loadReuseIndex(scope, SavedObjects.NONE),
                     snapshot,
                     BaseEntries.NONE,
                     throttle,

@@ -1,0 +1,321 @@
+package io.schemafence.agent.base;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import com.google.common.hash.Hashing;
+import io.schemafence.agent.log.StoredLog;
+import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.protocol.format.PackCopy;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.log.ConfigureLogRequest;
+import io.schemafence.repository.manifest.DataEntries;
+import io.schemafence.repository.manifest.ReferencedObjects;
+import io.schemafence.repository.store.MetadataCopies;
+import io.schemafence.repository.store.ObjectKeys;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each test starts with a base of both eligible tables, and one stored run. The fixture restores every backup. */
+class ContinuousBackupTest {
+    private static final Duration SHORT_INTERVAL = Duration.ofMinutes(1);
+
+    private BaseFixture fixture;
+    private ModelNode node;
+
+    @BeforeEach
+    void storeBases() throws Exception {
+        fixture = new BaseFixture();
+        node = fixture.node;
+        node.tables.forEach(ModelNode.Table::writeRow);
+        fixture.refreshAfter(SHORT_INTERVAL);
+        node.first.writeRow();
+        fixture.log.storeRun();
+    }
+
+    @AfterEach
+    void closeFixture() throws IOException {
+        fixture.close();
+    }
+
+    @Test
+    void cutUploadsOnlyTheLogAlsoAfterCompactionAndRestart() throws Exception {
+        node.first.compactRows();
+        node.first.writeRow();
+        node.counters.writeRow();
+        fixture.refreshAfter(SHORT_INTERVAL.multipliedBy(10));
+        fixture.restartAgent();
+
+        BaseFixture.Backup backup = fixture.backUp();
+
+        assertThat(fixture.listLogTables(backup)).containsExactly(node.first, node.second);
+        assertThat(backup.manifest().getUploadedBytes()).isZero();
+    }
+
+    @Test
+    void eachListingOfACutHasOnePage() throws Exception {
+        for (int index = 0; index < 700; index++) {
+            node.first.writeRow();
+            fixture.log.storeRun();
+        }
+
+        assertThat(fixture.backUp().manifest().getLogRunsCount()).isEqualTo(701);
+        assertThat(fixture.listedPrefixes)
+                .allMatch(prefix -> fixture.listKeys(prefix).size() < 1000);
+    }
+
+    @Test
+    void fallbackYieldsABase() throws Exception {
+        node.first.importRow();
+
+        assertThat(fixture.listLogTables(fixture.backUp())).containsExactly(node.second);
+        assertNextBackupUsesBothBases();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"pack", "segment", "copy", "archived"})
+    void unusableRunCausesASnapshot(String kind) throws Exception {
+        fixture.backUp();
+        String key = findRunKey(kind.equals("pack") ? "pack" : "segment");
+        if (kind.equals("archived")) {
+            fixture.archivedKeys.add(key);
+        } else {
+            fixture.store.delete(List.of(kind.equals("copy") ? MetadataCopies.getCopyKey(key) : key));
+        }
+
+        BaseFixture.Backup backup = fixture.backUp();
+
+        assertThat(backup.attemptCount()).isEqualTo(2);
+        assertThat(backup.manifest().hasCut()).isFalse();
+        assertThat(backup.manifest().getUnusableObjects().getSeriesList())
+                .isEqualTo(ReferencedObjects.ofKeys(kind.equals("copy") ? List.of() : List.of(key))
+                        .toSeries());
+        assertNextBackupUsesBothBases();
+    }
+
+    @Test
+    void lostPackDiscardsOnlyItsBase() throws Exception {
+        node.second.truncateRows();
+        node.second.writeRow();
+        fixture.refreshAfter(SHORT_INTERVAL);
+        fixture.store.delete(fixture.listEntries(fixture.backUp().manifest(), node.second).stream()
+                .flatMap(entry -> DataEntries.listExtents(entry).stream())
+                .map(extent -> extent.getBlob().getKey())
+                .toList());
+
+        assertThat(fixture.listLogTables(fixture.backUp())).containsExactly(node.first);
+    }
+
+    @Test
+    void recordedDamageIsReplacedInTheBackground() throws Exception {
+        String key = findRunKey("pack");
+        fixture.configuration.addDamagedKeys(key);
+
+        assertThat(fixture.configureAgent().getStatus().getBaseCount()).isZero();
+        fixture.refreshAfter(SHORT_INTERVAL);
+        fixture.store.delete(List.of(key));
+        assertNextBackupUsesBothBases();
+    }
+
+    @Test
+    void objectsOfAnUnpinnedSessionAreNotUsedAlthoughTheyExist() throws Exception {
+        fixture.openSession();
+        fixture.closeSessions(List.of());
+
+        BaseFixture.Backup backup = fixture.backUp();
+
+        assertThat(backup.attemptCount()).isOne();
+        assertThat(backup.manifest().hasCut()).isFalse();
+    }
+
+    @Test
+    void sessionIsNeededUntilABackupReferencesItsObjects() throws Exception {
+        String firstSession = fixture.configuration.getSessionId();
+        fixture.openSession();
+        assertThat(fixture.configureAgent().getNeededSessionIdsList()).contains(firstSession);
+
+        fixture.backUp();
+
+        assertThat(fixture.configureAgent().getNeededSessionIdsList()).doesNotContain(firstSession);
+        fixture.closeSessions(List.of());
+        assertNextBackupUsesBothBases();
+    }
+
+    @Test
+    void logThatEndsAfterTheCutCausesASnapshot() throws Exception {
+        node.first.writeRow();
+        node.afterSnapshot.set(fixture.log::startNewLog);
+
+        BaseFixture.Backup backup = fixture.backUp();
+
+        assertThat(backup.attemptCount()).isEqualTo(2);
+        assertThat(backup.manifest().hasCut()).isFalse();
+        assertNextBackupUsesBothBases();
+    }
+
+    @Test
+    void runsAreRetainedForABaseThatIsBeingStored() throws Exception {
+        fixture.log.startNewLog();
+        assertThat(fixture.agent.isCatchingUp()).isTrue();
+        node.afterSnapshot.set(() -> {
+            node.first.writeRow();
+            fixture.log.storeRun();
+            fixture.configureAgent();
+        });
+
+        fixture.refreshAfter(SHORT_INTERVAL);
+
+        assertThat(fixture.agent.isCatchingUp()).isFalse();
+        assertNextBackupUsesBothBases();
+    }
+
+    @Test
+    void baseOfAnEndedLogIsNotSaved() throws Exception {
+        node.afterSnapshot.set(() -> {
+            node.first.writeRow();
+            fixture.log.startNewLog();
+            fixture.configureAgent();
+        });
+
+        fixture.refreshAfter(BaseFixture.MAX_AGE);
+
+        assertThat(fixture.configureAgent().getStatus().getBaseCount()).isZero();
+    }
+
+    @Test
+    void manifestHasNoBaseOfAnUnselectedOrOmittedTable() throws Exception {
+        assertThat(fixture.listLogTables(fixture.backUp(List.of(node.second), true)))
+                .containsExactly(node.second);
+
+        fixture.omittedIds.add(node.first.id);
+        NodeManifest manifest = fixture.backUp(List.of(node.first), true).manifest();
+
+        assertThat(manifest.hasCut()).isFalse();
+        assertThat(manifest.getObjectsList()).isEmpty();
+    }
+
+    @Test
+    void corruptSstableYieldsNoBase() throws Exception {
+        node.first.importRow();
+        node.first.compactRows();
+        node.first.corruptSstable();
+
+        fixture.refreshAfter(SHORT_INTERVAL);
+
+        assertThat(fixture.configureAgent().getStatus().getBaseCount()).isOne();
+    }
+
+    @Test
+    void oldBasesAreRenewedUnlessPausedAndThenRetainNoRun() throws Exception {
+        fixture.configuration.setPaused(true);
+        fixture.configureAgent();
+        fixture.refreshAfter(BaseFixture.MAX_AGE);
+        assertThat(listRuns()).isNotEmpty();
+
+        fixture.configuration.setPaused(false);
+        fixture.configureAgent();
+        fixture.refreshAfter(Duration.ZERO);
+
+        assertThat(listRuns()).isEmpty();
+        assertNextBackupUsesBothBases();
+    }
+
+    @Test
+    void longPauseDiscardsBasesAndRuns() throws Exception {
+        fixture.configuration.setPaused(true);
+        fixture.configureAgent();
+
+        fixture.refreshAfter(Duration.ofDays(1));
+
+        assertThat(listRuns()).isEmpty();
+        assertThat(fixture.listLogTables(fixture.backUp())).isEmpty();
+    }
+
+    @Test
+    void largeLogCountsInTheTotalUntilItsBaseIsRenewed() throws Exception {
+        fixture.log.bytesPerRecord = RefreshPolicy.MIN_LARGE_LOG_BYTES + 1;
+        assertThat(fixture.backUp().manifest().getTotalBytes()).isGreaterThan(RefreshPolicy.MIN_LARGE_LOG_BYTES);
+
+        fixture.refreshAfter(SHORT_INTERVAL);
+
+        assertThat(fixture.backUp().manifest().getTotalBytes()).isLessThan(1000);
+    }
+
+    @Test
+    void refreshesMergeSegments() throws Exception {
+        for (int round = 0; round < 30; round++) {
+            node.second.importRow();
+            fixture.refreshAfter(Duration.ofMinutes(5));
+        }
+
+        NodeManifest manifest = fixture.backUp().manifest();
+
+        assertThat(manifest.getSegmentsCount()).isLessThan(9);
+        assertThat(manifest.getUploadedBytes()).isZero();
+    }
+
+    @Test
+    void reusedBaseMovesToThePackCopy() throws Exception {
+        IntStream.range(0, 300_000)
+                .forEach(index -> node.second.rows.add(
+                        Hashing.murmur3_32_fixed().hashInt(index).padToLong()));
+        node.second.compactRows();
+        node.first.compactRows();
+        fixture.refreshAfter(BaseFixture.MAX_AGE);
+        assertThat(fixture.backUp().manifest().getPackCopiesList()).isEmpty();
+        node.second.truncateRows();
+        PackCopy copy = Iterables.getOnlyElement(fixture.backUp().manifest().getPackCopiesList());
+
+        BaseFixture.Backup backup = fixture.backUp();
+
+        assertThat(fixture.listLogTables(backup)).contains(node.first);
+        assertThat(ReferencedObjects.of(backup.manifest()).streamKeys())
+                .contains(copy.getKey())
+                .noneMatch(ReferencedObjects.ofSources(copy)::contains);
+        assertNextBackupUsesBothBases();
+    }
+
+    @Test
+    void earlierConfigurationIsIgnoredUntilTheLaterOneStopsArriving() throws Exception {
+        fixture.configureAgent();
+        ConfigureLogRequest stop = fixture.configuration
+                .clone()
+                .setCatalogPosition(0)
+                .clearSessionId()
+                .build();
+        assertThat(fixture.agent.configureLog(stop).getStatus().getBaseCount()).isEqualTo(2);
+
+        fixture.refreshAfter(SHORT_INTERVAL);
+
+        assertThat(fixture.agent.configureLog(stop).getStatus().getBaseCount()).isZero();
+    }
+
+    @Test
+    void configurationForAnotherNodeIsRefused() {
+        fixture.configuration.setHostId(new HostId(new UUID(2, 2)).toBytes());
+
+        assertThatThrownBy(fixture::configureAgent).hasMessageStartingWith("FAILED_PRECONDITION");
+    }
+
+    private void assertNextBackupUsesBothBases() throws Exception {
+        node.first.writeRow();
+        assertThat(fixture.listLogTables(fixture.backUp())).containsExactly(node.first, node.second);
+    }
+
+    private List<StoredLog.StoredRun> listRuns() {
+        return fixture.log.leaseRuns().orElseThrow().listRuns();
+    }
+
+    private String findRunKey(String kind) {
+        return Iterables.find(listRuns().get(0).objectLengths().keySet(), key -> ObjectKeys.hasKind(key, kind));
+    }
+}

@@ -1,0 +1,272 @@
+package io.schemafence.acceptance.continuous;
+
+import org.junit.jupiter.params.provider.ValueSource;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.schemafence.protocol.format.TableBase;
+import org.junit.jupiter.api.MethodOrderer;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.util.Optional;
+import org.junit.jupiter.api.TestMethodOrder;
+import io.schemafence.repository.Repository;
+import io.schemafence.protocol.format.DataEntry;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.Test;
+import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.manifest.DataEntries;
+import io.schemafence.repository.s3.S3ObjectStore;
+import io.schemafence.repository.encryption.Keysets;
+import io.schemafence.protocol.id.SessionId;
+import java.util.List;
+import java.time.Duration;
+import com.google.common.collect.Iterables;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Order;
+import io.schemafence.acceptance.AcceptanceFixture;
+import org.junit.jupiter.api.BeforeAll;
+import io.schemafence.testkit.cluster.ServiceProcess;
+import io.schemafence.repository.store.ObjectKeys;
+import java.util.HashMap;
+import io.schemafence.testkit.fault.TcpProxy;
+import java.io.IOException;
+import io.schemafence.testkit.s3.S3Server;
+import java.util.stream.Stream;
+import java.util.Map;
+import java.nio.file.Path;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.schemafence.repository.store.S3Settings;
+import io.schemafence.acceptance.TestCluster;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static io.schemafence.acceptance.continuous.ContinuousBackups.assertFellBack;
+import static io.schemafence.acceptance.continuous.ContinuousBackups.assertRestoresTable;
+import static io.schemafence.acceptance.continuous.ContinuousBackups.assertUsedLog;
+import static io.schemafence.acceptance.continuous.ContinuousBackups.awaitBases;
+import static io.schemafence.acceptance.continuous.ContinuousBackups.readRows;
+import static io.schemafence.acceptance.continuous.ContinuousBackups.readTable;
+import static io.schemafence.acceptance.continuous.ContinuousBackups.restoreRows;
+import static io.schemafence.acceptance.continuous.ContinuousBackups.takeBackup;
+
+/** Bases, log, cut and restore on one node, with an encrypted repository on S3. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class ContinuousBackupIT {
+    @RegisterExtension
+    static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
+
+    private static final String ORDERS = "shop.orders";
+    private static final String IDLE = "shop.idle";
+    private static final String COUNTERS = "shop.counters";
+    private static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+    private static TestCluster cluster;
+    private static ServiceProcess agent;
+    private static TcpProxy agentLink;
+    private static ObjectStore bucket;
+    private static int nextKey;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        S3Server server = FIXTURE.startS3Proxy();
+        Path keyFile = FIXTURE.createDirectory().resolve("keyset.json");
+        var unused = Keysets.createKeyFile(keyFile);
+        bucket = FIXTURE.registerResource(new S3ObjectStore(
+                server.getRepositoryUri("continuous"),
+                S3Settings.forEndpoint(server.getEndpoint(), S3Server.ACCESS_KEY, S3Server.SECRET_KEY)));
+        agentLink = FIXTURE.registerResource(new TcpProxy(
+                FIXTURE.reserveSubnet() + ".1", 0, new InetSocketAddress(server.getEndpoint().getHost(), server.getEndpoint().getPort())));
+        cluster = FIXTURE.createCluster(settings -> server.configureCluster(settings, "continuous")
+                .nodeCount(1)
+                .continuous(true)
+                .putConfig("repository.encryption_key_file", keyFile.toString()));
+        agent = cluster.getAgent(1);
+        agent.putConfig("repository.s3.endpoint", agentLink.getHttpEndpoint().toString());
+        cluster.start();
+        cluster.executeDdl(
+                "CREATE KEYSPACE shop WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}",
+                "CREATE TABLE " + ORDERS + " (k int PRIMARY KEY, v text)",
+                "CREATE TABLE " + IDLE + " (k int PRIMARY KEY, v text)",
+                "CREATE TABLE " + COUNTERS + " (k int PRIMARY KEY, n counter)");
+        cluster.executeCql("INSERT INTO " + IDLE + " (k, v) VALUES (1, 'constant')");
+        changeRows();
+        cluster.getNode(1).flushTables("shop");
+        changeRows();
+        takeBackup(cluster);
+    }
+
+    @BeforeEach
+    void writeAfterBases() {
+        awaitBases(cluster);
+        changeRows();
+    }
+
+    @Test
+    @Order(1)
+    void restoreAppliesTheLogUpToTheCut() {
+        cluster.getNode(1).flushTables("shop");
+        cluster.getNode(1).compactTables("shop");
+        cluster.executeDdl("ALTER TABLE " + ORDERS + " ADD note text");
+        cluster.executeCql("UPDATE " + ORDERS + " SET note = 'new column' WHERE k = 2");
+        List<String> expectedOrders = readRows(cluster, ORDERS);
+        List<String> expectedCounters = readRows(cluster, COUNTERS);
+
+        String id = takeBackup(cluster);
+        changeRows();
+
+        assertUsedLog(cluster, id, ORDERS);
+        assertFellBack(cluster, id, COUNTERS);
+        assertThat(readTable(cluster, id, IDLE).get(0).base()).isPresent();
+        cluster.runJson("verify", id, "--read-data");
+        assertThat(restoreRows(cluster, id, ORDERS)).isEqualTo(expectedOrders);
+        assertThat(restoreRows(cluster, id, COUNTERS)).isEqualTo(expectedCounters);
+        assertRestoresTable(cluster, id, IDLE);
+    }
+
+    @Test
+    void partialBackupHasNoOtherTable() {
+        String id = takeBackup(cluster, "--include", IDLE);
+
+        ContinuousBackups.StoredTable orders = readTable(cluster, id, ORDERS).get(0);
+        assertThat(orders.manifest().hasCut()).isTrue();
+        assertThat(orders.base()).isEmpty();
+        assertThat(orders.dataEntries()).isEmpty();
+        assertThat(cluster.runCli("restore", id, "--include", ORDERS, "--rename", ORDERS + "=shop.absent").exitCode()).isNotZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"run", "base"})
+    void lostObjectCausesASnapshotThatYieldsABase(String owner) {
+        ContinuousBackups.StoredTable stored = readTable(cluster, takeBackup(cluster), ORDERS).get(0);
+        DataEntry entry = (owner.equals("run") ? stored.logEntries() : stored.dataEntries()).get(0);
+        bucket.delete(List.of(DataEntries.listExtents(entry).get(0).getBlob().getKey()));
+
+        String id = takeBackup(cluster);
+
+        assertThat(findBase(id)).isNotEqualTo(stored.base());
+        cluster.runJson("verify", id, "--read-data");
+        assertNextBackupRestoresFromLog();
+    }
+
+    @Test
+    void killedAgentKeepsItsBases() {
+        Optional<TableBase> base = findBase(takeBackup(cluster));
+        agent.kill();
+        changeRows();
+        agent.start();
+
+        assertThat(findBase(assertNextBackupRestoresFromLog())).isEqualTo(base);
+    }
+
+    @Test
+    void oldOrEmptyStateDirectoryLosesNoRow() throws IOException {
+        Map<Path, byte[]> oldFiles = new HashMap<>();
+        agent.kill();
+        for (Path file : listStateFiles()) {
+            oldFiles.put(file, Files.readAllBytes(file));
+            Files.delete(file);
+        }
+        changeRows();
+        agent.start();
+        assertRestoresTable(cluster, takeBackup(cluster), ORDERS);
+
+        agent.kill();
+        for (Map.Entry<Path, byte[]> file : oldFiles.entrySet()) {
+            Files.write(file.getKey(), file.getValue());
+        }
+        changeRows();
+        agent.start();
+        assertRestoresTable(cluster, takeBackup(cluster), ORDERS);
+    }
+
+    @Test
+    void killedNodeGetsNewBases() {
+        TableBase oldBase = findBase(takeBackup(cluster)).orElseThrow();
+        changeRows();
+        cluster.getNode(1).kill();
+        cluster.getNode(1).start();
+        cluster.awaitConnectivity();
+        assertRestoresTable(cluster, takeBackup(cluster), ORDERS);
+
+        awaitBases(cluster);
+
+        assertThat(findBase(assertNextBackupRestoresFromLog()).orElseThrow().getGeneration()).isNotEqualTo(oldBase.getGeneration());
+    }
+
+    @Test
+    void backupThatStartsInAStoreOutageKeepsTheBases() {
+        Optional<TableBase> base = findBase(takeBackup(cluster));
+        agentLink.setBlocked(true);
+        String id;
+        try {
+            changeRows();
+            id = cluster.runJson("backup", "--detach").path("id").asText();
+            await().atMost(TIMEOUT).until(() -> cluster.runJson("show", id).at("/nodes/0/snapshot_epoch").isNumber());
+            assertThat(readStatus(id)).isEqualTo("running");
+        } finally {
+            agentLink.setBlocked(false);
+            agentLink.closeConnections();
+        }
+
+        assertThat(await().atMost(TIMEOUT).until(() -> readStatus(id), status -> !status.equals("running"))).isEqualTo("restorable");
+        assertThat(findBase(id)).isEqualTo(base);
+        assertRestoresTable(cluster, id, ORDERS);
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void cleanupOfAClosedSessionKeepsOnlyWhatBackupsReference() {
+        String id = takeBackup(cluster);
+        assertUsedLog(cluster, id, ORDERS);
+        List<String> expectedRows = readRows(cluster, ORDERS);
+        Repository repository = FIXTURE.registerResource(ContinuousBackups.openRepository(cluster));
+        SessionId session = Iterables.getOnlyElement(repository.getCatalog().read().getProtectedSessions());
+        changeRows();
+        cluster.getManagers().forEach(ServiceProcess::stop);
+        cluster.getManager(1).putConfig("continuous.base_age", "10s");
+        cluster.getManager(1).start();
+        await().atMost(TIMEOUT).until(() -> !repository.getCatalog().read().getProtectedSessions().contains(session));
+
+        cluster.runJson("cleanup");
+        assertThat(restoreRows(cluster, id, ORDERS)).isEqualTo(expectedRows);
+
+        List<String> oldIds = cluster.runJson("list").valueStream().map(backup -> backup.path("id").asText()).toList();
+        String newId = takeBackup(cluster);
+        cluster.runJson(Stream.concat(Stream.of("expire", "--yes"), oldIds.stream()).toArray(String[]::new));
+        cluster.runJson("cleanup");
+        assertThat(bucket.list(ObjectKeys.NODES_PREFIX)).noneMatch(object -> object.key().contains(session.value()));
+        assertThat(findBase(newId)).isPresent();
+        assertRestoresTable(cluster, newId, ORDERS);
+    }
+
+    @CanIgnoreReturnValue
+    private static String assertNextBackupRestoresFromLog() {
+        changeRows();
+        String id = takeBackup(cluster);
+        assertUsedLog(cluster, id, ORDERS);
+        assertRestoresTable(cluster, id, ORDERS);
+        return id;
+    }
+
+    private static Optional<TableBase> findBase(String backupId) {
+        return readTable(cluster, backupId, ORDERS).get(0).base();
+    }
+
+    private static String readStatus(String backupId) {
+        return cluster.runCli("show", backupId, "--json").parseJson().path("status").asText();
+    }
+
+    private static List<Path> listStateFiles() throws IOException {
+        try (Stream<Path> files = Files.walk(agent.getStateDirectory())) {
+            return files.filter(Files::isRegularFile).toList();
+        }
+    }
+
+    /** Inserts ten orders, overwrites an earlier one and deletes another, and increments a counter. */
+    private static void changeRows() {
+        for (int index = 0; index < 10; index++) {
+            cluster.executeCql("INSERT INTO " + ORDERS + " (k, v) VALUES (?, 'inserted')", nextKey++);
+        }
+        cluster.executeCql("UPDATE " + ORDERS + " SET v = ? WHERE k = 0", "overwritten at " + nextKey);
+        cluster.executeCql("DELETE FROM " + ORDERS + " WHERE k = ?", nextKey / 2);
+        cluster.executeCql("UPDATE " + COUNTERS + " SET n = n + 1 WHERE k = 0");
+    }
+}
