@@ -97,7 +97,7 @@ public final class Agent implements AutoCloseable {
         NodeBackupService backupService = new NodeBackupService(
                 store,
                 plugin,
-                settings.stateDirectory().resolve("cache"),
+                settings.stateDirectory(),
                 settings.minFreeBytes(),
                 settings.adaptiveRate(),
                 settings.pluginSocket().isPresent()

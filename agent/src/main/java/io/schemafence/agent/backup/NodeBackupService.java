@@ -10,7 +10,8 @@ import io.grpc.Context;
 import io.grpc.Deadline;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
-import io.schemafence.agent.base.PlainSnapshotPlan;
+import io.schemafence.agent.base.ContinuousBackup;
+import io.schemafence.agent.log.LogShipper;
 import io.schemafence.agent.rate.RateGovernor;
 import io.schemafence.agent.source.SnapshotClient;
 import io.schemafence.agent.upload.UploadWarmUp;
@@ -27,6 +28,8 @@ import io.schemafence.protocol.agent.UploadProgress;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.log.ConfigureLogRequest;
+import io.schemafence.protocol.log.ConfigureLogResponse;
 import io.schemafence.protocol.plugin.CaptureSchemaRequest;
 import io.schemafence.protocol.plugin.CaptureSchemaResponse;
 import io.schemafence.protocol.plugin.ClientLatencySample;
@@ -65,6 +68,7 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
     private static final Logger LOG = LoggerFactory.getLogger(NodeBackupService.class);
     private static final Duration SUPERVISION_INTERVAL = Duration.ofSeconds(1);
     private static final Duration MAX_TASK_RETRY_DELAY = Duration.ofSeconds(4);
+    private static final Duration MAX_REFRESH_RETRY_DELAY = Duration.ofSeconds(30);
     private static final Duration DEFAULT_CALL_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
     private static final String UNUSED_PREFIX = ObjectKeys.NODES_PREFIX + "warm-up/";
@@ -75,6 +79,7 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
     private final ExecutorService executor = Executors.newCachedThreadPool(createThreadFactory("backup-%d"));
     private final BackgroundTasks backgroundTasks = new BackgroundTasks();
     private final Uploader uploader;
+    private final ContinuousBackup continuousBackup;
     private final AttemptRegistry attempts;
     private final AttemptFinisher finisher;
 
@@ -82,7 +87,7 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
     public NodeBackupService(
             ObjectStore store,
             PluginClient plugin,
-            Path cacheDirectory,
+            Path stateDirectory,
             OptionalLong minFreeBytes,
             boolean adaptiveRate,
             Supplier<Optional<String>> attachProblem) {
@@ -95,12 +100,16 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
                 System::nanoTime);
         SnapshotClient snapshots = new SnapshotClient(plugin, minFreeBytes);
         MeteredObjectStore meteredStore = new MeteredObjectStore(store);
-        uploader = new Uploader(meteredStore, cacheDirectory, executor);
+        uploader = new Uploader(meteredStore, stateDirectory.resolve("cache"), executor);
+        LogShipper log =
+                new LogShipper(meteredStore, plugin, governor, stateDirectory.resolve("log"), minFreeBytes, executor);
+        continuousBackup = new ContinuousBackup(
+                log, snapshots, uploader, governor, executor, stateDirectory.resolve("bases"), Ticker.systemTicker());
         attempts = new AttemptRegistry(
                 new AttemptContext(
                         snapshots,
                         uploader,
-                        scope -> new PlainSnapshotPlan(uploader, scope, executor),
+                        continuousBackup::planSnapshot,
                         governor,
                         executor,
                         meteredStore::getRequestCount),
@@ -108,6 +117,8 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
         finisher = new AttemptFinisher(meteredStore, snapshots, uploader);
         scheduleTask("attempt-supervision", attempts::superviseAttempts, SUPERVISION_INTERVAL);
         scheduleTask("rate-control", governor::sampleIfDue, RateGovernor.UPLOAD_SAMPLE_INTERVAL);
+        log.startTasks(backgroundTasks);
+        backgroundTasks.startTask("base-refresh", MAX_REFRESH_RETRY_DELAY, continuousBackup::refreshTables);
     }
 
     /** Returns what paces this node's transfers, which restores share. */
@@ -143,6 +154,8 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
                         .setAgentVersion(
                                 Strings.nullToEmpty(getClass().getPackage().getImplementationVersion()))
                         .addAllAgentTasks(backgroundTasks.listStates())
+                        .addAllAgentTasks(backgroundTasks.listStates())
+                        .setCatchingUp(continuousBackup.isCatchingUp())
                         .build());
     }
 
@@ -170,6 +183,9 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
     @Override
     public void startAttempt(StartAttemptRequest request, StreamObserver<StartAttemptResponse> observer) {
         CallErrors.answerCall(observer, () -> {
+            if (request.hasLogConfiguration()) {
+                continuousBackup.applyConfiguration(request.getLogConfiguration());
+            }
             PinnedSnapshot pinned =
                     attempts.startAttempt(request).awaitSnapshot().pinned();
             return StartAttemptResponse.newBuilder()
@@ -207,6 +223,11 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
             attempts.endBackup(BackupId.parse(request.getBackupId()));
             return EndBackupResponse.getDefaultInstance();
         });
+    }
+
+    @Override
+    public void configureLog(ConfigureLogRequest request, StreamObserver<ConfigureLogResponse> observer) {
+        CallErrors.answerCall(observer, () -> continuousBackup.configureLog(request));
     }
 
     /** Stops the uploads and releases their pins. */

@@ -172,14 +172,14 @@ final class Refresh {
             throws IOException, InterruptedException {
         DoubleSupplier requiredRate =
                 () -> RequiredRate.computeForDeadline(counters.pendingBytes().get(), timeout.minus(age.elapsed()));
-        context.governor().addUpload(requiredRate);
+        context.governor().addBackgroundUpload(requiredRate);
         try {
             return context.uploadSnapshot(
                     scope,
                     reuseIndex,
                     context.snapshots().openSnapshot(id, snapshot),
                     entries,
-                    context.governor().getThrottle(),
+                    context.governor().getBackgroundThrottle(),
                     counters);
         } finally {
             context.governor().removeUpload(requiredRate);

@@ -69,8 +69,8 @@ final class LogSessions {
                 currentKeys = new SessionKeys(
                         hostId,
                         sessionId,
-                        new KeySeries(hostId, sessionId, PackIndexes.PACK_KIND),
-                        new KeySeries(hostId, sessionId, "segment"));
+                        KeySeries.forRuns(hostId, sessionId, PackIndexes.PACK_KIND),
+                        KeySeries.forRuns(hostId, sessionId, "segment"));
             }
         }
         configuration = request;

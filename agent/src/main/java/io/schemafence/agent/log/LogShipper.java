@@ -72,7 +72,7 @@ public final class LogShipper implements StoredLog {
         tasks.startTask("log-merging", MAX_MERGE_RETRY_DELAY, this::mergeRuns);
     }
 
-    /** Returns whether there is no log, or it has not been read to its end for some seconds, so that a cut would be slow. */
+    @Override
     public boolean isBehind() {
         return follower.isBehind();
     }

@@ -1,43 +1,5 @@
 package io.schemafence.acceptance.continuous;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.schemafence.protocol.format.TableBase;
-import org.junit.jupiter.api.MethodOrderer;
-import java.net.InetSocketAddress;
-import java.nio.file.Files;
-import java.util.Optional;
-import org.junit.jupiter.api.TestMethodOrder;
-import io.schemafence.repository.Repository;
-import io.schemafence.protocol.format.DataEntry;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.Test;
-import io.schemafence.repository.store.ObjectStore;
-import io.schemafence.repository.manifest.DataEntries;
-import io.schemafence.repository.s3.S3ObjectStore;
-import io.schemafence.repository.encryption.Keysets;
-import io.schemafence.protocol.id.SessionId;
-import java.util.List;
-import java.time.Duration;
-import com.google.common.collect.Iterables;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Order;
-import io.schemafence.acceptance.AcceptanceFixture;
-import org.junit.jupiter.api.BeforeAll;
-import io.schemafence.testkit.cluster.ServiceProcess;
-import io.schemafence.repository.store.ObjectKeys;
-import java.util.HashMap;
-import io.schemafence.testkit.fault.TcpProxy;
-import java.io.IOException;
-import io.schemafence.testkit.s3.S3Server;
-import java.util.stream.Stream;
-import java.util.Map;
-import java.nio.file.Path;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.schemafence.repository.store.S3Settings;
-import io.schemafence.acceptance.TestCluster;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 import static io.schemafence.acceptance.continuous.ContinuousBackups.assertFellBack;
 import static io.schemafence.acceptance.continuous.ContinuousBackups.assertRestoresTable;
 import static io.schemafence.acceptance.continuous.ContinuousBackups.assertUsedLog;
@@ -46,6 +8,49 @@ import static io.schemafence.acceptance.continuous.ContinuousBackups.readRows;
 import static io.schemafence.acceptance.continuous.ContinuousBackups.readTable;
 import static io.schemafence.acceptance.continuous.ContinuousBackups.restoreRows;
 import static io.schemafence.acceptance.continuous.ContinuousBackups.takeBackup;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.Iterables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.schemafence.acceptance.AcceptanceFixture;
+import io.schemafence.acceptance.TestCluster;
+import io.schemafence.protocol.format.DataEntry;
+import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.protocol.format.TableBase;
+import io.schemafence.protocol.id.SessionId;
+import io.schemafence.repository.Repository;
+import io.schemafence.repository.encryption.Keysets;
+import io.schemafence.repository.manifest.DataEntries;
+import io.schemafence.repository.manifest.ReferencedObjects;
+import io.schemafence.repository.s3.S3ObjectStore;
+import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.S3Settings;
+import io.schemafence.repository.store.StoredObject;
+import io.schemafence.testkit.cluster.ServiceProcess;
+import io.schemafence.testkit.fault.TcpProxy;
+import io.schemafence.testkit.s3.S3Server;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bases, log, cut and restore on one node, with an encrypted repository on S3. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -73,7 +78,10 @@ class ContinuousBackupIT {
                 server.getRepositoryUri("continuous"),
                 S3Settings.forEndpoint(server.getEndpoint(), S3Server.ACCESS_KEY, S3Server.SECRET_KEY)));
         agentLink = FIXTURE.registerResource(new TcpProxy(
-                FIXTURE.reserveSubnet() + ".1", 0, new InetSocketAddress(server.getEndpoint().getHost(), server.getEndpoint().getPort())));
+                FIXTURE.reserveSubnet() + ".1",
+                0,
+                new InetSocketAddress(
+                        server.getEndpoint().getHost(), server.getEndpoint().getPort())));
         cluster = FIXTURE.createCluster(settings -> server.configureCluster(settings, "continuous")
                 .nodeCount(1)
                 .continuous(true)
@@ -129,13 +137,16 @@ class ContinuousBackupIT {
         assertThat(orders.manifest().hasCut()).isTrue();
         assertThat(orders.base()).isEmpty();
         assertThat(orders.dataEntries()).isEmpty();
-        assertThat(cluster.runCli("restore", id, "--include", ORDERS, "--rename", ORDERS + "=shop.absent").exitCode()).isNotZero();
+        assertThat(cluster.runCli("restore", id, "--include", ORDERS, "--rename", ORDERS + "=shop.absent")
+                        .exitCode())
+                .isNotZero();
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"run", "base"})
     void lostObjectCausesASnapshotThatYieldsABase(String owner) {
-        ContinuousBackups.StoredTable stored = readTable(cluster, takeBackup(cluster), ORDERS).get(0);
+        ContinuousBackups.StoredTable stored =
+                readTable(cluster, takeBackup(cluster), ORDERS).get(0);
         DataEntry entry = (owner.equals("run") ? stored.logEntries() : stored.dataEntries()).get(0);
         bucket.delete(List.of(DataEntries.listExtents(entry).get(0).getBlob().getKey()));
 
@@ -188,7 +199,8 @@ class ContinuousBackupIT {
 
         awaitBases(cluster);
 
-        assertThat(findBase(assertNextBackupRestoresFromLog()).orElseThrow().getGeneration()).isNotEqualTo(oldBase.getGeneration());
+        assertThat(findBase(assertNextBackupRestoresFromLog()).orElseThrow().getGeneration())
+                .isNotEqualTo(oldBase.getGeneration());
     }
 
     @Test
@@ -199,14 +211,18 @@ class ContinuousBackupIT {
         try {
             changeRows();
             id = cluster.runJson("backup", "--detach").path("id").asText();
-            await().atMost(TIMEOUT).until(() -> cluster.runJson("show", id).at("/nodes/0/snapshot_epoch").isNumber());
+            await().atMost(TIMEOUT)
+                    .until(() -> cluster.runJson("show", id)
+                            .at("/nodes/0/snapshot_epoch")
+                            .isNumber());
             assertThat(readStatus(id)).isEqualTo("running");
         } finally {
             agentLink.setBlocked(false);
             agentLink.closeConnections();
         }
 
-        assertThat(await().atMost(TIMEOUT).until(() -> readStatus(id), status -> !status.equals("running"))).isEqualTo("restorable");
+        assertThat(await().atMost(TIMEOUT).until(() -> readStatus(id), status -> !status.equals("running")))
+                .isEqualTo("restorable");
         assertThat(findBase(id)).isEqualTo(base);
         assertRestoresTable(cluster, id, ORDERS);
     }
@@ -218,21 +234,34 @@ class ContinuousBackupIT {
         assertUsedLog(cluster, id, ORDERS);
         List<String> expectedRows = readRows(cluster, ORDERS);
         Repository repository = FIXTURE.registerResource(ContinuousBackups.openRepository(cluster));
-        SessionId session = Iterables.getOnlyElement(repository.getCatalog().read().getProtectedSessions());
+        SessionId session =
+                Iterables.getOnlyElement(repository.getCatalog().read().getProtectedSessions());
+        Predicate<String> isRunOfSession = key -> key.contains(session + "/log-");
         changeRows();
         cluster.getManagers().forEach(ServiceProcess::stop);
         cluster.getManager(1).putConfig("continuous.base_age", "10s");
         cluster.getManager(1).start();
-        await().atMost(TIMEOUT).until(() -> !repository.getCatalog().read().getProtectedSessions().contains(session));
+        // A session closes once a backup references what the agent still needs of it.
+        await().atMost(TIMEOUT).pollInterval(Duration.ofSeconds(3)).until(() -> {
+            NodeManifest manifest =
+                    readTable(cluster, takeBackup(cluster), ORDERS).get(0).manifest();
+            return ReferencedObjects.of(manifest).streamKeys().noneMatch(isRunOfSession)
+                    && !repository.getCatalog().read().getProtectedSessions().contains(session);
+        });
 
         cluster.runJson("cleanup");
+        assertThat(bucket.list(ObjectKeys.NODES_PREFIX).map(StoredObject::key)).anyMatch(isRunOfSession);
         assertThat(restoreRows(cluster, id, ORDERS)).isEqualTo(expectedRows);
 
-        List<String> oldIds = cluster.runJson("list").valueStream().map(backup -> backup.path("id").asText()).toList();
+        List<String> oldIds = cluster.runJson("list")
+                .valueStream()
+                .map(backup -> backup.path("id").asText())
+                .toList();
         String newId = takeBackup(cluster);
-        cluster.runJson(Stream.concat(Stream.of("expire", "--yes"), oldIds.stream()).toArray(String[]::new));
+        cluster.runJson(
+                Stream.concat(Stream.of("expire", "--yes"), oldIds.stream()).toArray(String[]::new));
         cluster.runJson("cleanup");
-        assertThat(bucket.list(ObjectKeys.NODES_PREFIX)).noneMatch(object -> object.key().contains(session.value()));
+        assertThat(bucket.list(ObjectKeys.NODES_PREFIX).map(StoredObject::key)).noneMatch(isRunOfSession);
         assertThat(findBase(newId)).isPresent();
         assertRestoresTable(cluster, newId, ORDERS);
     }
@@ -251,7 +280,10 @@ class ContinuousBackupIT {
     }
 
     private static String readStatus(String backupId) {
-        return cluster.runCli("show", backupId, "--json").parseJson().path("status").asText();
+        return cluster.runCli("show", backupId, "--json")
+                .parseJson()
+                .path("status")
+                .asText();
     }
 
     private static List<Path> listStateFiles() throws IOException {

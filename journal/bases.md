@@ -1,0 +1,69 @@
+# Bases and the agent's side of a cut
+
+## Problem
+
+A cut references objects that were written before its backup began: bases under upload sessions, bases that earlier
+backups stored as fallbacks, and runs. Any of them can have been deleted, archived or found damaged, and the agent's
+record of them can be old or lost. The checks must not add store round trips to a backup that should take a second.
+
+## The saved state is only a candidate
+
+Nothing in the background has to be right about what exists. Each cut checks three things again:
+
+| Check | When | Cost |
+| --- | --- | --- |
+| The backup's own pins protect each object, and none is recorded as damaged | Before the cut | No request: the agent caches the manifests that it has read or written |
+| The table's generation is unchanged | In the cut, by the plugin | None |
+| The listing has each object, long enough and not archived | Concurrently with the cut and the upload of the log's tail | One round trip |
+
+So the checkpoint needs no sync, and an old one is as safe as none. It is a node manifest with only a log ID and
+segments, because a base is described by its own `TABLE_BASE` entry. If one of its segments is unreadable, all of it is
+dropped: nothing tells which bases had entries there, and a base without one SSTable would restore without an error.
+
+The serial round trips of a cut are the tail, then the manifest. A table that falls back and has changed adds one,
+because its upload follows the listing. A plain backup read its manifests one after the other, and only then listed;
+now the cached copies start the listing, and the reads only confirm them.
+
+## When the listing lacks an object
+
+| Option | Result |
+| --- | --- |
+| List before the cut | Not built. Every backup would pay a round trip for a rare fault |
+| Answer `StartAttempt` only after the listing and the tail | Not built. The barrier and the schema capture would no longer overlap them |
+| Take a second snapshot inside the attempt | Wrong. The manager may have read its barrier, and the new files could have a later epoch |
+| Discard those bases and fail the attempt (chosen) | The manager repeats it after 250 ms, as for any lost attempt, with a new barrier |
+
+The same path handles a log that ends between the cut and the upload of its tail.
+
+## A fallback is a plain table in its own manifest
+
+Its `TABLE_BASE` entry is stored, but is dead in that manifest. A backup without any reused base therefore has the old
+format, and neither waits for the log nor fails with it. A segment with only such entries is unreferenced; the next cut
+writes it again from the local cache, as it does any segment that the listing lacks.
+
+## Renewal
+
+The design renewed only old bases that have log. An idle table's base would then retain every run since it was pinned.
+Advancing its `replay_from` needs a proof that no run has a record of the table, and a rewritten entry. A renewal writes
+the same entry, uploads nothing else for an unchanged table, and needs no proof. So every base is renewed by age. With
+daily bases this will upload an idle table's compaction output once a day.
+
+Each renewal lists the repository, so tables are renewed in 12 slots for each `base_age`, not continuously. The slot
+depends on the random generation, which keeps the replicas of a table apart. A pause stops renewals but not the log, so
+a base is discarded at 24 times `base_age`, which bounds the runs that are retained.
+
+A refresh passes all other saved entries to the upload as unchanged. Segments are then merged in the background, and
+a cut rarely has any to merge. It adopts no pack copies, because no pin protects the manifest that reserved them.
+
+My first version limited a refresh to 3 of the 16 workers. But a paced worker holds a pack buffer for seconds, and a node
+with many SSTables has only two of those. Refreshes now have their own readers, encoders and buffers.
+
+## Directories within a session
+
+A listing is serial within a prefix, at 1,000 keys a request. A run every 2 s makes at least 5,400 objects an hour, and a
+session that holds one long-lived SSTable would be listed, with the runs of every retained backup, for as long as that
+SSTable exists. Bases are therefore under `bases/`, and runs under `log-N/` with 300 packs and segments each. A cut lists
+only the directories that it needs, 16 at a time. These figures are computed, not measured.
+
+What remains serial is a backup's or a session's own packs: 1,000 for each 16 GiB. The first backup of a 3 TB node has
+about 190 pages, which every cut lists until compaction has replaced those files.
