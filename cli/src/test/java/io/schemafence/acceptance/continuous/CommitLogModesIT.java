@@ -70,7 +70,8 @@ class CommitLogModesIT {
                                 "commitlog_sync",
                                 "group",
                                 // Encryption overrides it, but Cassandra chooses a wrong disk access mode without it.
-"commitlog_compression", List.of(Map.of("class_name", "LZ4Compressor")),
+                                "commitlog_compression",
+                                List.of(Map.of("class_name", "LZ4Compressor")),
                                 "commitlog_sync_group_window",
                                 "5ms",
                                 "transparent_data_encryption_options",

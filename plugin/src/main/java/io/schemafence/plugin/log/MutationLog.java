@@ -9,7 +9,10 @@ public interface MutationLog {
     /** Returns the random ID of the current log, or empty if none is retained. Every gap ends a log. */
     Optional<String> getLogId();
 
-    /** Returns whether the current log returns the records of {@code table}. The answer is constant for one log. */
+    /**
+     * Returns whether a selection of the current log matches {@code table}. The answer is constant for one log. The log
+     * omits the records of system keyspaces regardless, and all records unless the messaging version is that of 6.0.
+     */
     boolean isSelected(TableMetadata table);
 
     /**

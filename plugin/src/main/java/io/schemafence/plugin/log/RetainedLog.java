@@ -41,7 +41,12 @@ final class RetainedLog implements ChangeListener, AutoCloseable {
     private RetainedLog(Set<TableSelection> selections, Path directory) {
         this.selections = selections;
         links = new SegmentLinks(directory, positions.firstSegmentId(), this::linkNewSegments);
-        reader = new LogReader(positions, links, new MutationSplitter(this::findTable, this::isSelected));
+        reader = new LogReader(
+                positions,
+                links,
+                new MutationSplitter(
+                        this::findTable,
+                        table -> !SchemaConstants.isSystemKeyspace(table.keyspace) && isSelected(table)));
     }
 
     /** Starts a log at the commit log's end. */
@@ -73,9 +78,7 @@ final class RetainedLog implements ChangeListener, AutoCloseable {
     }
 
     boolean isSelected(TableMetadata table) {
-        return hasSupportedEncoding()
-                && !SchemaConstants.isSystemKeyspace(table.keyspace)
-                && selections.stream().anyMatch(selection -> selection.matches(table.keyspace, table.name));
+        return selections.stream().anyMatch(selection -> selection.matches(table.keyspace, table.name));
     }
 
     /** Returns false in a {@code storage_compatibility_mode} that writes an earlier version's mutations. */
