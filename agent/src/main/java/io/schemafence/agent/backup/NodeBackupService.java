@@ -154,7 +154,6 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
                         .setAgentVersion(
                                 Strings.nullToEmpty(getClass().getPackage().getImplementationVersion()))
                         .addAllAgentTasks(backgroundTasks.listStates())
-                        .addAllAgentTasks(backgroundTasks.listStates())
                         .setCatchingUp(continuousBackup.isCatchingUp())
                         .build());
     }
