@@ -25,7 +25,7 @@ class DataGapSimulationTest {
     void everyPromiseHoldsWhileReplicasLackData() {
         Map<String, Long> counts = LongStream.range(0, SEED_COUNT)
                 .parallel()
-                .mapToObj(seed -> RandomScenario.runSeed(seed, PlantedBug.NONE, true))
+                .mapToObj(seed -> RandomScenario.runSeed(seed, PlantedBug.NONE, RandomScenario.Variant.DATA_GAPS))
                 .flatMap(seedCounts -> seedCounts.entrySet().stream())
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Long::sum, TreeMap::new));
 
@@ -38,7 +38,7 @@ class DataGapSimulationTest {
     @EnumSource(names = {"DISK_LOSS_UNREPORTED", "GAP_NOT_INHERITED"})
     void plantedBugIsCaught(PlantedBug bug) {
         assertThatThrownBy(
-                        () -> LongStream.range(0, SEED_COUNT).forEach(seed -> RandomScenario.runSeed(seed, bug, true)))
+                        () -> LongStream.range(0, SEED_COUNT).forEach(seed -> RandomScenario.runSeed(seed, bug, RandomScenario.Variant.DATA_GAPS)))
                 .hasMessageContaining("lacks row")
                 .satisfies(violation -> System.out.println(bug + ": " + violation.getMessage()));
     }

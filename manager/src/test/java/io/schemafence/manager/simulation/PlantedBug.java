@@ -30,5 +30,15 @@ public enum PlantedBug {
     /** The report of a node that has not seen the last replication change is accepted. */
     LAGGING_GAP_REPORT_ACCEPTED,
     /** The placement history holds only the last placement. */
-    COVERAGE_FROM_ONE_PLACEMENT
+    COVERAGE_FROM_ONE_PLACEMENT,
+    /** An agent continues its log after a run that was not stored. */
+    LOG_GAP_IGNORED,
+    /** After a failed renewal, an agent combines files of the old base with the position of the new one. */
+    BASES_MIXED,
+    /** A cut ends at the last periodic sync of the commit log. */
+    CUT_WITHOUT_SYNC,
+    /** An agent uses its base and runs although their session has closed. */
+    CUT_IGNORES_PINS,
+    /** The sessions that an agent needs do not reach the manager. */
+    NEEDED_SESSION_CLOSED
 }

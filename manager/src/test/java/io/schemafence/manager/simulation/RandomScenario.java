@@ -26,31 +26,38 @@ final class RandomScenario {
     private static final List<Double> FAULT_RATES = List.of(0.0, 0.001, 0.004, 0.02);
     private static final int STEP_COUNT = 100;
 
-    private interface Operation {
+    enum Variant {
+    PLAIN,
+    /** The replication also changes, and disks are rolled back. */
+    DATA_GAPS,
+    /** Continuous backup is on for most of the time. */
+    CONTINUOUS
+}
+
+private interface Operation {
         void run(SimulatedManager manager) throws InterruptedException;
     }
 
     private final Environment environment;
     private final SplittableRandom random;
-    private final boolean createsDataGaps;
+    private final Variant variant;
     private final SimulatedManager[] managers = new SimulatedManager[3];
     private int runningOperationCount;
 
-    private RandomScenario(Environment environment, boolean createsDataGaps) {
-        this.createsDataGaps = createsDataGaps;
+    private RandomScenario(Environment environment, Variant variant) {
+        this.variant = variant;
         this.environment = environment;
         this.random = environment.random;
     }
 
     /** Returns how often each fault and outcome occurred, or throws an error that names the seed and the violation. */
     static Map<String, Long> runSeed(long seed, PlantedBug bug) {
-        return runSeed(seed, bug, false);
+        return runSeed(seed, bug, Variant.PLAIN);
     }
 
-    /** With {@code createsDataGaps}, the replication also changes and disks are rolled back. */
-    static Map<String, Long> runSeed(long seed, PlantedBug bug, boolean createsDataGaps) {
+    static Map<String, Long> runSeed(long seed, PlantedBug bug, Variant variant) {
         try (Environment environment = new Environment(seed, bug)) {
-            RandomScenario scenario = new RandomScenario(environment, createsDataGaps);
+            RandomScenario scenario = new RandomScenario(environment, variant);
             scenario.runUnderFaults();
             scenario.checkRecovery();
             Map<String, Long> counts = environment.getCounts();
@@ -68,13 +75,12 @@ final class RandomScenario {
             environment.cluster.writeRow();
             first.runBackup(TableSelection.ALL, null);
         }
-        environment.setFaultRate(environment.selectAny(FAULT_RATES).orElseThrow());
+        if (variant == Variant.CONTINUOUS) { first.runBackup(TableSelection.ALL, null); first.publishLogPolicy(true); }
+environment.setFaultRate(environment.selectAny(FAULT_RATES).orElseThrow());
         for (int step = 0; step < STEP_COUNT; step++) {
             environment.scheduler.sleep(random.nextInt(200));
             changeCluster();
-            if (createsDataGaps) {
-                changeReplicas();
-            }
+            if (variant == Variant.DATA_GAPS) { changeReplicas(); } else if (variant == Variant.CONTINUOUS) { changeLogs(); }
             startRandomOperation();
         }
     }
@@ -114,7 +120,19 @@ final class RandomScenario {
         }
     }
 
-    private void startRandomOperation() {
+    private void changeLogs() {
+    switch (random.nextInt(50)) {
+        case 0 -> startOperation(manager -> manager.publishLogPolicy(false));
+        case 1, 2, 3, 4, 5 -> startOperation(manager -> manager.publishLogPolicy(true));
+        case 6 -> {
+            environment.incrementCount("log gap");
+            environment.selectAny(environment.cluster.getNodes()).orElseThrow().commitLog.invalidateBases();
+        }
+        default -> startOperation(SimulatedManager::controlLogs);
+    }
+}
+
+private void startRandomOperation() {
         ScheduleSlot slot =
                 new ScheduleSlot("periodic", Instant.ofEpochSecond(environment.scheduler.getTimeMillis() / 5_000));
         switch (random.nextInt(100)) {
@@ -180,7 +198,8 @@ final class RandomScenario {
         while (manager.catalog.read().listBackups().stream().anyMatch(BackupEntry::isRunning)) {
             manager.takeOverBackup();
         }
-        BackupId id = manager.runBackup(TableSelection.ALL, null);
+        if (variant == Variant.CONTINUOUS) { new LogRecoveryCheck(environment, manager).checkSessions(); }
+BackupId id = manager.runBackup(TableSelection.ALL, null);
         manager.runCleanup(true);
         CatalogState state = manager.catalog.read();
         verify(state.getBackup(id).isRestorable(), "the backup after the faults is %s", state.getBackup(id));

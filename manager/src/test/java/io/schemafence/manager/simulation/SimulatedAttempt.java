@@ -1,5 +1,6 @@
 package io.schemafence.manager.simulation;
 
+import java.util.Optional;
 import io.schemafence.protocol.agent.FinishAttemptRequest;
 import io.schemafence.protocol.agent.StartAttemptRequest;
 import io.schemafence.protocol.agent.StartAttemptResponse;
@@ -93,7 +94,6 @@ final class SimulatedAttempt {
         if (stopped) {
             return;
         }
-        pendingRowIds.or(node.rowIds);
         manifest.setSnapshotEpoch(node.epoch);
         environment.checker.recordSnapshot(request.getAttemptId());
         snapshot.complete(StartAttemptResponse.newBuilder()
@@ -101,8 +101,22 @@ final class SimulatedAttempt {
                 .setSnapshotEpoch(node.epoch)
                 .setNodeReady(true)
                 .build());
-        try {
-            streamReusableKeys().forEach(this::reusePack);
+        node.agent.log.startCut(request).ifPresentOrElse(this::awaitCut, this::uploadSnapshot);
+}
+
+@SuppressWarnings("FutureReturnValueIgnored") // The stage completes the upload's own future.
+private void awaitCut(CompletableFuture<Optional<NodeManifest>> cut) {
+    cut.thenAccept(result -> result.ifPresentOrElse(data -> {
+        manifest.mergeFrom(data);
+        data.getSegmentsList().forEach(segment -> objects.add(segment.getIndex().getKey()));
+        data.getLogRunsList().forEach(run -> objects.add(run.getIndex().getKey()));
+        uploadNextPack();
+    }, () -> failUpload("Simulated timeout")));
+}
+
+private void uploadSnapshot() {
+pendingRowIds.or(node.rowIds);
+try { streamReusableKeys().forEach(this::reusePack);
             uploadNextPack();
         } catch (ObjectNotFoundException e) {
             failUpload(e.getMessage());

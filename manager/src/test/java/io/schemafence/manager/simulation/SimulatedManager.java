@@ -1,5 +1,10 @@
 package io.schemafence.manager.simulation;
 
+import io.schemafence.repository.catalog.ManagerPolicy;
+import io.schemafence.repository.catalog.LogPolicy;
+import io.schemafence.manager.continuous.SessionService;
+import io.schemafence.manager.continuous.LogController;
+import java.util.function.Supplier;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.schemafence.manager.backup.BackupDependencies;
@@ -56,7 +61,7 @@ public final class SimulatedManager {
     private final ObjectStore store;
     private final BackupLifecycle lifecycle;
     private final Cluster cluster;
-    private final ClusterOwnership ownership;
+    private final ClusterOwnership ownership;private final LogController logController;private final SessionService sessions;private boolean controllingLogs;
 
     /** Starts a manager whose wall clock is wrong by {@code clockSkew}. */
     public SimulatedManager(Environment environment, BackupSettings settings, Duration clockSkew) {
@@ -79,7 +84,9 @@ public final class SimulatedManager {
                 settings, store, catalog, cluster, network, environment.scheduler::startTask, process::createTaskQueue);
         ownership = dependencies.ownership();
         catalog.restrictWriter(ownership);
-        lifecycle = new BackupLifecycle(dependencies, managerId, clock);
+        lifecycle = new BackupLifecycle(dependencies, managerId, clock);Supplier<Duration> monotonicClock = process.createTaskQueue()::getTime;
+logController = new LogController(catalog, cluster, ownership, network, dependencies.rootManifests()::readManifest, monotonicClock);
+sessions = new SessionService(catalog, CatalogState::managerPolicies, managerId, clock, monotonicClock, environment.random);
     }
 
     /** Starts a backup and runs it in the calling task. {@code slot} is null unless the backup is scheduled. */
@@ -136,7 +143,29 @@ public final class SimulatedManager {
         new OwnerRecorder(cluster, ownership, catalog, managerId).recordChanges();
     }
 
-    void expireBackup() {
+    void publishLogPolicy(boolean enabled) {
+    LogPolicy log = enabled ? new LogPolicy(Duration.ofSeconds(2), List.of()) : null;
+    catalog.append(managerId, new RetentionEvents.ManagerPolicyPublished("manager", new ManagerPolicy(true, new RetentionPolicy(1, 0, 0, 0, 0, ZoneOffset.UTC), List.of("periodic"), log)));
+}
+
+/** Runs one iteration of the tasks of continuous backup, on a state that may be stale. */
+void controlLogs() throws InterruptedException {
+    if (controllingLogs) {
+        return;
+    }
+    controllingLogs = true;
+    try {
+        if (environment.random.nextBoolean()) {
+            catalog.read();
+        }
+        sessions.rotateSessions(logController.getNodeLogs().values());
+        logController.configureAgents();
+    } finally {
+        controllingLogs = false;
+    }
+}
+
+void expireBackup() {
         selectBackup(catalog.read(), backup -> !backup.isRunning())
                 .ifPresent(id -> new Expiry(catalog).expireBackups("operator", List.of(id), false));
     }

@@ -73,7 +73,7 @@ final class SimulatedNetwork implements AgentClient {
 
     @Override
     public CompletableFuture<ConfigureLogResponse> configureLog(String endpoint, ConfigureLogRequest request) {
-        throw new UnsupportedOperationException("The simulated nodes have no log");
+        return sendCall(endpoint, node -> CompletableFuture.completedFuture(node.agent.log.configureLog(request)));
     }
 
     @Override

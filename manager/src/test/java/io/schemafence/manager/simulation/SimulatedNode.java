@@ -42,7 +42,8 @@ public final class SimulatedNode {
     public long packUploadMillis = 100;
 
     final int index;
-    final BitSet rowIds = new BitSet();
+    final SimulatedCommitLog commitLog = new SimulatedCommitLog();
+final BitSet rowIds = new BitSet();
     /** The ranges whose rows the node may lack, with the epoch from which it knows so. */
     final Map<Integer, Long> gapEpochsByRange = new TreeMap<>();
 
