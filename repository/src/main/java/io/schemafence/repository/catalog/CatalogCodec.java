@@ -54,7 +54,7 @@ public final class CatalogCodec {
     /**
      * Encodes a record, and checks that a reader decodes the same event from it.
      *
-     * @param minVersion the highest format of the earlier records
+     * @param minWriterVersion the highest of the earlier records
      * @param writerToken makes the bytes differ from those of any other writer
      */
     static EncodedRecord encodeRecord(
@@ -62,14 +62,13 @@ public final class CatalogCodec {
             CatalogEvent event,
             String previousSha256,
             @Nullable String location,
-            int minVersion,
+            int minWriterVersion,
             String writerToken) {
-        int version = Math.max(
-                minVersion, SessionFormat.isContinuousEvent(event) ? SessionFormat.VERSION : MIN_WRITTEN_VERSION);
+        RecordVersions versions = RecordVersions.ofEvent(event);
         ObjectNode content = MAPPER.createObjectNode();
         new StoredFields(content)
-                .put(MIN_READER_VERSION, INTEGER, version)
-                .put("min_writer_version", INTEGER, version)
+                .put(MIN_READER_VERSION, INTEGER, versions.minReader())
+                .put("min_writer_version", INTEGER, Math.max(minWriterVersion, versions.minWriter()))
                 .put("header", HEADER, header)
                 .put("previous_sha256", TEXT, previousSha256)
                 .put("location", TEXT, location)
@@ -113,7 +112,7 @@ public final class CatalogCodec {
         return wrapContent(formatJson(MAPPER.createObjectNode()
                 .put(
                         MIN_READER_VERSION,
-                        Math.max(MIN_WRITTEN_VERSION, state.log().minWriterVersion()))
+                        RecordVersions.getMinReaderVersion(state))
                 .setAll((ObjectNode) StateFormat.STATE.encode(state))));
     }
 

@@ -10,9 +10,6 @@ import java.util.List;
 
 /** The stored form of upload sessions and their events. */
 final class SessionFormat {
-    /** The format of continuous backup. Older programs cannot read its backups, and would drop its policy from checkpoints. */
-    static final int VERSION = 3;
-
     static final StoredType<SessionState> STATE = StoredType.ofObject(
             (state, fields) -> fields.put("open", mapOf(SESSION_ID, PINS), state.open())
                     .put("closed", mapOf(SESSION_ID, LONG), state.closed())
@@ -50,11 +47,4 @@ final class SessionFormat {
                     SessionRules::applyClose));
 
     private SessionFormat() {}
-
-    /** Returns whether {@code event} raises the catalog's format to {@link #VERSION}. */
-    static boolean isContinuousEvent(CatalogEvent event) {
-        return event instanceof SessionEvents.SessionOpened
-                || (event instanceof RetentionEvents.ManagerPolicyPublished published
-                        && published.policy().log() != null);
-    }
 }

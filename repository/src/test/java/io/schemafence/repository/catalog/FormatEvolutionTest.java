@@ -58,12 +58,12 @@ class FormatEvolutionTest {
     }
 
     @Test
-    void formatRisesOnlyWithContinuousBackupAndNeverFalls() {
+    void formatRisesWithContinuousBackupAndNeverFalls() {
         fixture.append(new RetentionEvents.ManagerPolicyPublished("a", new ManagerPolicy(true, null, List.of())));
         IntStream.range(0, 9).forEach(index -> fixture.append(PAUSE));
         LogPolicy log = new LogPolicy(LogPolicy.DEFAULT_BASE_AGE, List.of(TableSelection.ALL));
         fixture.append(new RetentionEvents.ManagerPolicyPublished("b", new ManagerPolicy(true, null, List.of(), log)));
-        fixture.append(new RetentionEvents.ManagerPolicyRemoved("b"));
+        fixture.append(PAUSE);
 
         assertThat(store.get(RecordLog.getKey(10)))
                 .asString()
@@ -71,15 +71,27 @@ class FormatEvolutionTest {
         assertThat(store.list("catalog/checkpoints/"))
                 .as("at position 10, and at the upgrade")
                 .hasSize(2);
-        for (byte[] stored : List.of(
+        assertThat(catalog.readRecord(12).minWriterVersion()).isEqualTo(3);
+for (byte[] stored : List.of(
                 store.get(RecordLog.getKey(11)),
-                store.get(RecordLog.getKey(12)),
                 CatalogCodec.encodeState(catalog.read()))) {
             assertThat(stored).asString().contains("\"min_reader_version\":3", "\"min_writer_version\":3");
         }
     }
 
     @Test
+void adoptionThatHoldsABackupRaisesOnlyTheWriterVersion() {
+    BackupId id = fixture.takeBackup(TableSelection.ALL);
+    assertThat(fixture.append(new OwnershipEvents.RepositoryAdopted(CatalogFixture.CLUSTER)).log().minWriterVersion()).isEqualTo(2);
+
+    CatalogState state = fixture.append(new OwnershipEvents.RepositoryAdopted(CatalogFixture.CLUSTER, id));
+
+    for (byte[] stored : List.of(store.get(RecordLog.getKey(state.position())), CatalogCodec.encodeState(state))) {
+        assertThat(stored).asString().contains("\"min_reader_version\":2", "\"min_writer_version\":3");
+    }
+}
+
+@Test
     void checkpointOfANewerFormatIsSkipped() {
         fixture.takeBackup(TableSelection.ALL);
         store.put(
