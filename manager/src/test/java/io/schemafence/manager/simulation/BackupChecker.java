@@ -65,8 +65,11 @@ final class BackupChecker {
                     .flatMap(node -> node.getSegmentsList().stream())
                     .forEach(segment -> rowIds.or(BitSet.valueOf(Blobs.read(reader, segment.getIndex()))));
             // The runs' contiguity is not checked, so that only a missing row can reveal a gap.
-nodes.stream().flatMap(node -> node.getLogRunsList().stream()).flatMapToInt(run -> SimulatedCommitLog.decodeRecords(Blobs.read(reader, run.getIndex()))).forEach(rowIds::set);
-checkRows(id, result.coverage(), rowIds);
+            nodes.stream()
+                    .flatMap(node -> node.getLogRunsList().stream())
+                    .flatMapToInt(run -> SimulatedCommitLog.decodeRecords(Blobs.read(reader, run.getIndex())))
+                    .forEach(rowIds::set);
+            checkRows(id, result.coverage(), rowIds);
             ClusterSchema schema = root.hasSchema() ? new SchemaStore(reader).read(root.getSchema()) : null;
             if (result.status() == BackupStatus.DATA_ONLY) {
                 verify(

@@ -37,8 +37,8 @@ class DataGapSimulationTest {
     @ParameterizedTest
     @EnumSource(names = {"DISK_LOSS_UNREPORTED", "GAP_NOT_INHERITED"})
     void plantedBugIsCaught(PlantedBug bug) {
-        assertThatThrownBy(
-                        () -> LongStream.range(0, SEED_COUNT).forEach(seed -> RandomScenario.runSeed(seed, bug, RandomScenario.Variant.DATA_GAPS)))
+        assertThatThrownBy(() -> LongStream.range(0, SEED_COUNT)
+                        .forEach(seed -> RandomScenario.runSeed(seed, bug, RandomScenario.Variant.DATA_GAPS)))
                 .hasMessageContaining("lacks row")
                 .satisfies(violation -> System.out.println(bug + ": " + violation.getMessage()));
     }

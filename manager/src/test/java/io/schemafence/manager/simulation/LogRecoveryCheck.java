@@ -7,6 +7,7 @@ import io.schemafence.protocol.id.SessionId;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.manifest.NodeManifests;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 
@@ -26,10 +27,13 @@ record LogRecoveryCheck(Environment environment, SimulatedManager manager) {
         verify(keys.containsAll(listNodeKeys()), "idle agents have stored their bases again");
 
         BackupId id = manager.runBackup(TableSelection.ALL, null);
-        long cutCount = RootManifests.read(environment.store, manager.catalog.read().getBackup(id).requireResult().rootManifest())
+        long cutCount = RootManifests.read(
+                        environment.store,
+                        manager.catalog.read().getBackup(id).requireResult().rootManifest())
                 .getNodesList()
                 .stream()
-                .filter(node -> NodeManifests.read(environment.store, node.getManifest()).hasCut())
+                .filter(node -> NodeManifests.read(environment.store, node.getManifest())
+                        .hasCut())
                 .count();
         verify(cutCount == SimulatedCluster.NODE_COUNT, "only %s nodes used their logs after the faults", cutCount);
 
@@ -39,19 +43,20 @@ record LogRecoveryCheck(Environment environment, SimulatedManager manager) {
         manager.publishLogPolicy(false);
         runControl(2);
         verify(getOpenSessions().isEmpty(), "sessions %s stay open without continuous backup", getOpenSessions());
-        verify(environment.cluster.getNodes().stream().noneMatch(node -> node.agent.log.isRunning()), "an agent still stores its log");
+        verify(
+                environment.cluster.getNodes().stream().noneMatch(node -> node.agent.log.isRunning()),
+                "an agent still stores its log");
     }
 
     private void runControl(int seconds) throws InterruptedException {
-        for (int round = 0; round < 2 * seconds; round++) {
-            manager.controlLogs();
-            environment.scheduler.sleep(500);
-        }
+        manager.controlLogs(Duration.ofSeconds(seconds));
         manager.runCleanup(false);
     }
 
     private List<String> listNodeKeys() {
-        return environment.checker.listWrittenKeys().stream().filter(key -> key.startsWith("nodes/")).toList();
+        return environment.checker.listWrittenKeys().stream()
+                .filter(key -> key.startsWith("nodes/"))
+                .toList();
     }
 
     private Set<SessionId> getOpenSessions() {

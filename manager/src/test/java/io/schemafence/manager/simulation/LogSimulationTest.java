@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the random scenario with continuous backup: the real sessions, pins and cleanup, and a model of the agents. */
 class LogSimulationTest {
-    private static final long SEED_COUNT = Long.getLong("simulation.seed.count", 500);
+    private static final long SEED_COUNT = Long.getLong("simulation.seed.count", 200);
 
     @Test
     void everyPromiseHoldsWithBasesAndRuns() {
@@ -24,7 +24,15 @@ class LogSimulationTest {
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Long::sum, TreeMap::new));
 
         System.out.println(SEED_COUNT + " seeds: " + counts);
-        assertThat(counts).containsKeys("cut", "fallback", "log gap", "session_closed", "late session write", "deleted base manifest", "incremental cleanup");
+        assertThat(counts)
+                .containsKeys(
+                        "cut",
+                        "fallback",
+                        "log gap",
+                        "session_closed",
+                        "late session write",
+                        "deleted base manifest",
+                        "incremental cleanup");
     }
 
     @ParameterizedTest

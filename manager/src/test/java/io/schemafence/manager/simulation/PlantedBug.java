@@ -31,7 +31,7 @@ public enum PlantedBug {
     LAGGING_GAP_REPORT_ACCEPTED,
     /** The placement history holds only the last placement. */
     COVERAGE_FROM_ONE_PLACEMENT,
-    /** An agent continues its log after a run that was not stored. */
+    /** The run after a failed one covers its positions but lacks its records, which no check of the manifest can see. */
     LOG_GAP_IGNORED,
     /** After a failed renewal, an agent combines files of the old base with the position of the new one. */
     BASES_MIXED,

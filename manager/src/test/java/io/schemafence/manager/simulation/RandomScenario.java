@@ -27,14 +27,14 @@ final class RandomScenario {
     private static final int STEP_COUNT = 100;
 
     enum Variant {
-    PLAIN,
-    /** The replication also changes, and disks are rolled back. */
-    DATA_GAPS,
-    /** Continuous backup is on for most of the time. */
-    CONTINUOUS
-}
+        PLAIN,
+        /** The replication also changes, and disks are rolled back. */
+        DATA_GAPS,
+        /** Continuous backup is on for most of the time. */
+        CONTINUOUS
+    }
 
-private interface Operation {
+    private interface Operation {
         void run(SimulatedManager manager) throws InterruptedException;
     }
 
@@ -75,12 +75,19 @@ private interface Operation {
             environment.cluster.writeRow();
             first.runBackup(TableSelection.ALL, null);
         }
-        if (variant == Variant.CONTINUOUS) { first.runBackup(TableSelection.ALL, null); first.publishLogPolicy(true); }
-environment.setFaultRate(environment.selectAny(FAULT_RATES).orElseThrow());
+        if (variant == Variant.CONTINUOUS) {
+            first.runBackup(TableSelection.ALL, null);
+            first.publishLogPolicy(true);
+        }
+        environment.setFaultRate(environment.selectAny(FAULT_RATES).orElseThrow());
         for (int step = 0; step < STEP_COUNT; step++) {
             environment.scheduler.sleep(random.nextInt(200));
             changeCluster();
-            if (variant == Variant.DATA_GAPS) { changeReplicas(); } else if (variant == Variant.CONTINUOUS) { changeLogs(); }
+            if (variant == Variant.DATA_GAPS) {
+                changeReplicas();
+            } else if (variant == Variant.CONTINUOUS) {
+                changeLogs();
+            }
             startRandomOperation();
         }
     }
@@ -121,18 +128,22 @@ environment.setFaultRate(environment.selectAny(FAULT_RATES).orElseThrow());
     }
 
     private void changeLogs() {
-    switch (random.nextInt(50)) {
-        case 0 -> startOperation(manager -> manager.publishLogPolicy(false));
-        case 1, 2, 3, 4, 5 -> startOperation(manager -> manager.publishLogPolicy(true));
-        case 6 -> {
-            environment.incrementCount("log gap");
-            environment.selectAny(environment.cluster.getNodes()).orElseThrow().commitLog.invalidateBases();
+        SimulatedNode node =
+                environment.selectAny(environment.cluster.getNodes()).orElseThrow();
+        switch (random.nextInt(50)) {
+            case 0 -> startOperation(manager -> manager.publishLogPolicy(false));
+            case 1, 2, 3, 4, 5 -> startOperation(manager -> manager.publishLogPolicy(true));
+            case 6 -> {
+                environment.incrementCount("log gap");
+                node.commitLog.invalidateBases();
+            }
+            case 7, 8, 9, 10 ->
+                injectOutage("failing session writes", isHealthy -> node.sessionWritesFail = !isHealthy);
+            default -> startOperation(SimulatedManager::controlLogs);
         }
-        default -> startOperation(SimulatedManager::controlLogs);
     }
-}
 
-private void startRandomOperation() {
+    private void startRandomOperation() {
         ScheduleSlot slot =
                 new ScheduleSlot("periodic", Instant.ofEpochSecond(environment.scheduler.getTimeMillis() / 5_000));
         switch (random.nextInt(100)) {
@@ -198,8 +209,10 @@ private void startRandomOperation() {
         while (manager.catalog.read().listBackups().stream().anyMatch(BackupEntry::isRunning)) {
             manager.takeOverBackup();
         }
-        if (variant == Variant.CONTINUOUS) { new LogRecoveryCheck(environment, manager).checkSessions(); }
-BackupId id = manager.runBackup(TableSelection.ALL, null);
+        if (variant == Variant.CONTINUOUS) {
+            new LogRecoveryCheck(environment, manager).checkSessions();
+        }
+        BackupId id = manager.runBackup(TableSelection.ALL, null);
         manager.runCleanup(true);
         CatalogState state = manager.catalog.read();
         verify(state.getBackup(id).isRestorable(), "the backup after the faults is %s", state.getBackup(id));

@@ -17,21 +17,23 @@ import java.util.concurrent.CompletableFuture;
 public final class SimulatedAgent {
     final SimulatedLogStore log;
 
-private final Environment environment;
+    private final Environment environment;
     private final SimulatedNode node;
     private final Map<String, SimulatedAttempt> attemptsByBackup = new HashMap<>();
     private final Map<String, Long> generationsByBackup = new HashMap<>();
 
     SimulatedAgent(Environment environment, SimulatedNode node) {
         this.environment = environment;
-        this.node = node;log = new SimulatedLogStore(environment, node);
+        this.node = node;
+        log = new SimulatedLogStore(environment, node);
     }
 
     /** Loses all state. A write that is in flight still lands. */
     public void restart() {
         attemptsByBackup.values().forEach(SimulatedAttempt::stop);
         attemptsByBackup.clear();
-        generationsByBackup.clear();log.restart();
+        generationsByBackup.clear();
+        log.restart();
     }
 
     CompletableFuture<StartAttemptResponse> startAttempt(StartAttemptRequest request) {

@@ -1,6 +1,5 @@
 package io.schemafence.manager.simulation;
 
-import java.util.Optional;
 import io.schemafence.protocol.agent.FinishAttemptRequest;
 import io.schemafence.protocol.agent.StartAttemptRequest;
 import io.schemafence.protocol.agent.StartAttemptResponse;
@@ -17,6 +16,7 @@ import io.schemafence.repository.store.ObjectNotFoundException;
 import io.schemafence.repository.store.StoredObject;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -102,21 +102,26 @@ final class SimulatedAttempt {
                 .setNodeReady(true)
                 .build());
         node.agent.log.startCut(request).ifPresentOrElse(this::awaitCut, this::uploadSnapshot);
-}
+    }
 
-@SuppressWarnings("FutureReturnValueIgnored") // The stage completes the upload's own future.
-private void awaitCut(CompletableFuture<Optional<NodeManifest>> cut) {
-    cut.thenAccept(result -> result.ifPresentOrElse(data -> {
-        manifest.mergeFrom(data);
-        data.getSegmentsList().forEach(segment -> objects.add(segment.getIndex().getKey()));
-        data.getLogRunsList().forEach(run -> objects.add(run.getIndex().getKey()));
-        uploadNextPack();
-    }, () -> failUpload("Simulated timeout")));
-}
+    @SuppressWarnings("FutureReturnValueIgnored") // The stage completes the upload's own future.
+    private void awaitCut(CompletableFuture<Optional<NodeManifest>> cut) {
+        cut.thenAccept(result -> result.ifPresentOrElse(
+                data -> {
+                    manifest.mergeFrom(data);
+                    data.getSegmentsList()
+                            .forEach(segment -> objects.add(segment.getIndex().getKey()));
+                    data.getLogRunsList()
+                            .forEach(run -> objects.add(run.getIndex().getKey()));
+                    uploadNextPack();
+                },
+                () -> failUpload("Simulated timeout")));
+    }
 
-private void uploadSnapshot() {
-pendingRowIds.or(node.rowIds);
-try { streamReusableKeys().forEach(this::reusePack);
+    private void uploadSnapshot() {
+        pendingRowIds.or(node.rowIds);
+        try {
+            streamReusableKeys().forEach(this::reusePack);
             uploadNextPack();
         } catch (ObjectNotFoundException e) {
             failUpload(e.getMessage());

@@ -79,7 +79,8 @@ public final class SimulatedCluster {
         if (!recipients.isEmpty()) {
             for (SimulatedNode node : recipients) {
                 node.epoch = getEpoch();
-                node.rowIds.set(rows.size());node.commitLog.appendRow(rows.size());
+                node.rowIds.set(rows.size());
+                node.commitLog.appendRow(rows.size());
             }
             rows.add(new Row(
                     rangeIndex, recipients.size() > getReplicas(rangeIndex).size() / 2));
@@ -132,7 +133,8 @@ public final class SimulatedCluster {
             target.gapEpochsByRange.put(rangeIndex, getEpoch());
         }
         source.epoch = getEpoch();
-        target.epoch = getEpoch();target.commitLog.invalidateBases();
+        target.epoch = getEpoch();
+        target.commitLog.invalidateBases();
         environment.incrementCount("range movement");
     }
 

@@ -41,6 +41,7 @@ final class SimulatedCommitLog {
     }
 
     static IntStream decodeRecords(byte[] records) {
-        return IntStream.range(0, records.length / Integer.BYTES).map(ByteBuffer.wrap(records).asIntBuffer()::get);
+        return IntStream.range(0, records.length / Integer.BYTES)
+                .map(ByteBuffer.wrap(records).asIntBuffer()::get);
     }
 }

@@ -56,7 +56,9 @@ final class SimulatedLogStore {
     ConfigureLogResponse configureLog(ConfigureLogRequest request) {
         applyConfiguration(request);
         Predicate<BlobReference> isReferenced = selectProtected(configuration.getBaseManifestsList(), List.of());
-        List<BlobReference> needed = Stream.concat(streamObjects(), pendingObjects.stream()).filter(isReferenced.negate()).toList();
+        List<BlobReference> needed = Stream.concat(streamObjects(), pendingObjects.stream())
+                .filter(isReferenced.negate())
+                .toList();
         ConfigureLogResponse.Builder response = ConfigureLogResponse.newBuilder();
         configuration.getOpenSessionIdsList().stream()
                 .filter(id -> environment.bug != PlantedBug.NEEDED_SESSION_CLOSED)
@@ -72,7 +74,8 @@ final class SimulatedLogStore {
             return Optional.empty();
         }
         applyConfiguration(request.getLogConfiguration());
-        Predicate<BlobReference> isPinned = selectProtected(request.getBaseManifestsList(), request.getSessionIdsList());
+        Predicate<BlobReference> isPinned =
+                selectProtected(request.getBaseManifestsList(), request.getSessionIdsList());
         if (!hasValidBase(isPinned) || !request.getSessionIdsList().contains(configuration.getSessionId())) {
             environment.incrementCount("fallback");
             return Optional.empty();
@@ -110,9 +113,12 @@ final class SimulatedLogStore {
             return;
         }
         node.commitLog.syncRecords();
-        Predicate<BlobReference> isProtected = selectProtected(configuration.getBaseManifestsList(), configuration.getOpenSessionIdsList());
+        Predicate<BlobReference> isProtected =
+                selectProtected(configuration.getBaseManifestsList(), configuration.getOpenSessionIdsList());
         if (!hasValidBase(isProtected)
-                || (!runs.isEmpty() && environment.scheduler.getTimeMillis() - base.pinnedAtMillis() > configuration.getMaxBaseAgeMillis())) {
+                || (!runs.isEmpty()
+                        && environment.scheduler.getTimeMillis() - base.pinnedAtMillis()
+                                > configuration.getMaxBaseAgeMillis())) {
             renewBase(isProtected);
         } else if (storedPosition < node.commitLog.getSyncedPosition()) {
             int end = node.commitLog.getSyncedPosition();
@@ -151,10 +157,16 @@ final class SimulatedLogStore {
 
     private void storeRun(Consumer<Optional<LogRun>> callback) {
         int end = node.commitLog.getSyncedPosition();
-        LogRun.Builder run = LogRun.newBuilder().setStart(storedPosition).setEnd(end);
+        LogRun.Builder run = LogRun.newBuilder()
+                .setStart(
+                        runs.isEmpty()
+                                ? base.replayFrom()
+                                : runs.get(runs.size() - 1).getEnd())
+                .setEnd(end);
         storeObject(
                 node.commitLog.encodeRecords(storedPosition, end),
-                object -> callback.accept(object.map(stored -> run.setIndex(stored).build())));
+                object -> callback.accept(
+                        object.map(stored -> run.setIndex(stored).build())));
     }
 
     /** Passes empty to {@code callback} if the write is not acknowledged. It then lands later. */
@@ -162,7 +174,8 @@ final class SimulatedLogStore {
         String key = ObjectKeys.getNodePrefix(node.getHostId(), new SessionId(configuration.getSessionId())) + "pack-"
                 + Long.toHexString(environment.random.nextLong()) + "-0";
         BlobReference object = Blobs.createReference(key, 0, content);
-        boolean isLate = environment.drawFault("late session write");
+        boolean isLate = environment.drawFault("late session write")
+                || (node.sessionWritesFail && environment.random.nextBoolean());
         pendingObjects.add(object);
         environment.scheduler.schedule(
                 isLate ? environment.random.nextInt(FaultyStore.MAX_DELAY_MILLIS) : node.packUploadMillis,
@@ -176,7 +189,8 @@ final class SimulatedLogStore {
     private boolean hasValidBase(Predicate<BlobReference> isProtected) {
         return base != null
                 && base.generation() == node.commitLog.getGeneration()
-                && (environment.bug == PlantedBug.CUT_IGNORES_PINS || streamObjects().allMatch(isProtected));
+                && (environment.bug == PlantedBug.CUT_IGNORES_PINS
+                        || streamObjects().allMatch(isProtected));
     }
 
     private Stream<BlobReference> streamObjects() {
@@ -194,6 +208,7 @@ final class SimulatedLogStore {
                 environment.incrementCount("deleted base manifest");
             }
         }
-        return object -> referenced.contains(object.getKey()) || sessionIds.stream().anyMatch(object.getKey()::contains);
+        return object ->
+                referenced.contains(object.getKey()) || sessionIds.stream().anyMatch(object.getKey()::contains);
     }
 }

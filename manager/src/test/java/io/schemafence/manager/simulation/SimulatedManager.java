@@ -1,10 +1,5 @@
 package io.schemafence.manager.simulation;
 
-import io.schemafence.repository.catalog.ManagerPolicy;
-import io.schemafence.repository.catalog.LogPolicy;
-import io.schemafence.manager.continuous.SessionService;
-import io.schemafence.manager.continuous.LogController;
-import java.util.function.Supplier;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.schemafence.manager.backup.BackupDependencies;
@@ -15,6 +10,8 @@ import io.schemafence.manager.backup.BackupSettings;
 import io.schemafence.manager.cluster.Cluster;
 import io.schemafence.manager.cluster.ClusterOwnership;
 import io.schemafence.manager.cluster.OwnerRecorder;
+import io.schemafence.manager.continuous.LogController;
+import io.schemafence.manager.continuous.SessionService;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.plugin.ClusterMember;
@@ -25,6 +22,8 @@ import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.ControlEvents;
+import io.schemafence.repository.catalog.LogPolicy;
+import io.schemafence.repository.catalog.ManagerPolicy;
 import io.schemafence.repository.catalog.OwnershipEvents;
 import io.schemafence.repository.catalog.Refusal;
 import io.schemafence.repository.catalog.RestoreEvents;
@@ -46,6 +45,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** One manager process: the real backup procedure, catalog, retention and cleanup on simulated time, store and agents. */
 public final class SimulatedManager {
@@ -54,6 +54,7 @@ public final class SimulatedManager {
     public final SimulatedProcess process;
     final Catalog catalog;
     final SimulatedNetwork network;
+    final LogController logController;
 
     private final Environment environment;
     private final String managerId;
@@ -61,7 +62,9 @@ public final class SimulatedManager {
     private final ObjectStore store;
     private final BackupLifecycle lifecycle;
     private final Cluster cluster;
-    private final ClusterOwnership ownership;private final LogController logController;private final SessionService sessions;private boolean controllingLogs;
+    private final ClusterOwnership ownership;
+    private final SessionService sessions;
+    private boolean controllingLogs;
 
     /** Starts a manager whose wall clock is wrong by {@code clockSkew}. */
     public SimulatedManager(Environment environment, BackupSettings settings, Duration clockSkew) {
@@ -84,9 +87,12 @@ public final class SimulatedManager {
                 settings, store, catalog, cluster, network, environment.scheduler::startTask, process::createTaskQueue);
         ownership = dependencies.ownership();
         catalog.restrictWriter(ownership);
-        lifecycle = new BackupLifecycle(dependencies, managerId, clock);Supplier<Duration> monotonicClock = process.createTaskQueue()::getTime;
-logController = new LogController(catalog, cluster, ownership, network, dependencies.rootManifests()::readManifest, monotonicClock);
-sessions = new SessionService(catalog, CatalogState::managerPolicies, managerId, clock, monotonicClock, environment.random);
+        lifecycle = new BackupLifecycle(dependencies, managerId, clock);
+        Supplier<Duration> monotonicClock = process.createTaskQueue()::getTime;
+        logController = new LogController(
+                catalog, cluster, ownership, network, dependencies.rootManifests()::readManifest, monotonicClock);
+        sessions = new SessionService(
+                catalog, CatalogState::managerPolicies, managerId, clock, monotonicClock, environment.random);
     }
 
     /** Starts a backup and runs it in the calling task. {@code slot} is null unless the backup is scheduled. */
@@ -144,28 +150,44 @@ sessions = new SessionService(catalog, CatalogState::managerPolicies, managerId,
     }
 
     void publishLogPolicy(boolean enabled) {
-    LogPolicy log = enabled ? new LogPolicy(Duration.ofSeconds(2), List.of()) : null;
-    catalog.append(managerId, new RetentionEvents.ManagerPolicyPublished("manager", new ManagerPolicy(true, new RetentionPolicy(1, 0, 0, 0, 0, ZoneOffset.UTC), List.of("periodic"), log)));
-}
-
-/** Runs one iteration of the tasks of continuous backup, on a state that may be stale. */
-void controlLogs() throws InterruptedException {
-    if (controllingLogs) {
-        return;
+        LogPolicy log = enabled ? new LogPolicy(Duration.ofSeconds(2), List.of()) : null;
+        catalog.append(
+                managerId,
+                new RetentionEvents.ManagerPolicyPublished(
+                        "manager",
+                        new ManagerPolicy(
+                                true, new RetentionPolicy(1, 0, 0, 0, 0, ZoneOffset.UTC), List.of("periodic"), log)));
     }
-    controllingLogs = true;
-    try {
-        if (environment.random.nextBoolean()) {
-            catalog.read();
+
+    /** Runs one iteration of the tasks of continuous backup, on a state that may be stale. */
+    void controlLogs() throws InterruptedException {
+        if (controllingLogs) {
+            return;
         }
-        sessions.rotateSessions(logController.getNodeLogs().values());
-        logController.configureAgents();
-    } finally {
-        controllingLogs = false;
+        controllingLogs = true;
+        try {
+            if (environment.random.nextBoolean()) {
+                cluster.readMembers();
+                catalog.read();
+            }
+            if (ownership.ownsRepository(catalog.getCachedState())) {
+                sessions.rotateSessions(logController.getNodeLogs().values());
+            }
+            logController.configureAgents();
+        } finally {
+            controllingLogs = false;
+        }
     }
-}
 
-void expireBackup() {
+    void controlLogs(Duration duration) throws InterruptedException {
+        for (long millis = 0; millis < duration.toMillis(); millis += 500) {
+            catalog.read();
+            controlLogs();
+            environment.scheduler.sleep(500);
+        }
+    }
+
+    void expireBackup() {
         selectBackup(catalog.read(), backup -> !backup.isRunning())
                 .ifPresent(id -> new Expiry(catalog).expireBackups("operator", List.of(id), false));
     }

@@ -43,11 +43,14 @@ public final class SimulatedNode {
 
     final int index;
     final SimulatedCommitLog commitLog = new SimulatedCommitLog();
-final BitSet rowIds = new BitSet();
+    final BitSet rowIds = new BitSet();
     /** The ranges whose rows the node may lack, with the epoch from which it knows so. */
     final Map<Integer, Long> gapEpochsByRange = new TreeMap<>();
 
     long epoch = 1;
+    /** If true, half of the writes under upload sessions time out. */
+    boolean sessionWritesFail;
+
     int restartCount;
     long epochBeforeSnapshot;
     private final Environment environment;

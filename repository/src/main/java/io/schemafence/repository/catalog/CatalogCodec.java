@@ -110,9 +110,7 @@ public final class CatalogCodec {
 
     static byte[] encodeState(CatalogState state) {
         return wrapContent(formatJson(MAPPER.createObjectNode()
-                .put(
-                        MIN_READER_VERSION,
-                        RecordVersions.getMinReaderVersion(state))
+                .put(MIN_READER_VERSION, RecordVersions.getMinReaderVersion(state))
                 .setAll((ObjectNode) StateFormat.STATE.encode(state))));
     }
 

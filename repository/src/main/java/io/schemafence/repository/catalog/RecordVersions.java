@@ -4,7 +4,8 @@ import java.util.List;
 
 /** The oldest formats whose programs may read a record, and may write after it. docs/format.md has the rules. */
 record RecordVersions(int minReader, int minWriter) {
-    private static final RecordVersions DEFAULT = new RecordVersions(CatalogCodec.MIN_WRITTEN_VERSION, CatalogCodec.MIN_WRITTEN_VERSION);
+    private static final RecordVersions DEFAULT =
+            new RecordVersions(CatalogCodec.MIN_WRITTEN_VERSION, CatalogCodec.MIN_WRITTEN_VERSION);
 
     /** Format 2 does not know that the record holds a backup. */
     private static final RecordVersions RECOVERY_HOLD = new RecordVersions(2, 3);
@@ -14,18 +15,22 @@ record RecordVersions(int minReader, int minWriter) {
 
     static RecordVersions ofEvent(CatalogEvent event) {
         if (event instanceof SessionEvents.SessionOpened
-                || (event instanceof RetentionEvents.ManagerPolicyPublished published && published.policy().log() != null)) {
+                || (event instanceof RetentionEvents.ManagerPolicyPublished published
+                        && published.policy().log() != null)) {
             return CONTINUOUS;
         }
-        boolean holdsBackup = (event instanceof OwnershipEvents.RepositoryAdopted adoption && adoption.unrestoredBackupId() != null)
-                || (event instanceof BackupEvents.BackupCommitted commit
-                        && !commit.result().losses().keyspacesByLossId().values().stream().allMatch(List::isEmpty));
+        boolean holdsBackup =
+                (event instanceof OwnershipEvents.RepositoryAdopted adoption && adoption.unrestoredBackupId() != null)
+                        || (event instanceof BackupEvents.BackupCommitted commit
+                                && !commit.result().losses().keyspacesByLossId().values().stream()
+                                        .allMatch(List::isEmpty));
         return holdsBackup ? RECOVERY_HOLD : DEFAULT;
     }
 
     /** Returns the oldest format whose programs may read a checkpoint of {@code state}. */
     static int getMinReaderVersion(CatalogState state) {
-        boolean isContinuous = !state.sessions().isEmpty() || state.managerPolicies().values().stream().anyMatch(policy -> policy.log() != null);
+        boolean isContinuous = !state.sessions().isEmpty()
+                || state.managerPolicies().values().stream().anyMatch(policy -> policy.log() != null);
         return (isContinuous ? CONTINUOUS : DEFAULT).minReader();
     }
 }

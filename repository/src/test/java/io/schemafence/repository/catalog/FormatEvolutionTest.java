@@ -72,26 +72,27 @@ class FormatEvolutionTest {
                 .as("at position 10, and at the upgrade")
                 .hasSize(2);
         assertThat(catalog.readRecord(12).minWriterVersion()).isEqualTo(3);
-for (byte[] stored : List.of(
-                store.get(RecordLog.getKey(11)),
-                CatalogCodec.encodeState(catalog.read()))) {
+        for (byte[] stored : List.of(store.get(RecordLog.getKey(11)), CatalogCodec.encodeState(catalog.read()))) {
             assertThat(stored).asString().contains("\"min_reader_version\":3", "\"min_writer_version\":3");
         }
     }
 
     @Test
-void adoptionThatHoldsABackupRaisesOnlyTheWriterVersion() {
-    BackupId id = fixture.takeBackup(TableSelection.ALL);
-    assertThat(fixture.append(new OwnershipEvents.RepositoryAdopted(CatalogFixture.CLUSTER)).log().minWriterVersion()).isEqualTo(2);
+    void adoptionThatHoldsABackupRaisesOnlyTheWriterVersion() {
+        BackupId id = fixture.takeBackup(TableSelection.ALL);
+        assertThat(fixture.append(new OwnershipEvents.RepositoryAdopted(CatalogFixture.CLUSTER))
+                        .log()
+                        .minWriterVersion())
+                .isEqualTo(2);
 
-    CatalogState state = fixture.append(new OwnershipEvents.RepositoryAdopted(CatalogFixture.CLUSTER, id));
+        CatalogState state = fixture.append(new OwnershipEvents.RepositoryAdopted(CatalogFixture.CLUSTER, id));
 
-    for (byte[] stored : List.of(store.get(RecordLog.getKey(state.position())), CatalogCodec.encodeState(state))) {
-        assertThat(stored).asString().contains("\"min_reader_version\":2", "\"min_writer_version\":3");
+        for (byte[] stored : List.of(store.get(RecordLog.getKey(state.position())), CatalogCodec.encodeState(state))) {
+            assertThat(stored).asString().contains("\"min_reader_version\":2", "\"min_writer_version\":3");
+        }
     }
-}
 
-@Test
+    @Test
     void checkpointOfANewerFormatIsSkipped() {
         fixture.takeBackup(TableSelection.ALL);
         store.put(
