@@ -255,6 +255,7 @@ public final class BenchmarkEnvironment implements AutoCloseable {
                 .subnet(subnet)
                 .nodeCount(settings.shape().nodeCount())
                 .managerCount(settings.scenario() == Scenario.FAULTS ? 2 : 1)
+                .continuous(settings.scenario().hasTraffic())
                 .profile(JvmProfile.STANDARD)
                 .repository(directory.resolve("repository").toUri())
                 .configureNodes(node -> TestNodes.configureNode(node)

@@ -13,13 +13,14 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * The schema changes that accompany a stream. Each cycle adds a column, sets a comment and drops the column. In a mixed
- * dataset it then creates a temporary table with one row, and drops that of the previous cycle.
+ * dataset it then creates a temporary table with one row, drops that of the previous cycle, and adds five columns to
+ * the new one. Nodes apply a drop seconds apart, and a change of a busy table in that time stalls all requests.
  */
 final class SchemaChanges {
     private static final String KEYSPACE = Dataset.getKeyspaceName(0);
     private static final int CREATE_STEP = 3;
     private static final int DROP_STEP = 4;
-    private static final int MIXED_CYCLE_LENGTH = 5;
+    private static final int MIXED_CYCLE_LENGTH = 10;
 
     private final RowClient client;
     private final RowStream stream;
@@ -39,9 +40,10 @@ final class SchemaChanges {
         return switch ((int) (index % cycleLength)) {
             case 0 -> alterTable(cycle, "ADD IF NOT EXISTS " + column + " text");
             case 1 -> alterTable(cycle, "WITH comment = '" + column + "'");
+            case 2 -> alterTable(cycle, "DROP IF EXISTS " + column);
             case CREATE_STEP -> createTable(cycle);
             case DROP_STEP -> dropTable(cycle - 1);
-            default -> alterTable(cycle, "DROP IF EXISTS " + column);
+            default -> extendTemporaryTable(cycle, "column_" + index);
         };
     }
 
@@ -89,6 +91,13 @@ final class SchemaChanges {
                 result -> client.executeStatement("INSERT INTO " + table + " (name) VALUES ('" + name + "')"));
         creationsByCycle.put(cycle, insertion);
         return new RequestSeries.Request(creation, insertion);
+    }
+
+    private RequestSeries.Request extendTemporaryTable(long cycle, String column) {
+        String table = KEYSPACE + "." + getTableName(stream, cycle);
+        String statement = "ALTER TABLE IF EXISTS " + table + " ADD IF NOT EXISTS " + column + " text";
+        return new RequestSeries.Request(
+                requireNonNull(creationsByCycle.get(cycle)).thenCompose(result -> client.executeStatement(statement)));
     }
 
     private RequestSeries.Request dropTable(long cycle) {

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class SchemaChangesTest {
     /** Table 1 is dropped, the drop of table 2 is not acknowledged, and table 3 is created. */
-    private final StreamPrefix prefix = StreamPrefix.parse(new Dataset(1, 42, true), "7:1:16:0-0:14-15");
+    private final StreamPrefix prefix = StreamPrefix.parse(new Dataset(1, 42, true), "7:1:16:0-0:24-25");
 
     @Test
     void acceptsEitherOutcomeOfAnUnacknowledgedDrop() {
