@@ -43,13 +43,49 @@ versions become dead entries. Without a fault that costs no request, and the for
 
 The repacker's keys are reserved in a manifest, so it sends one request, and the next backup plans a failed copy again.
 
+## The check on a distributed store
+
+Commit 0bc6332 took six backups of three nodes on 4-core machines (`bench ring traffic`, 100 tables, a schema change every
+3 s, 1,500 inserts of 1 KB a second, and 300 from the end of the fourth backup). MinIO ran on eight 1-core machines with
+its default parity of 4, and each agent and the manager used another server. The ring's link to it carried 200 Mbit/s in
+all, with a round trip of 100 to 400 ms, and the backups ran 5 s apart, so that it stayed saturated. Every 10 to 40 s came one of:
+
+- a MinIO server stopped for 12 to 35 s, mostly one that a client was using;
+- every packet from the store to the ring lost for 5 to 35 s, so that requests arrive and their replies are late;
+- a round trip of up to 2 s between the MinIO servers, for 15 to 45 s.
+
+Each agent was killed once during a backup. One had 4.8 MB of two packs in its socket buffers; the other two had no unsent bytes.
+`mc admin trace` recorded what the servers saw.
+
+| Counted | |
+| --- | --- |
+| PUTs of packs, segments, manifests and schemas | 735, for **735 distinct keys** |
+| Abandoned by the client, and open at the server for 30 s or more (status 499) | 52 |
+| Abandoned sooner | 5 |
+| Failed with 503 | 4 |
+| Succeeded at the server after 30 s or more | 20 |
+| Hedged requests in our logs, reads included | 89: 10 packs, 12 segments, 3 schemas, 2 manifests, and the rest in the catalog or listings |
+
+We log no retries, so the 61 failed PUTs are a measure of them, and the trace does not tell a timeout from a hedge's loser.
+
+| Backup | Seconds | GB uploaded | `verify --read-data` | Rows restored into a new ring, all right |
+| --- | --- | --- | --- | --- |
+| 1 | 117 | 0.5 | Intact | 155,165 |
+| 2, an agent killed | 97 | 0.8 | Intact | 339,892 |
+| 3, two agents killed | 262 | 1.5 | Intact | 492,328 |
+| 4 | 168 | 1.9 | Intact | 893,428 |
+| 5 | 217 | 1.4 | Intact | 1,076,056 |
+| 6 | 132 | 1.3 | Intact | 1,142,788 |
+
+All six were `restorable` with coverage `all`, and no node's attempt failed except by those kills. 883ab03 was not run under
+the same faults, so this shows that the rule holds and not how often the former code would have failed here.
+
 ## What remains
 
 - Catalog records have fixed keys, and so keep the weakness of the first two options. Their mirror is the protection.
 - `repository repair` retries an overwrite under the same key, without hedging. That can destroy only the object that it was
   replacing.
 - The loser of a hedge can leave an object, which stays until a cleanup lists its prefix.
-- The measurements above were not repeated after the change. Tests check that no key receives a second request.
 
 The simulation's store now deletes an object some time after a second write of its key, and leaves objects of the right
 size and wrong content after aborted writes. It catches both the former retry and a writer that trusts a listed object.
