@@ -201,6 +201,61 @@ class FaultCostTest {
         assertThat(backup.findReason().orElseThrow().message()).contains("shop.table_0", "truncated");
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, 60, 120, 160, 200, 300})
+    void continuousBackupWaitsBrieflyForASilentNode(long faultTimeMillis) throws InterruptedException {
+        manager.startLogs();
+        long startMillis = getElapsedMillis();
+        nodes.get(1).snapshotMillis = 500;
+        environment.scheduler.schedule(faultTimeMillis, () -> nodes.get(1).reachable = false);
+
+        assertRestorableWithout(runBackup(), nodes.get(1));
+        assertThat(getElapsedMillis() - startMillis).isLessThan(4_000);
+    }
+
+    @Test
+    void continuousBackupWaitsForASlowNodeUnlessItIsCatchingUp() throws InterruptedException {
+        manager.startLogs();
+        nodes.get(1).snapshotMillis = 60_000;
+        assertThat(runBackup().requireResult().coverage()).isEqualTo(Coverage.ALL);
+
+        long startMillis = getElapsedMillis();
+        nodes.get(1).catchingUp = true;
+
+        assertRestorableWithout(runBackup(), nodes.get(1));
+        assertThat(getElapsedMillis() - startMillis).isBetween(2_000L, 4_000L);
+    }
+
+    @Test
+    void continuousBackupWaitsForACatchingUpNodeThatCoverageNeeds() throws InterruptedException {
+        manager.startLogs();
+        nodes.get(0).running = false;
+        nodes.get(1).catchingUp = true;
+        nodes.get(1).snapshotMillis = 60_000;
+
+        assertRestorableWithout(runBackup(), nodes.get(0));
+    }
+
+    @Test
+    void continuousBackupWaitsForAllNodesIfAllAreCatchingUp() throws InterruptedException {
+        manager.startLogs();
+        nodes.forEach(node -> node.catchingUp = true);
+        nodes.get(1).snapshotMillis = 60_000;
+
+        assertThat(runBackup().requireResult().coverage()).isEqualTo(Coverage.ALL);
+    }
+
+    @Test
+    void continuousBackupIsDataOnlyWithinTheBarrierTimeoutOfItsRequest() throws InterruptedException {
+        manager.startLogs();
+        long startMillis = getElapsedMillis();
+        nodes.get(1).snapshotMillis = 12_000;
+        environment.cluster.setCmsAvailable(false);
+
+        assertThat(runBackup().getStatus()).isEqualTo(BackupStatus.DATA_ONLY);
+        assertThat(getElapsedMillis() - startMillis).isBetween(50_000L, 60_000L);
+    }
+
     private void truncateRepeatedly(List<SimulatedNode> targets) {
         for (SimulatedNode node : targets) {
             node.truncations.clear();

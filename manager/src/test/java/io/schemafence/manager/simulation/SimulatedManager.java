@@ -149,6 +149,13 @@ public final class SimulatedManager {
         new OwnerRecorder(cluster, ownership, catalog, managerId).recordChanges();
     }
 
+    /** Makes the following backups continuous. */
+    public void startLogs() throws InterruptedException {
+        runBackup(TableSelection.ALL, null);
+        publishLogPolicy(true);
+        controlLogs();
+    }
+
     void publishLogPolicy(boolean enabled) {
         LogPolicy log = enabled ? new LogPolicy(Duration.ofSeconds(2), List.of()) : null;
         catalog.append(

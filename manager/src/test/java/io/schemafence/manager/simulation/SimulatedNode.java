@@ -38,6 +38,8 @@ public final class SimulatedNode {
     /** If true, the plugin has not finished looking for data gaps. */
     public boolean checkingGaps;
 
+    public boolean catchingUp;
+
     public long snapshotMillis = 50;
     public long packUploadMillis = 100;
 
@@ -86,6 +88,7 @@ public final class SimulatedNode {
                 .setPartitioner("org.apache.cassandra.dht.Murmur3Partitioner")
                 .setEpoch(epoch)
                 .setReady(true)
+                .setCatchingUp(catchingUp)
                 .setDataGaps(describeGaps())
                 .setClockMillis(environment.scheduler.getTimeMillis())
                 .setNodeFingerprint(getHostId().toBytes())

@@ -1,0 +1,21 @@
+# What a continuous backup waits for
+
+## Problem
+
+The waits were sized for a backup of 80 s, beside which 10 s for a silent node is little. A cut takes about a second, so
+each wait becomes the worst case. The longest is not a timeout at all: a restarted node has no bases, takes a plain
+snapshot, answers every probe, and was waited for until its upload ended.
+
+## Choices
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| How short | A new setting; a constant; a fraction of `unreachable_node_timeout` | A fifth, so 2 s. Whoever has raised that setting has slow nodes, and keeps the effect |
+| How to tell a slow node from one after a gap | Its pending bytes; its time against the other nodes'; a flag from its agent | The flag. Pending bytes are unknown during the snapshot, which alone can take 20 s, and a comparison would drop a healthy node with a large counter table from every backup |
+| When most nodes are catching up, as after turning the log on | Stop at a quorum; wait for all | Wait. Coverage needs them anyway, and the last one is then nearly done |
+| A pause of the collector | | Probes go out every 250 ms instead of every second, so a node is left out after a pause of 1.75 s instead of 1 s |
+| The barrier's timeout | From its start; from the request | From the request, less a tenth for the nodes' own schemas and the commit. It keeps at least a quarter, or one failed try after slow snapshots would give `data_only` |
+
+A node that coverage needs is waited for as before, so none of this can change a status from `restorable`, except the
+shorter barrier. The 8 s for the roles of a missing node stay: with the 2 s they fit the goal of 15 s, and a shorter
+wait would lose roles on a busy node. `FaultCostTest` checks each rule on simulated time.
