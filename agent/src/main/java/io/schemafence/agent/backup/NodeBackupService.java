@@ -11,6 +11,7 @@ import io.grpc.Deadline;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.schemafence.agent.base.ContinuousBackup;
+import io.schemafence.agent.base.RefreshKind;
 import io.schemafence.agent.log.LogShipper;
 import io.schemafence.agent.rate.RateGovernor;
 import io.schemafence.agent.source.SnapshotClient;
@@ -118,7 +119,10 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
         scheduleTask("attempt-supervision", attempts::superviseAttempts, SUPERVISION_INTERVAL);
         scheduleTask("rate-control", governor::sampleIfDue, RateGovernor.UPLOAD_SAMPLE_INTERVAL);
         log.startTasks(backgroundTasks);
-        backgroundTasks.startTask("base-refresh", MAX_REFRESH_RETRY_DELAY, continuousBackup::refreshTables);
+        for (RefreshKind kind : RefreshKind.values()) {
+            backgroundTasks.startTask(
+                    kind.getTaskName(), MAX_REFRESH_RETRY_DELAY, continuousBackup.createRefreshTask(kind));
+        }
     }
 
     /** Returns what paces this node's transfers, which restores share. */

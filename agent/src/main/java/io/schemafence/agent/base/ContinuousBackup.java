@@ -17,6 +17,7 @@ import io.schemafence.protocol.id.WriterId;
 import io.schemafence.protocol.log.ConfigureLogRequest;
 import io.schemafence.protocol.log.ConfigureLogResponse;
 import io.schemafence.protocol.log.LogStatus;
+import io.schemafence.protocol.task.BackgroundTasks;
 import io.schemafence.repository.manifest.NumberedKey;
 import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.store.StoreException;
@@ -62,7 +63,7 @@ public final class ContinuousBackup {
         ConfigureLogRequest configuration = refresher.getConfiguration();
         // Read before the lease: a write that ends in between is then part of the leased state.
         Set<String> neededSessions = new TreeSet<>(context.log().listWritingSessions());
-        refresher.findWritingSession().ifPresent(neededSessions::add);
+        neededSessions.addAll(refresher.listWritingSessions());
         discardDamagedBases(configuration.getDamagedKeysList());
         try (StoredBases.Lease lease = context.bases().leaseBases()) {
             neededSessions.addAll(listReferencedSessions(lease, configuration));
@@ -89,11 +90,9 @@ public final class ContinuousBackup {
         return new CutPlan(context, refresher, scope, isLogPinned);
     }
 
-    /** Stores the bases and files that are due, and returns the delay before the next call. Only one thread may call it. */
-    public Duration refreshTables() throws InterruptedException {
-        return refresher.getConfiguration().getSessionId().isEmpty()
-                ? BaseRefresher.MIN_POLL_INTERVAL
-                : refresher.refreshTables();
+    /** Returns the task that stores what is due of {@code kind}. Each kind needs exactly one. */
+    public BackgroundTasks.Iteration createRefreshTask(RefreshKind kind) {
+        return new RefreshTask(kind, context, refresher)::refreshTables;
     }
 
     /** Returns whether a cut would be slow because of a gap. It makes no call. */

@@ -3,7 +3,6 @@ package io.schemafence.agent.base;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.schemafence.agent.log.StoredLog;
@@ -19,7 +18,6 @@ import io.schemafence.agent.upload.UploadedLog;
 import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.LogCut;
-import io.schemafence.protocol.format.TableBase;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.log.CutRequest;
 import io.schemafence.protocol.log.CutResult;
@@ -88,7 +86,7 @@ final class CutPlan implements SnapshotPlan {
             runs = context.executor()
                     .submit(() -> lease.findRuns().orElseThrow().awaitRuns(result.getCut()));
         }
-        refresher.cancelRedundantRefresh(Sets.difference(parseTableIds(snapshot.getTableIdsList()), reusedIds));
+        refresher.cancelRedundantRefreshes(Sets.difference(parseTableIds(snapshot.getTableIdsList()), reusedIds));
         LOG.info(
                 "Backup {}: uses bases and the log for {} of {} tables",
                 scope.writerId(),
@@ -156,15 +154,7 @@ final class CutPlan implements SnapshotPlan {
     }
 
     private AgentException discardBases(Set<TableId> tableIds, String reason) {
-        Map<TableId, TableBase> failed = reused.retainTables(tableIds::contains).listBases();
-        // A new lease, because a refresh may have moved these bases to other segments.
-        try (StoredBases.Lease current = context.bases().leaseBases()) {
-            Set<TableId> unchangedIds = Maps.difference(
-                            failed, current.getState().listBases())
-                    .entriesInCommon()
-                    .keySet();
-            current.saveState(current.getState().discardBases(unchangedIds::contains));
-        }
+        lease.saveState(lease.getState().discardBases(tableIds::contains));
         return new AgentException(
                 AgentException.Kind.FAILED,
                 "the bases of " + tableIds.size()

@@ -109,7 +109,7 @@ record SavedState(String logId, Map<TableId, SavedTable> tables) {
 
     /**
      * Applies the change from {@code before} to {@code after}, which are of one log, to this later state. A table is
-     * replaced only as a whole. If both have changed it, the newer base wins, and a discarded one stays discarded.
+     * replaced only as a whole.
      */
     SavedState mergeChange(SavedState before, SavedState after) {
         Map<TableId, SavedTable> merged = new HashMap<>(tables);
@@ -117,12 +117,17 @@ record SavedState(String logId, Map<TableId, SavedTable> tables) {
         SavedState changed = after.switchLog(logId);
         for (TableId tableId : Sets.union(before.tables.keySet(), after.tables.keySet())) {
             SavedTable table = changed.getTable(tableId);
-            if (getTable(tableId).equals(expected.getTable(tableId))
-                    || (table.isNewerThan(getTable(tableId)) && table.isNewerThan(expected.getTable(tableId)))) {
+            if (isApplicable(expected.getTable(tableId), table, getTable(tableId))) {
                 merged.put(tableId, table);
             }
         }
         merged.values().removeIf(SavedTable.EMPTY::equals);
         return new SavedState(logId, merged);
+    }
+
+    /** Of concurrent changes, new content takes precedence over moved entries, and a newer base over other new content. */
+    private static boolean isApplicable(SavedTable before, SavedTable after, SavedTable current) {
+        return current.equals(before)
+                || (!after.hasSameContent(before) && (current.hasSameContent(before) || after.isNewerThan(current)));
     }
 }

@@ -2,12 +2,14 @@ package io.schemafence.agent.base;
 
 import com.google.common.collect.MoreCollectors;
 import io.schemafence.agent.reuse.StoredEntry;
+import io.schemafence.agent.source.Fingerprint;
 import io.schemafence.protocol.format.TableBase;
 import io.schemafence.protocol.id.TableId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -48,6 +50,17 @@ record SavedTable(List<StoredEntry> dataEntries, Optional<StoredEntry> baseEntry
     boolean isNewerThan(SavedTable other) {
         return findBase().map(TableBase::getReplayFrom).orElse(-1L)
                 > other.findBase().map(TableBase::getReplayFrom).orElse(-1L);
+    }
+
+    /** Returns whether {@code other} differs at most in the segments and packs that hold the entries. */
+    boolean hasSameContent(SavedTable other) {
+        return findBase().equals(other.findBase()) && listFingerprints().equals(other.listFingerprints());
+    }
+
+    private Set<Fingerprint> listFingerprints() {
+        return dataEntries.stream()
+                .map(entry -> entry.getSummary().fingerprint())
+                .collect(Collectors.toSet());
     }
 
     Stream<StoredEntry> streamEntries() {

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** A {@code state}, and the plugin's answer on the tables for which a cut would not use it. */
 record TableSurvey(SavedState state, FallbackTables fallbacks) {
@@ -41,16 +40,19 @@ record TableSurvey(SavedState state, FallbackTables fallbacks) {
                         !valid.containsKey(tableId) || RefreshPolicy.isExpired(valid.get(tableId), getNanos(), maxAge));
     }
 
-    /** Returns the eligible tables without a valid base, followed by those whose base is due for renewal, oldest first. */
+    List<TableId> listTablesWithoutBase() {
+        return listTables(RefreshPolicy::isEligible);
+    }
+
+    /** Returns the tables whose valid base is due for renewal, oldest first. */
     List<TableId> listDueTables(Map<TableId, Long> logBytes, Duration maxAge) {
-        Stream<TableId> renewedIds = listValidBases().entrySet().stream()
+        return listValidBases().entrySet().stream()
                 .filter(base -> RefreshPolicy.isOld(base.getKey(), base.getValue(), getNanos(), maxAge)
                         || RefreshPolicy.isLogLarge(
                                 logBytes.getOrDefault(base.getKey(), 0L),
                                 state.getTable(base.getKey()).getSize()))
                 .sorted(Comparator.comparingLong(base -> base.getValue().getReplayFrom()))
-                .map(Map.Entry::getKey);
-        return Stream.concat(listTables(RefreshPolicy::isEligible).stream(), renewedIds)
+                .map(Map.Entry::getKey)
                 .toList();
     }
 

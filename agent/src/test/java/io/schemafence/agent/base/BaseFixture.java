@@ -1,6 +1,7 @@
 package io.schemafence.agent.base;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.base.Ticker;
 import com.google.common.collect.Lists;
@@ -32,6 +33,7 @@ import io.schemafence.protocol.plugin.CreateSnapshotRequest;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
 import io.schemafence.protocol.plugin.PluginClient;
 import io.schemafence.protocol.plugin.PluginServer;
+import io.schemafence.protocol.task.BackgroundTasks;
 import io.schemafence.repository.manifest.NodeManifestReader;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.manifest.ReferencedObjects;
@@ -87,6 +89,7 @@ final class BaseFixture implements AutoCloseable {
         }
     };
     private final List<WriterId> failedBackups = new ArrayList<>();
+    private final Map<RefreshKind, BackgroundTasks.Iteration> refreshTasks = new ConcurrentHashMap<>();
     private final PluginServer server;
     private final SnapshotClient snapshots;
 
@@ -106,6 +109,7 @@ final class BaseFixture implements AutoCloseable {
     }
 
     void restartAgent() {
+        refreshTasks.clear();
         ObjectStore archivingStore = new ForwardingObjectStore(store) {
             @Override
             public Stream<StoredObject> list(String prefix) {
@@ -158,9 +162,16 @@ final class BaseFixture implements AutoCloseable {
         configureAgent();
     }
 
-    void refreshAfter(Duration duration) throws InterruptedException {
+    void refreshAfter(Duration duration) {
         nanos.addAndGet(duration.toNanos());
-        assertThat(agent.refreshTables()).isPositive();
+        for (RefreshKind kind : RefreshKind.values()) {
+            runRefreshTask(kind);
+        }
+    }
+
+    void runRefreshTask(RefreshKind kind) {
+        assertThatCode(refreshTasks.computeIfAbsent(kind, agent::createRefreshTask)::runOnce)
+                .doesNotThrowAnyException();
     }
 
     @CanIgnoreReturnValue

@@ -264,6 +264,28 @@ class ContinuousBackupTest {
     }
 
     @Test
+    void otherRefreshesRunDuringARenewalAndAllResultsAreKept() throws Exception {
+        fixture.refreshAfter(SHORT_INTERVAL);
+        node.afterSnapshot.set(() -> {
+            node.second.importRow();
+            fixture.runRefreshTask(RefreshKind.MISSING_BASES);
+            // These also move the old base of the first table to a merged segment.
+            for (int round = 0; round < 10; round++) {
+                node.counters.writeRow();
+                fixture.runRefreshTask(RefreshKind.INELIGIBLE_TABLES);
+            }
+        });
+        fixture.log.bytesPerRecord = RefreshPolicy.MIN_LARGE_LOG_BYTES + 1;
+
+        fixture.runRefreshTask(RefreshKind.BASE_RENEWAL);
+
+        BaseFixture.Backup backup = fixture.backUp();
+        assertThat(fixture.listLogTables(backup)).containsExactly(node.first, node.second);
+        assertThat(backup.manifest().getUploadedBytes()).isZero();
+        assertThat(backup.manifest().getTotalBytes()).isLessThan(1000);
+    }
+
+    @Test
     void reusedBaseMovesToThePackCopy() throws Exception {
         IntStream.range(0, 300_000)
                 .forEach(index -> node.second.rows.add(
