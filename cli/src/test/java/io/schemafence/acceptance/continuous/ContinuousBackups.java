@@ -50,7 +50,7 @@ import java.util.stream.Stream;
 public final class ContinuousBackups {
     private static final Duration BASE_TIMEOUT = Duration.ofMinutes(3);
     private static final AtomicInteger COPY_COUNT = new AtomicInteger();
-    private static final Set<FallbackCause> RENEWABLE_CAUSES = Set.of(
+    static final Set<FallbackCause> RENEWABLE_CAUSES = Set.of(
             FallbackCause.FALLBACK_CAUSE_NO_BASE,
             FallbackCause.FALLBACK_CAUSE_LOG_GAP,
             FallbackCause.FALLBACK_CAUSE_GENERATION_CHANGED);

@@ -16,6 +16,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import java.util.concurrent.Executor;
+import java.util.concurrent.CompletableFuture;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
@@ -61,6 +63,9 @@ class CutIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
 
+    private static final String REQUEST_STALL = "io.schemafence.testkit:type=RequestStall";
+    private static final String FLUSH_STALL = "io.schemafence.testkit:type=PostFlushStall";
+    private static final Executor NEW_THREAD = task -> new Thread(task).start();
     private static final int ROW_BYTES = 10_000;
     private static final String REPLICATION =
             " WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}";
@@ -83,6 +88,8 @@ class CutIT {
         node = cluster.getNode(1);
         plugin = new PluginProbe(node);
         plugin.awaitReady();
+        node.getJmx().createMBean(REQUEST_STALL, "io.schemafence.testnode.RequestStall");
+        node.getJmx().createMBean(FLUSH_STALL, "io.schemafence.testnode.PostFlushStall");
         cluster.executeDdl("CREATE KEYSPACE shop" + REPLICATION);
     }
 
@@ -143,6 +150,65 @@ class CutIT {
             }
         }
         assertRenewed("shop.raced", FALLBACK_CAUSE_GENERATION_CHANGED);
+    }
+
+    @Test
+    void newBaseHoldsWriteThatWasLoggedButNotYetApplied() {
+        ByteString tableId = createTable("shop.unapplied", 0);
+        CompletableFuture<OpenSnapshot> renewal;
+        node.getJmx().invoke(REQUEST_STALL, "logWrite", "shop", "unapplied", "1");
+        try {
+            renewal = CompletableFuture.supplyAsync(() -> plugin.openSnapshot(cuts.describeRenewal(tableId)), NEW_THREAD);
+            assertPinnedWithoutBase("shop.unapplied", FALLBACK_CAUSE_NO_BASE);
+            assertThat(renewal).isNotDone();
+        } finally {
+            node.getJmx().invoke(REQUEST_STALL, "applyWrite");
+        }
+        try (OpenSnapshot base = renewal.join()) {
+            assertThat(base.pinned().getCutResult().getBaseEntriesList()).hasSize(1);
+            assertThat(base.describeTable(readId("shop.unapplied"))).hasSize(1);
+        }
+    }
+
+    @Test
+    void truncationInvalidatesBaseThatWasTakenAfterItsFlush() {
+        createTable("shop.truncating", 2);
+        node.getJmx().invoke(FLUSH_STALL, "startStall");
+        var truncation = CompletableFuture.runAsync(() -> cluster.executeDdl("TRUNCATE shop.truncating"), NEW_THREAD);
+        try {
+            Polling.waitUntil("the truncation has flushed the table", () -> {
+                try (OpenSnapshot snapshot = plugin.openSnapshot("shop.truncating")) {
+                    return snapshot.describeTable(readId("shop.truncating")).get(0).hasSstable();
+                }
+            });
+            assertRenewed("shop.truncating", FALLBACK_CAUSE_NO_BASE);
+        } finally {
+            node.getJmx().invoke(FLUSH_STALL, "endStall");
+        }
+        truncation.join();
+        assertRenewed("shop.truncating", FALLBACK_CAUSE_GENERATION_CHANGED);
+    }
+
+    @Test
+    void runningDropOmitsTableWithValidBaseAtEpochOfDrop() {
+        ByteString tableId = createTable("shop.dropping", 2);
+        assertRenewed("shop.dropping", FALLBACK_CAUSE_NO_BASE);
+        long epoch = node.getEpoch();
+        node.getJmx().invoke(REQUEST_STALL, "startRead", "shop", "dropping");
+        var drop = CompletableFuture.runAsync(() -> cluster.executeDdl("DROP TABLE shop.dropping"), NEW_THREAD);
+        try {
+            Polling.waitUntil("the drop has removed the store", () -> cuts.findCause(tableId).isPresent());
+            try (OpenSnapshot cut = plugin.openSnapshot(cuts.describeCut("shop.dropping"))) {
+                assertThat(cut.pinned().getTableIdsList()).doesNotContain(tableId);
+                assertThat(cut.pinned().getCutResult().getReusedTableIdsList()).isEmpty();
+                assertThat(cut.pinned().getCutResult().getBaseEntriesList()).isEmpty();
+                assertThat(cut.pinned().getStartEpoch()).isEqualTo(epoch);
+                assertThat(cut.pinned().getEpoch()).isEqualTo(epoch + 1);
+            }
+        } finally {
+            node.getJmx().invoke(REQUEST_STALL, "endRead");
+        }
+        drop.join();
     }
 
     @Test
@@ -288,7 +354,7 @@ class CutIT {
                         "shop.excluded", FALLBACK_CAUSE_NOT_SELECTED,
                         "shop.viewed", FALLBACK_CAUSE_VIEW,
                         "shop.viewed_view", FALLBACK_CAUSE_VIEW)
-                .forEach(this::assertIneligible);
+                .forEach(this::assertPinnedWithoutBase);
     }
 
     @Test
@@ -356,7 +422,7 @@ class CutIT {
                     () -> cluster.executeCql("SELECT status, bytes_sent FROM system_views.streaming").all().stream()
                             .anyMatch(row -> "start".equals(row.getString(0)) && row.getLong(1) > 0));
             cluster.executeDdl("DROP MATERIALIZED VIEW shop.streamed_view");
-            assertIneligible("shop.streamed", FALLBACK_CAUSE_OPEN_STREAM);
+            assertPinnedWithoutBase("shop.streamed", FALLBACK_CAUSE_OPEN_STREAM);
 
             createTable("shop.not_streamed", 1);
             assertRenewed("shop.not_streamed", FALLBACK_CAUSE_NO_BASE);
@@ -420,7 +486,7 @@ class CutIT {
         assertReused(table);
     }
 
-    private void assertIneligible(String table, FallbackCause cause) {
+    private void assertPinnedWithoutBase(String table, FallbackCause cause) {
         try (OpenSnapshot cut = plugin.openSnapshot(cuts.describeCut(table))) {
             CutResult result = cut.pinned().getCutResult();
             assertThat(findCauses(result, table)).as(table).containsExactly(cause);
