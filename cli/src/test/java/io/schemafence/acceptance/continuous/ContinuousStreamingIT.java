@@ -35,11 +35,16 @@ class ContinuousStreamingIT {
         ContinuousBackups.awaitBases(cluster);
         cluster.runJson("schedule", "pause");
 
-        CassandraNode joined = cluster.addNode(cluster.describeNode(2).putYaml("auto_bootstrap", true).build());
+        CassandraNode joined = cluster.addNode(
+                cluster.describeNode(2).putYaml("auto_bootstrap", true).build());
         cluster.getAgent(2).start();
         joined.start();
         cluster.awaitConnectivity();
-        Polling.waitUntil("node 2 has a log", () -> !ContinuousBackups.readLogStatus(cluster, cluster.getAgent(2)).getLogId().isEmpty());
+        Polling.waitUntil(
+                "node 2 has a log",
+                () -> !ContinuousBackups.readLogStatus(cluster, cluster.getAgent(2))
+                        .getLogId()
+                        .isEmpty());
         IntStream.range(0, 50).forEach(id -> cluster.executeCql("DELETE FROM moved.items WHERE id = ?", id));
         assertOneNodeFallsBack("moved.items");
 
@@ -79,11 +84,14 @@ class ContinuousStreamingIT {
 
     private void createTable(String keyspace, int replicationFactor) {
         cluster.executeDdl(
-                "CREATE KEYSPACE %s WITH replication = {'class': 'SimpleStrategy', 'replication_factor': %d}".formatted(keyspace, replicationFactor),
+                "CREATE KEYSPACE %s WITH replication = {'class': 'SimpleStrategy', 'replication_factor': %d}"
+                        .formatted(keyspace, replicationFactor),
                 "CREATE TABLE " + keyspace + ".items (id int PRIMARY KEY, amount int)");
     }
 
     private void insertRows(String table, int firstId, int endId, int nodeNumber, ConsistencyLevel consistency) {
-        IntStream.range(firstId, endId).forEach(id -> cluster.executeOnNode(nodeNumber, consistency, "INSERT INTO " + table + " (id, amount) VALUES (?, ?)", id, id));
+        IntStream.range(firstId, endId)
+                .forEach(id -> cluster.executeOnNode(
+                        nodeNumber, consistency, "INSERT INTO " + table + " (id, amount) VALUES (?, ?)", id, id));
     }
 }

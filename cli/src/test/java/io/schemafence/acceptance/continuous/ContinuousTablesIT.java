@@ -51,13 +51,18 @@ class ContinuousTablesIT {
         String[] tables = createTables("mixed", "debits", "credits", "claims");
         AtomicInteger rowCount = new AtomicInteger();
         AtomicBoolean stopped = new AtomicBoolean();
-        CompletableFuture<Void> writer = CompletableFuture.runAsync(() -> {
-            for (int id = 0; !stopped.get(); id = rowCount.incrementAndGet()) {
-                cluster.executeCql("BEGIN %s BATCH %s; %s; APPLY BATCH".formatted(
-                        id % 2 == 0 ? "" : "UNLOGGED", renderInsert("mixed.debits", id), renderInsert("mixed.credits", id)));
-                cluster.executeCql(renderInsert("mixed.claims", id) + " IF NOT EXISTS");
-            }
-        }, task -> new Thread(task).start());
+        CompletableFuture<Void> writer = CompletableFuture.runAsync(
+                () -> {
+                    for (int id = 0; !stopped.get(); id = rowCount.incrementAndGet()) {
+                        cluster.executeCql("BEGIN %s BATCH %s; %s; APPLY BATCH"
+                                .formatted(
+                                        id % 2 == 0 ? "" : "UNLOGGED",
+                                        renderInsert("mixed.debits", id),
+                                        renderInsert("mixed.credits", id)));
+                        cluster.executeCql(renderInsert("mixed.claims", id) + " IF NOT EXISTS");
+                    }
+                },
+                task -> new Thread(task).start());
         int acknowledgedCount;
         String backupId;
         try {
@@ -72,7 +77,9 @@ class ContinuousTablesIT {
         cluster.runJson("restore", backupId, "--include", "mixed.*", "--rename", "mixed=mixed_copy");
         assertThat(readRows(cluster, "mixed_copy.debits")).isEqualTo(readRows(cluster, "mixed_copy.credits"));
         for (String table : List.of("mixed_copy.debits", "mixed_copy.claims")) {
-            List<Integer> ids = cluster.executeCql("SELECT id FROM " + table).map(row -> row.getInt(0)).all();
+            List<Integer> ids = cluster.executeCql("SELECT id FROM " + table)
+                    .map(row -> row.getInt(0))
+                    .all();
             assertThat(ids.stream().sorted().toList())
                     .hasSizeGreaterThanOrEqualTo(acknowledgedCount)
                     .isEqualTo(IntStream.range(0, ids.size()).boxed().toList());
@@ -87,7 +94,8 @@ class ContinuousTablesIT {
     @Test
     void purgedTombstonesResurrectNoRow() throws InterruptedException {
         String[] tables = createTables("purged", "shards", "collected", "late", "retained");
-        cluster.executeDdl("ALTER TABLE purged.shards WITH compaction = {'class': 'UnifiedCompactionStrategy', 'min_sstable_size': '0B', 'base_shard_count': 4}");
+        cluster.executeDdl(
+                "ALTER TABLE purged.shards WITH compaction = {'class': 'UnifiedCompactionStrategy', 'min_sstable_size': '0B', 'base_shard_count': 4}");
         insertRows(0, 20, tables);
         deleteRow("purged.late", 3);
         node.flushTables("purged");
@@ -108,7 +116,8 @@ class ContinuousTablesIT {
         setGcGrace(864_000, purgedTables);
         cluster.executeCql(renderInsert("purged.late", 3) + " USING TIMESTAMP 1");
         cluster.executeCql(renderInsert("purged.retained", 3) + " USING TIMESTAMP 1");
-        assertThat(Stream.of(tables).map(table -> readRows(cluster, table).size())).containsExactly(19, 19, 20, 19);
+        assertThat(Stream.of(tables).map(table -> readRows(cluster, table).size()))
+                .containsExactly(19, 19, 20, 19);
 
         awaitEligibility(purgedTables);
         String backupId = takeFallbackBackup(purgedTables);
@@ -128,9 +137,12 @@ class ContinuousTablesIT {
         takeBackup(cluster);
 
         insertRows(0, 5, "kinds.viewed", "kinds.expiring", "kinds.plain", "kinds.accord", "kinds.compacted");
-        IntStream.range(0, 5).forEach(id -> cluster.executeCql("UPDATE kinds.counters SET total = total + 3 WHERE id = ?", id % 2));
+        IntStream.range(0, 5)
+                .forEach(id -> cluster.executeCql("UPDATE kinds.counters SET total = total + 3 WHERE id = ?", id % 2));
 
-        String[] tables = {"kinds.viewed", "kinds.viewed_view", "kinds.expiring", "kinds.accord", "kinds.counters", "kinds.compacted"};
+        String[] tables = {
+            "kinds.viewed", "kinds.viewed_view", "kinds.expiring", "kinds.accord", "kinds.counters", "kinds.compacted"
+        };
         String backupId = takeFallbackBackup(tables);
         assertUsedLog(cluster, backupId, "kinds.plain");
         assertRestores(backupId, "kinds_copy", tables);
@@ -194,38 +206,52 @@ class ContinuousTablesIT {
         takeBackup(cluster);
 
         insertRows(5, 10, tables);
-        Object tableId = cluster.executeCql("SELECT id FROM system_schema.tables WHERE keyspace_name = 'replaced' AND table_name = 'recreated'").one().getUuid(0);
+        Object tableId = cluster.executeCql(
+                        "SELECT id FROM system_schema.tables WHERE keyspace_name = 'replaced' AND table_name = 'recreated'")
+                .one()
+                .getUuid(0);
         cluster.executeDdl(
                 "TRUNCATE replaced.truncated",
                 "DROP TABLE replaced.recreated",
-                "CREATE TABLE replaced.recreated (id int PRIMARY KEY, line int, amount varint, note text) WITH id = " + tableId);
+                "CREATE TABLE replaced.recreated (id int PRIMARY KEY, line int, amount varint, note text) WITH id = "
+                        + tableId);
         node.runNodetool("import", "replaced", "imported", files.toString()).requireSuccess();
         node.runNodetool("scrub", "--no-snapshot", "replaced", "scrubbed").requireSuccess();
         insertRows(10, 15, tables);
         takeFallbackBackup(tables);
 
         insertRows(15, 20, tables);
-        assertThat(Stream.of(tables).map(table -> readRows(cluster, table).size())).containsExactly(10, 10, 25, 20);
+        assertThat(Stream.of(tables).map(table -> readRows(cluster, table).size()))
+                .containsExactly(10, 10, 25, 20);
         assertRestores(takeLogBackup(tables), "replaced_copy", tables);
     }
 
     @Test
     void indexesFindLoggedRowsAlsoInBackupOfRestoredTables() {
         String[] tables = createTables("indexed", "legacy", "attached", "later");
-        cluster.executeDdl("CREATE INDEX ON indexed.legacy (amount) USING 'legacy_local_table'", "CREATE INDEX ON indexed.attached (amount) USING 'sai'");
+        cluster.executeDdl(
+                "CREATE INDEX ON indexed.legacy (amount) USING 'legacy_local_table'",
+                "CREATE INDEX ON indexed.attached (amount) USING 'sai'");
         insertRows(0, 5, tables);
         node.flushTables("indexed");
         takeBackup(cluster);
 
         cluster.executeDdl("CREATE INDEX ON indexed.later (amount) USING 'sai'");
-        Stream.of(tables).forEach(table -> cluster.executeCql("UPDATE " + table + " SET amount = 1 WHERE id IN (2, 7) AND line = 1"));
+        Stream.of(tables)
+                .forEach(table ->
+                        cluster.executeCql("UPDATE " + table + " SET amount = 1 WHERE id IN (2, 7) AND line = 1"));
         String[] copies = assertRestores(takeLogBackup(tables), "indexed_copy", tables);
 
         takeFallbackBackup(copies);
         Stream.of(copies).forEach(table -> deleteRow(table, 1));
         for (String table : assertRestores(takeLogBackup(copies), "indexed_again", copies)) {
-            assertThat(cluster.executeCql("SELECT id FROM " + table + " WHERE amount = 1").map(row -> row.getInt(0)).all()).containsExactlyInAnyOrder(2, 7);
-            assertThat(cluster.executeCql("SELECT id FROM " + table + " WHERE amount = 2").all()).isEmpty();
+            assertThat(cluster.executeCql("SELECT id FROM " + table + " WHERE amount = 1")
+                            .map(row -> row.getInt(0))
+                            .all())
+                    .containsExactlyInAnyOrder(2, 7);
+            assertThat(cluster.executeCql("SELECT id FROM " + table + " WHERE amount = 2")
+                            .all())
+                    .isEmpty();
         }
     }
 
@@ -245,34 +271,45 @@ class ContinuousTablesIT {
     private static String[] assertRestores(String backupId, String target, String... tables) {
         String keyspace = tables[0].substring(0, tables[0].indexOf('.'));
         cluster.runJson("restore", backupId, "--include", keyspace + ".*", "--rename", keyspace + "=" + target);
-        String[] copies = Stream.of(tables).map(table -> target + table.substring(keyspace.length())).toArray(String[]::new);
+        String[] copies = Stream.of(tables)
+                .map(table -> target + table.substring(keyspace.length()))
+                .toArray(String[]::new);
         for (int index = 0; index < tables.length; index++) {
-            assertThat(readRows(cluster, copies[index])).as(copies[index]).isNotEmpty().isEqualTo(readRows(cluster, tables[index]));
+            assertThat(readRows(cluster, copies[index]))
+                    .as(copies[index])
+                    .isNotEmpty()
+                    .isEqualTo(readRows(cluster, tables[index]));
         }
         return copies;
     }
 
     private static void awaitEligibility(String... tables) {
         List<String> names = List.of(tables);
-        Polling.waitUntil(names + " are eligible", () -> ContinuousBackups.readLogStatus(cluster, cluster.getAgent(1)).getFallbacksList().stream()
-                .filter(summary -> !ContinuousBackups.RENEWABLE_CAUSES.contains(summary.getCause()))
-                .flatMap(summary -> summary.getTablesList().stream())
-                .noneMatch(names::contains));
+        Polling.waitUntil(
+                names + " are eligible",
+                () -> ContinuousBackups.readLogStatus(cluster, cluster.getAgent(1)).getFallbacksList().stream()
+                        .filter(summary -> !ContinuousBackups.RENEWABLE_CAUSES.contains(summary.getCause()))
+                        .flatMap(summary -> summary.getTablesList().stream())
+                        .noneMatch(names::contains));
     }
 
     private static String[] createTables(String keyspace, String... names) {
-        cluster.executeDdl("CREATE KEYSPACE " + keyspace + " WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}");
+        cluster.executeDdl("CREATE KEYSPACE " + keyspace
+                + " WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}");
         String[] tables = Stream.of(names).map(name -> keyspace + "." + name).toArray(String[]::new);
         Stream.of(tables).forEach(table -> cluster.executeDdl("CREATE TABLE " + table + COLUMNS));
         return tables;
     }
 
     private static void setGcGrace(int seconds, String... tables) {
-        Stream.of(tables).forEach(table -> cluster.executeDdl("ALTER TABLE " + table + " WITH gc_grace_seconds = " + seconds));
+        Stream.of(tables)
+                .forEach(table -> cluster.executeDdl("ALTER TABLE " + table + " WITH gc_grace_seconds = " + seconds));
     }
 
     private static void insertRows(int firstId, int endId, String... tables) {
-        Stream.of(tables).forEach(table -> IntStream.range(firstId, endId).forEach(id -> cluster.executeCql(renderInsert(table, id))));
+        Stream.of(tables)
+                .forEach(table ->
+                        IntStream.range(firstId, endId).forEach(id -> cluster.executeCql(renderInsert(table, id))));
     }
 
     private static void deleteRow(String table, int id) {
@@ -284,7 +321,8 @@ class ContinuousTablesIT {
     }
 
     private static String renderView(String table) {
-        return "CREATE MATERIALIZED VIEW %s_view AS SELECT * FROM %s WHERE id IS NOT NULL AND line IS NOT NULL PRIMARY KEY (line, id)".formatted(table, table);
+        return "CREATE MATERIALIZED VIEW %s_view AS SELECT * FROM %s WHERE id IS NOT NULL AND line IS NOT NULL PRIMARY KEY (line, id)"
+                .formatted(table, table);
     }
 
     private static String renderCompactTable(String table) {

@@ -16,8 +16,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
-import java.util.concurrent.Executor;
-import java.util.concurrent.CompletableFuture;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
@@ -48,6 +46,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -158,7 +158,8 @@ class CutIT {
         CompletableFuture<OpenSnapshot> renewal;
         node.getJmx().invoke(REQUEST_STALL, "logWrite", "shop", "unapplied", "1");
         try {
-            renewal = CompletableFuture.supplyAsync(() -> plugin.openSnapshot(cuts.describeRenewal(tableId)), NEW_THREAD);
+            renewal =
+                    CompletableFuture.supplyAsync(() -> plugin.openSnapshot(cuts.describeRenewal(tableId)), NEW_THREAD);
             assertPinnedWithoutBase("shop.unapplied", FALLBACK_CAUSE_NO_BASE);
             assertThat(renewal).isNotDone();
         } finally {
@@ -178,7 +179,9 @@ class CutIT {
         try {
             Polling.waitUntil("the truncation has flushed the table", () -> {
                 try (OpenSnapshot snapshot = plugin.openSnapshot("shop.truncating")) {
-                    return snapshot.describeTable(readId("shop.truncating")).get(0).hasSstable();
+                    return snapshot.describeTable(readId("shop.truncating"))
+                            .get(0)
+                            .hasSstable();
                 }
             });
             assertRenewed("shop.truncating", FALLBACK_CAUSE_NO_BASE);
@@ -197,7 +200,9 @@ class CutIT {
         node.getJmx().invoke(REQUEST_STALL, "startRead", "shop", "dropping");
         var drop = CompletableFuture.runAsync(() -> cluster.executeDdl("DROP TABLE shop.dropping"), NEW_THREAD);
         try {
-            Polling.waitUntil("the drop has removed the store", () -> cuts.findCause(tableId).isPresent());
+            Polling.waitUntil(
+                    "the drop has removed the store",
+                    () -> cuts.findCause(tableId).isPresent());
             try (OpenSnapshot cut = plugin.openSnapshot(cuts.describeCut("shop.dropping"))) {
                 assertThat(cut.pinned().getTableIdsList()).doesNotContain(tableId);
                 assertThat(cut.pinned().getCutResult().getReusedTableIdsList()).isEmpty();

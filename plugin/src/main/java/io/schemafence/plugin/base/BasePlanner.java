@@ -1,11 +1,12 @@
 package io.schemafence.plugin.base;
 
 import com.google.common.base.Suppliers;
-import com.google.protobuf.ByteString;
+import com.google.common.collect.Collections2;
 import io.schemafence.plugin.log.MutationLog;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.format.LogCut;
 import io.schemafence.protocol.format.TableBase;
+import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.log.CutRequest;
 import io.schemafence.protocol.log.FallbackCause;
 import io.schemafence.protocol.log.FallbackTables;
@@ -16,11 +17,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.cassandra.schema.DistributedSchema;
 import org.apache.cassandra.schema.KeyspaceMetadata;
-import org.apache.cassandra.schema.TableId;
 import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.tcm.ClusterMetadata;
 
@@ -48,11 +47,11 @@ public final class BasePlanner implements AutoCloseable {
     public FallbackTables listFallbackTables(CutRequest request, List<TableMetadata> tables) {
         FallbackTables.Builder result = FallbackTables.newBuilder();
         createPlan(request, tables, log::findEnd).ifPresent(plan -> {
-            Map<ByteString, TableBase> absentBases = indexBases(request);
-            tables.forEach(table -> absentBases.remove(SchemaConverter.convertId(table.id)));
+            Map<TableId, TableBase> absentBases = indexBases(request);
+            tables.forEach(table -> absentBases.remove(new TableId(table.id.asUUID())));
             result.setEnd(plan.cut())
                     .addAllSummaries(plan.summarizeFallbacks())
-                    .addAllAbsentTableIds(absentBases.keySet());
+                    .addAllAbsentTableIds(Collections2.transform(absentBases.keySet(), TableId::toBytes));
             plan.fallbacks()
                     .forEach(fallback -> result.addTablesBuilder()
                             .setTableId(SchemaConverter.convertId(fallback.table().id))
@@ -73,7 +72,7 @@ public final class BasePlanner implements AutoCloseable {
      */
     private Optional<BasePlan> createPlan(
             CutRequest request, List<TableMetadata> tables, Supplier<Optional<LogCut>> positionReader) {
-        Map<ByteString, TableBase> knownBases = indexBases(request);
+        Map<TableId, TableBase> knownBases = indexBases(request);
         List<Optional<Generation>> earlierGenerations =
                 tables.stream().map(generations::readGeneration).toList();
         LogCut cut = positionReader.get().orElse(null);
@@ -81,7 +80,7 @@ public final class BasePlanner implements AutoCloseable {
             return Optional.empty();
         }
         DistributedSchema schema = ClusterMetadata.current().schema;
-        Supplier<Set<TableId>> streamedIds = Suppliers.memoize(IncomingStreams::listTableIds);
+        var streamedIds = Suppliers.memoize(IncomingStreams::listTableIds);
         List<BasePlan.ReusedTable> reusedTables = new ArrayList<>();
         List<BasePlan.Fallback> fallbacks = new ArrayList<>();
         for (int index = 0; index < tables.size(); index++) {
@@ -110,7 +109,7 @@ public final class BasePlanner implements AutoCloseable {
                     .setReplayFrom(cut.getPosition())
                     .setPinnedAtNanos(cut.getMonotonicNanos())
                     .build();
-            Optional<TableBase> knownBase = Optional.ofNullable(knownBases.get(SchemaConverter.convertId(table.id)));
+            Optional<TableBase> knownBase = Optional.ofNullable(knownBases.get(new TableId(table.id.asUUID())));
             findInvalidity(table, knownBase, newBase, cut.getLogId().equals(request.getLogId()))
                     .ifPresentOrElse(
                             cause -> fallbacks.add(new BasePlan.Fallback(table, cause, Optional.of(newBase))),
@@ -136,10 +135,11 @@ public final class BasePlanner implements AutoCloseable {
         return Optional.empty();
     }
 
-    private static Map<ByteString, TableBase> indexBases(CutRequest request) {
-        Map<ByteString, TableBase> bases = new HashMap<>();
+    /** Cassandra assigns consecutive table IDs, whose hash codes as ByteString collide. */
+    private static Map<TableId, TableBase> indexBases(CutRequest request) {
+        Map<TableId, TableBase> bases = new HashMap<>();
         for (KnownBase known : request.getKnownBasesList()) {
-            bases.put(known.getTableId(), known.getBase());
+            bases.put(TableId.fromBytes(known.getTableId()), known.getBase());
         }
         return bases;
     }

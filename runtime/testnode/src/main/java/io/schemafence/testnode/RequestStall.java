@@ -1,6 +1,5 @@
 package io.schemafence.testnode;
 
-import org.apache.cassandra.utils.concurrent.OpOrder;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.apache.cassandra.db.ColumnFamilyStore;
@@ -8,6 +7,7 @@ import org.apache.cassandra.db.Keyspace;
 import org.apache.cassandra.db.Mutation;
 import org.apache.cassandra.db.WriteContext;
 import org.apache.cassandra.db.partitions.PartitionUpdate;
+import org.apache.cassandra.utils.concurrent.OpOrder;
 
 /** Starts and ends a replica's request in separate calls. Created over JMX. */
 public final class RequestStall implements RequestStallMBean {
@@ -17,7 +17,9 @@ public final class RequestStall implements RequestStallMBean {
     @Override
     public void logWrite(String keyspaceName, String tableName, String key) {
         ColumnFamilyStore store = Keyspace.open(keyspaceName).getColumnFamilyStore(tableName);
-        PartitionUpdate update = PartitionUpdate.simpleBuilder(store.metadata(), Integer.valueOf(key)).delete().build();
+        PartitionUpdate update = PartitionUpdate.simpleBuilder(store.metadata(), Integer.valueOf(key))
+                .delete()
+                .build();
         WriteContext context = store.keyspace.getWriteHandler().beginWrite(new Mutation(update), true);
         loggedWrites.add(() -> {
             try (context) {
@@ -33,7 +35,10 @@ public final class RequestStall implements RequestStallMBean {
 
     @Override
     public void startRead(String keyspaceName, String tableName) {
-        openReads.add(Keyspace.open(keyspaceName).getColumnFamilyStore(tableName).readOrdering.start());
+        openReads.add(Keyspace.open(keyspaceName)
+                .getColumnFamilyStore(tableName)
+                .readOrdering
+                .start());
     }
 
     @Override
