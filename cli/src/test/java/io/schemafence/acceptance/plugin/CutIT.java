@@ -1,5 +1,8 @@
 package io.schemafence.acceptance.plugin;
 
+import static io.schemafence.acceptance.plugin.CutProbe.findCauses;
+import static io.schemafence.acceptance.plugin.CutTables.ROW_BYTES;
+import static io.schemafence.acceptance.plugin.CutTables.toBytes;
 import static io.schemafence.protocol.log.FallbackCause.FALLBACK_CAUSE_ACCORD;
 import static io.schemafence.protocol.log.FallbackCause.FALLBACK_CAUSE_COMPACT_STORAGE;
 import static io.schemafence.protocol.log.FallbackCause.FALLBACK_CAUSE_COUNTER;
@@ -16,7 +19,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
-import com.datastax.oss.driver.api.core.cql.Row;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import io.schemafence.acceptance.AcceptanceFixture;
@@ -27,10 +29,7 @@ import io.schemafence.protocol.format.ColumnKind;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.HeaderColumn;
 import io.schemafence.protocol.format.TableBase;
-import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.log.CutResult;
-import io.schemafence.protocol.log.FallbackCause;
-import io.schemafence.protocol.log.FallbackSummary;
 import io.schemafence.protocol.plugin.CreateSnapshotRequest;
 import io.schemafence.protocol.plugin.PinnedDefinitionsRequest;
 import io.schemafence.protocol.plugin.PinnedEntry;
@@ -48,7 +47,6 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.MethodOrderer;
@@ -66,13 +64,13 @@ class CutIT {
     private static final String REQUEST_STALL = "io.schemafence.testkit:type=RequestStall";
     private static final String FLUSH_STALL = "io.schemafence.testkit:type=PostFlushStall";
     private static final Executor NEW_THREAD = task -> new Thread(task).start();
-    private static final int ROW_BYTES = 10_000;
     private static final String REPLICATION =
             " WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}";
 
     private static TestCluster cluster;
     private static CassandraNode node;
     private static PluginProbe plugin;
+    private static CutTables tables;
 
     private CutProbe cuts;
 
@@ -87,6 +85,7 @@ class CutIT {
                         .putYaml("stream_entire_sstables", false)));
         node = cluster.getNode(1);
         plugin = new PluginProbe(node);
+        tables = new CutTables(cluster);
         plugin.awaitReady();
         node.getJmx().createMBean(REQUEST_STALL, "io.schemafence.testnode.RequestStall");
         node.getJmx().createMBean(FLUSH_STALL, "io.schemafence.testnode.PostFlushStall");
@@ -95,19 +94,19 @@ class CutIT {
 
     @BeforeEach
     void startLog() {
-        cuts = CutProbe.startLog(plugin, "*.excluded");
+        cuts = CutProbe.startLog(plugin, tables, "*.excluded");
     }
 
     @Test
     @Order(1)
     void stalledRenewalDelaysNoCutAndItsCancellationKeepsImages() throws IOException {
-        createTable("shop.stalled", 200);
-        UUID stalledId = readId("shop.stalled");
+        tables.createTable("shop.stalled", 200);
+        UUID stalledId = tables.readId("shop.stalled");
         List<PinnedEntry> firstImages;
         try (OpenSnapshot first = plugin.openSnapshot(cuts.describeRenewal(toBytes(stalledId)))) {
             firstImages = first.describeTable(stalledId);
         }
-        insertRows("shop.stalled", 200, 400);
+        tables.insertRows("shop.stalled", 200, 400);
         CreateSnapshotRequest renewal = cuts.describeRenewal(toBytes(stalledId));
         List<PinnedEntry> cutImages;
         try (SpoolStall stall = new SpoolStall(node, () -> plugin.openSnapshot(renewal))) {
@@ -136,7 +135,7 @@ class CutIT {
     @Test
     @Order(2)
     void truncationDuringCaptureInvalidatesNewBase() throws IOException {
-        ByteString tableId = createTable("shop.raced", 200);
+        ByteString tableId = tables.createTable("shop.raced", 200);
         try (SpoolStall stall = new SpoolStall(node, () -> plugin.openSnapshot(cuts.describeRenewal(tableId)))) {
             cluster.executeDdl("TRUNCATE shop.raced");
             try (OpenSnapshot renewal = stall.resumeCapture()) {
@@ -149,53 +148,53 @@ class CutIT {
                                         .getBase());
             }
         }
-        assertRenewed("shop.raced", FALLBACK_CAUSE_GENERATION_CHANGED);
+        cuts.assertRenewed("shop.raced", FALLBACK_CAUSE_GENERATION_CHANGED);
     }
 
     @Test
     void newBaseHoldsWriteThatWasLoggedButNotYetApplied() {
-        ByteString tableId = createTable("shop.unapplied", 0);
+        ByteString tableId = tables.createTable("shop.unapplied", 0);
         CompletableFuture<OpenSnapshot> renewal;
         node.getJmx().invoke(REQUEST_STALL, "logWrite", "shop", "unapplied", "1");
         try {
             renewal =
                     CompletableFuture.supplyAsync(() -> plugin.openSnapshot(cuts.describeRenewal(tableId)), NEW_THREAD);
-            assertPinnedWithoutBase("shop.unapplied", FALLBACK_CAUSE_NO_BASE);
+            cuts.assertPinnedWithoutBase("shop.unapplied", FALLBACK_CAUSE_NO_BASE);
             assertThat(renewal).isNotDone();
         } finally {
             node.getJmx().invoke(REQUEST_STALL, "applyWrite");
         }
         try (OpenSnapshot base = renewal.join()) {
             assertThat(base.pinned().getCutResult().getBaseEntriesList()).hasSize(1);
-            assertThat(base.describeTable(readId("shop.unapplied"))).hasSize(1);
+            assertThat(base.describeTable(tables.readId("shop.unapplied"))).hasSize(1);
         }
     }
 
     @Test
     void truncationInvalidatesBaseThatWasTakenAfterItsFlush() {
-        createTable("shop.truncating", 2);
+        tables.createTable("shop.truncating", 2);
         node.getJmx().invoke(FLUSH_STALL, "startStall");
         var truncation = CompletableFuture.runAsync(() -> cluster.executeDdl("TRUNCATE shop.truncating"), NEW_THREAD);
         try {
             Polling.waitUntil("the truncation has flushed the table", () -> {
                 try (OpenSnapshot snapshot = plugin.openSnapshot("shop.truncating")) {
-                    return snapshot.describeTable(readId("shop.truncating"))
+                    return snapshot.describeTable(tables.readId("shop.truncating"))
                             .get(0)
                             .hasSstable();
                 }
             });
-            assertRenewed("shop.truncating", FALLBACK_CAUSE_NO_BASE);
+            cuts.assertRenewed("shop.truncating", FALLBACK_CAUSE_NO_BASE);
         } finally {
             node.getJmx().invoke(FLUSH_STALL, "endStall");
         }
         truncation.join();
-        assertRenewed("shop.truncating", FALLBACK_CAUSE_GENERATION_CHANGED);
+        cuts.assertRenewed("shop.truncating", FALLBACK_CAUSE_GENERATION_CHANGED);
     }
 
     @Test
     void runningDropOmitsTableWithValidBaseAtEpochOfDrop() {
-        ByteString tableId = createTable("shop.dropping", 2);
-        assertRenewed("shop.dropping", FALLBACK_CAUSE_NO_BASE);
+        ByteString tableId = tables.createTable("shop.dropping", 2);
+        cuts.assertRenewed("shop.dropping", FALLBACK_CAUSE_NO_BASE);
         long epoch = node.getEpoch();
         node.getJmx().invoke(REQUEST_STALL, "startRead", "shop", "dropping");
         var drop = CompletableFuture.runAsync(() -> cluster.executeDdl("DROP TABLE shop.dropping"), NEW_THREAD);
@@ -218,14 +217,14 @@ class CutIT {
 
     @Test
     void reusedTableHasDefinitionAndNoPins() {
-        ByteString tableId = createTable("shop.reused", 2);
+        ByteString tableId = tables.createTable("shop.reused", 2);
         CutResult first = cuts.takeCut("shop.reused");
         assertThat(findCauses(first, "shop.reused")).containsExactly(FALLBACK_CAUSE_NO_BASE);
         assertThat(findCauses(first, "system_auth.roles")).containsExactly(FALLBACK_CAUSE_SYSTEM_TABLE);
         assertThat(first.getBaseEntries(0).getBase().getReplayFrom())
                 .isEqualTo(first.getCut().getPosition());
 
-        insertRows("shop.reused", 2, 4);
+        tables.insertRows("shop.reused", 2, 4);
         try (OpenSnapshot cut = plugin.openSnapshot(cuts.describeCut("shop.reused"))) {
             CutResult result = cut.pinned().getCutResult();
             assertThat(result.getReusedTableIdsList()).containsExactly(tableId);
@@ -233,7 +232,7 @@ class CutIT {
             assertThat(result.getCut().getPosition())
                     .isGreaterThan(first.getCut().getPosition());
             assertThat(cut.pinned().getTableIdsList()).contains(tableId);
-            assertThat(cut.describeTable(readId("shop.reused"))).isEmpty();
+            assertThat(cut.describeTable(tables.readId("shop.reused"))).isEmpty();
 
             cluster.executeDdl("DROP TABLE shop.reused");
             PinnedDefinitionsRequest request = PinnedDefinitionsRequest.newBuilder()
@@ -251,25 +250,37 @@ class CutIT {
     }
 
     @Test
+    void reusedTableReportsRestoreMark() {
+        ByteString tableId = tables.createTable("shop.marked", 0);
+        cuts.assertRenewed("shop.marked", FALLBACK_CAUSE_NO_BASE);
+        cluster.executeDdl(
+                "ALTER TABLE shop.marked WITH comment = '[incomplete: schemafence restore-1, then compaction enabled=true]'");
+        try (OpenSnapshot cut = plugin.openSnapshot(cuts.describeCut("shop.marked"))) {
+            assertThat(cut.pinned().getCutResult().getReusedTableIdsList()).containsExactly(tableId);
+            assertThat(cut.pinned().getFillingTables(0).getTableId()).isEqualTo(tableId);
+        }
+    }
+
+    @Test
     void baseOutlivesFlushCompactionAndIndexes() {
-        createTable("shop.stable", 2);
-        assertRenewed("shop.stable", FALLBACK_CAUSE_NO_BASE);
+        tables.createTable("shop.stable", 2);
+        cuts.assertRenewed("shop.stable", FALLBACK_CAUSE_NO_BASE);
 
         node.flushTables("shop", "stable");
-        insertRows("shop.stable", 2, 4);
+        tables.insertRows("shop.stable", 2, 4);
         node.flushTables("shop", "stable");
         node.compactTables("shop", "stable");
         cluster.executeDdl(
                 "CREATE INDEX ON shop.stable (id) USING 'sai'",
                 "CREATE INDEX ON shop.stable (payload)",
                 "ALTER TABLE shop.stable WITH gc_grace_seconds = 3600 AND compaction = {'class': 'LeveledCompactionStrategy'}");
-        assertReused("shop.stable");
+        cuts.assertReused("shop.stable");
     }
 
     @Test
     void changeThatLogDoesNotDescribeInvalidatesOnlyItsTable() {
-        createTable("shop.changed", 2);
-        createTable("shop.unchanged", 2);
+        tables.createTable("shop.changed", 2);
+        tables.createTable("shop.unchanged", 2);
         node.flushTables("shop", "changed");
         cuts.takeCut("shop.*changed");
         Path files = TableFiles.exportTable(node, "shop", "changed");
@@ -294,15 +305,15 @@ class CutIT {
                 "table",
                 () -> cluster.executeDdl(
                         "DROP TABLE shop.changed",
-                        "CREATE TABLE shop.changed (id int PRIMARY KEY) WITH id = " + readId("shop.changed")));
+                        "CREATE TABLE shop.changed (id int PRIMARY KEY) WITH id = " + tables.readId("shop.changed")));
 
         changes.forEach((name, change) -> {
             change.run();
-            assertThat(cuts.findCause(toBytes(readId("shop.changed"))))
+            assertThat(cuts.findCause(toBytes(tables.readId("shop.changed"))))
                     .as(name)
                     .contains(FALLBACK_CAUSE_GENERATION_CHANGED);
-            assertRenewed("shop.changed", FALLBACK_CAUSE_GENERATION_CHANGED);
-            assertReused("shop.unchanged");
+            cuts.assertRenewed("shop.changed", FALLBACK_CAUSE_GENERATION_CHANGED);
+            cuts.assertReused("shop.unchanged");
         });
     }
 
@@ -332,7 +343,7 @@ class CutIT {
                         tuple("amount", ColumnKind.COLUMN_KIND_REGULAR),
                         tuple("note", ColumnKind.COLUMN_KIND_REGULAR),
                         tuple("origin", ColumnKind.COLUMN_KIND_REGULAR));
-        assertReused("shop.altered");
+        cuts.assertReused("shop.altered");
 
         cluster.executeDdl("ALTER TYPE shop.address ADD street text");
         assertThat(cuts.takeCut("shop.altered").getBaseEntries(0).getHeader().toString())
@@ -347,8 +358,8 @@ class CutIT {
                 "CREATE TABLE shop.compacted (id int PRIMARY KEY, total int) WITH COMPACT STORAGE",
                 "CREATE TABLE shop.accord (id int PRIMARY KEY) WITH transactional_mode = 'full'",
                 "CREATE TABLE shop.purged (id int PRIMARY KEY) WITH gc_grace_seconds = 599");
-        List.of("volatile.items", "shop.excluded", "shop.viewed").forEach(table -> createTable(table, 1));
-        createView("shop.viewed");
+        List.of("volatile.items", "shop.excluded", "shop.viewed").forEach(table -> tables.createTable(table, 1));
+        tables.createView("shop.viewed");
 
         Map.of(
                         "volatile.items", FALLBACK_CAUSE_NOT_DURABLE,
@@ -359,16 +370,17 @@ class CutIT {
                         "shop.excluded", FALLBACK_CAUSE_NOT_SELECTED,
                         "shop.viewed", FALLBACK_CAUSE_VIEW,
                         "shop.viewed_view", FALLBACK_CAUSE_VIEW)
-                .forEach(this::assertPinnedWithoutBase);
+                .forEach(cuts::assertPinnedWithoutBase);
     }
 
     @Test
     void renewalPinsNoMemtableOfIneligibleTable() {
-        List<ByteString> tableIds = List.of(createTable("shop.renewed", 1), createTable("shop.prefetched", 1));
+        List<ByteString> tableIds =
+                List.of(tables.createTable("shop.renewed", 1), tables.createTable("shop.prefetched", 1));
         cluster.executeDdl("ALTER TABLE shop.prefetched WITH gc_grace_seconds = 0");
         node.flushTables("shop", "renewed", "prefetched");
-        insertRows("shop.renewed", 1, 2);
-        insertRows("shop.prefetched", 1, 2);
+        tables.insertRows("shop.renewed", 1, 2);
+        tables.insertRows("shop.prefetched", 1, 2);
 
         try (OpenSnapshot renewal = plugin.openSnapshot(
                 cuts.describeRenewal(tableIds.get(0), tableIds.get(1), toBytes(UUID.randomUUID())))) {
@@ -377,10 +389,10 @@ class CutIT {
             assertThat(renewal.pinned().getCutResult().getBaseEntriesList())
                     .extracting(DataEntry::getTableId)
                     .containsExactly(tableIds.get(0));
-            assertThat(renewal.describeTable(readId("shop.renewed")))
+            assertThat(renewal.describeTable(tables.readId("shop.renewed")))
                     .hasSize(2)
                     .anyMatch(PinnedEntry::hasMemtableImage);
-            assertThat(renewal.describeTable(readId("shop.prefetched")))
+            assertThat(renewal.describeTable(tables.readId("shop.prefetched")))
                     .hasSize(1)
                     .allMatch(PinnedEntry::hasSstable);
         }
@@ -389,11 +401,11 @@ class CutIT {
     @Test
     void ineligibilityBetweenTwoCutsInvalidatesBase() {
         cluster.executeDdl("CREATE KEYSPACE toggled" + REPLICATION);
-        List<String> tables = List.of("shop.was_viewed", "shop.was_purged", "toggled.was_volatile");
-        tables.forEach(table -> createTable(table, 1));
-        tables.forEach(table -> assertRenewed(table, FALLBACK_CAUSE_NO_BASE));
+        List<String> names = List.of("shop.was_viewed", "shop.was_purged", "toggled.was_volatile");
+        names.forEach(table -> tables.createTable(table, 1));
+        names.forEach(table -> cuts.assertRenewed(table, FALLBACK_CAUSE_NO_BASE));
 
-        createView("shop.was_viewed");
+        tables.createView("shop.was_viewed");
         cluster.executeDdl(
                 "DROP MATERIALIZED VIEW shop.was_viewed_view",
                 "ALTER TABLE shop.was_purged WITH gc_grace_seconds = 0",
@@ -401,23 +413,23 @@ class CutIT {
                 "ALTER KEYSPACE toggled WITH durable_writes = false",
                 "ALTER KEYSPACE toggled WITH durable_writes = true");
 
-        for (String table : tables) {
-            ByteString tableId = toBytes(readId(table));
+        for (String table : names) {
+            ByteString tableId = toBytes(tables.readId(table));
             Polling.waitUntil(
                     table + " is eligible",
                     () -> cuts.findCause(tableId).orElseThrow() == FALLBACK_CAUSE_GENERATION_CHANGED);
-            assertRenewed(table, FALLBACK_CAUSE_GENERATION_CHANGED);
+            cuts.assertRenewed(table, FALLBACK_CAUSE_GENERATION_CHANGED);
         }
     }
 
     @Test
     void streamThatWasOpenAtDropOfViewKeepsTableIneligible() {
-        ByteString tableId = createTable("shop.streamed", 0);
+        ByteString tableId = tables.createTable("shop.streamed", 0);
         cluster.executeDdl("ALTER TABLE shop.streamed WITH compression = {'enabled': false}");
-        insertRows("shop.streamed", 0, 1000);
+        tables.insertRows("shop.streamed", 0, 1000);
         Path files = TableFiles.exportTable(node, "shop", "streamed");
-        assertRenewed("shop.streamed", FALLBACK_CAUSE_NO_BASE);
-        createView("shop.streamed");
+        cuts.assertRenewed("shop.streamed", FALLBACK_CAUSE_NO_BASE);
+        tables.createView("shop.streamed");
 
         runNodetool("setstreamthroughput", "1");
         try {
@@ -427,22 +439,22 @@ class CutIT {
                     () -> cluster.executeCql("SELECT status, bytes_sent FROM system_views.streaming").all().stream()
                             .anyMatch(row -> "start".equals(row.getString(0)) && row.getLong(1) > 0));
             cluster.executeDdl("DROP MATERIALIZED VIEW shop.streamed_view");
-            assertPinnedWithoutBase("shop.streamed", FALLBACK_CAUSE_OPEN_STREAM);
+            cuts.assertPinnedWithoutBase("shop.streamed", FALLBACK_CAUSE_OPEN_STREAM);
 
-            createTable("shop.not_streamed", 1);
-            assertRenewed("shop.not_streamed", FALLBACK_CAUSE_NO_BASE);
+            tables.createTable("shop.not_streamed", 1);
+            cuts.assertRenewed("shop.not_streamed", FALLBACK_CAUSE_NO_BASE);
         } finally {
             runNodetool("setstreamthroughput", "0");
         }
         Polling.waitUntil(
                 "the table is eligible",
                 () -> cuts.findCause(tableId).orElseThrow() == FALLBACK_CAUSE_GENERATION_CHANGED);
-        assertRenewed("shop.streamed", FALLBACK_CAUSE_GENERATION_CHANGED);
+        cuts.assertRenewed("shop.streamed", FALLBACK_CAUSE_GENERATION_CHANGED);
     }
 
     @Test
     void baseOlderThanGcGraceIsRenewed() {
-        ByteString tableId = createTable("shop.aged", 1);
+        ByteString tableId = tables.createTable("shop.aged", 1);
         TableBase base = cuts.takeCut("shop.aged").getBaseEntries(0).getBase();
         cuts.bases()
                 .put(
@@ -451,94 +463,30 @@ class CutIT {
                                 .setPinnedAtNanos(base.getPinnedAtNanos()
                                         - Duration.ofHours(1).toNanos())
                                 .build());
-        assertReused("shop.aged");
+        cuts.assertReused("shop.aged");
 
         cluster.executeDdl("ALTER TABLE shop.aged WITH gc_grace_seconds = 3600");
-        assertRenewed("shop.aged", FALLBACK_CAUSE_GC_GRACE);
+        cuts.assertRenewed("shop.aged", FALLBACK_CAUSE_GC_GRACE);
     }
 
     @Test
     void cutOfEndedLogIsPlainSnapshot() {
-        ByteString tableId = createTable("shop.gapped", 1);
-        assertRenewed("shop.gapped", FALLBACK_CAUSE_NO_BASE);
+        ByteString tableId = tables.createTable("shop.gapped", 1);
+        cuts.assertRenewed("shop.gapped", FALLBACK_CAUSE_NO_BASE);
 
         plugin.client().call(PluginMethods.STOP_LOG, Empty.getDefaultInstance());
         assertThat(cuts.listFallbacks().hasEnd()).isFalse();
-        CutProbe next = CutProbe.startLog(plugin);
+        CutProbe next = CutProbe.startLog(plugin, tables);
         assertThat(cuts.findCause(tableId)).contains(FALLBACK_CAUSE_LOG_GAP);
         try (OpenSnapshot cut = plugin.openSnapshot(cuts.describeCut("shop.gapped"));
                 OpenSnapshot renewal = plugin.openSnapshot(cuts.describeRenewal(tableId))) {
             assertThat(cut.pinned().hasCutResult()).isFalse();
-            assertThat(cut.describeTable(readId("shop.gapped"))).isNotEmpty();
+            assertThat(cut.describeTable(tables.readId("shop.gapped"))).isNotEmpty();
             assertThat(renewal.pinned().hasCutResult()).isFalse();
             assertThat(renewal.pinned().getHandlesList()).isEmpty();
         }
         next.bases().putAll(cuts.bases());
         assertThat(next.takeCut("shop.gapped").getReusedTableIdsList()).isEmpty();
-    }
-
-    private void assertReused(String table) {
-        CutResult result = cuts.takeCut(table);
-        assertThat(result.getReusedTableIdsList()).as("%s", result).containsExactly(toBytes(readId(table)));
-        assertThat(result.getBaseEntriesList()).isEmpty();
-    }
-
-    /** Requires that a cut pins {@code table} for {@code cause}, and that the next one uses the resulting base. */
-    private void assertRenewed(String table, FallbackCause cause) {
-        CutResult result = cuts.takeCut(table);
-        assertThat(findCauses(result, table)).as(table).containsExactly(cause);
-        assertThat(result.getReusedTableIdsList()).isEmpty();
-        assertReused(table);
-    }
-
-    private void assertPinnedWithoutBase(String table, FallbackCause cause) {
-        try (OpenSnapshot cut = plugin.openSnapshot(cuts.describeCut(table))) {
-            CutResult result = cut.pinned().getCutResult();
-            assertThat(findCauses(result, table)).as(table).containsExactly(cause);
-            assertThat(result.getReusedTableIdsList()).isEmpty();
-            assertThat(result.getBaseEntriesList()).isEmpty();
-            assertThat(cut.pinned().getTableIdsList()).contains(toBytes(readId(table)));
-        }
-    }
-
-    private static List<FallbackCause> findCauses(CutResult result, String table) {
-        return result.getFallbacksList().stream()
-                .filter(summary -> summary.getTablesList().contains(table))
-                .map(FallbackSummary::getCause)
-                .toList();
-    }
-
-    private static ByteString createTable(String table, int rowCount) {
-        cluster.executeDdl("CREATE TABLE " + table + " (bucket int, id int, payload text, PRIMARY KEY (bucket, id))");
-        insertRows(table, 0, rowCount);
-        return toBytes(readId(table));
-    }
-
-    private static void createView(String table) {
-        cluster.executeDdl("CREATE MATERIALIZED VIEW " + table + "_view AS SELECT bucket, id FROM " + table
-                + " WHERE bucket IS NOT NULL AND id IS NOT NULL PRIMARY KEY (id, bucket)");
-    }
-
-    private static void insertRows(String table, int firstId, int endId) {
-        IntStream.range(firstId, endId)
-                .forEach(id -> cluster.executeCql(
-                        "INSERT INTO " + table + " (bucket, id, payload) VALUES (?, ?, ?)",
-                        id % 20,
-                        id,
-                        "x".repeat(ROW_BYTES)));
-    }
-
-    private static UUID readId(String table) {
-        String kind = table.endsWith("_view") ? "view" : "table";
-        Row row = cluster.executeCql(
-                        "SELECT id FROM system_schema." + kind + "s WHERE keyspace_name = ? AND " + kind + "_name = ?",
-                        (Object[]) table.split("\\.", 2))
-                .one();
-        return row.getUuid(0);
-    }
-
-    private static ByteString toBytes(UUID tableId) {
-        return new TableId(tableId).toBytes();
     }
 
     private static void runNodetool(String... arguments) {

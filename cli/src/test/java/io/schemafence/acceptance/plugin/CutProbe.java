@@ -1,5 +1,7 @@
 package io.schemafence.acceptance.plugin;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import io.schemafence.acceptance.plugin.PluginProbe.OpenSnapshot;
 import io.schemafence.protocol.format.DataEntry;
@@ -7,6 +9,7 @@ import io.schemafence.protocol.format.TableBase;
 import io.schemafence.protocol.log.CutRequest;
 import io.schemafence.protocol.log.CutResult;
 import io.schemafence.protocol.log.FallbackCause;
+import io.schemafence.protocol.log.FallbackSummary;
 import io.schemafence.protocol.log.FallbackTables;
 import io.schemafence.protocol.log.LogSelection;
 import io.schemafence.protocol.log.ReadLogRequest;
@@ -18,14 +21,17 @@ import java.util.Map;
 import java.util.Optional;
 
 /** Starts a node's log, and offers each cut the bases of the earlier ones, as an agent does. */
-record CutProbe(PluginProbe plugin, String logId, Map<ByteString, TableBase> bases) {
-    static CutProbe startLog(PluginProbe plugin, String... excludes) {
+record CutProbe(PluginProbe plugin, CutTables tables, String logId, Map<ByteString, TableBase> bases) {
+    static CutProbe startLog(PluginProbe plugin, CutTables tables, String... excludes) {
         ReadLogRequest request = ReadLogRequest.newBuilder()
                 .addSelections(LogSelection.newBuilder().addAllExcludes(List.of(excludes)))
                 .setMinimumFreeBytes(0)
                 .build();
         return new CutProbe(
-                plugin, plugin.client().call(PluginMethods.READ_LOG, request).getLogId(), new HashMap<>());
+                plugin,
+                tables,
+                plugin.client().call(PluginMethods.READ_LOG, request).getLogId(),
+                new HashMap<>());
     }
 
     CreateSnapshotRequest describeCut(String include) {
@@ -59,6 +65,39 @@ record CutProbe(PluginProbe plugin, String logId, Map<ByteString, TableBase> bas
                 .filter(table -> table.getTableId().equals(tableId))
                 .map(FallbackTables.Table::getCause)
                 .findAny();
+    }
+
+    void assertReused(String table) {
+        CutResult result = takeCut(table);
+        assertThat(result.getReusedTableIdsList())
+                .as("%s", result)
+                .containsExactly(CutTables.toBytes(tables.readId(table)));
+        assertThat(result.getBaseEntriesList()).isEmpty();
+    }
+
+    /** Requires that a cut pins {@code table} for {@code cause}, and that the next one uses the resulting base. */
+    void assertRenewed(String table, FallbackCause cause) {
+        CutResult result = takeCut(table);
+        assertThat(findCauses(result, table)).as(table).containsExactly(cause);
+        assertThat(result.getReusedTableIdsList()).isEmpty();
+        assertReused(table);
+    }
+
+    void assertPinnedWithoutBase(String table, FallbackCause cause) {
+        try (OpenSnapshot cut = plugin.openSnapshot(describeCut(table))) {
+            CutResult result = cut.pinned().getCutResult();
+            assertThat(findCauses(result, table)).as(table).containsExactly(cause);
+            assertThat(result.getReusedTableIdsList()).isEmpty();
+            assertThat(result.getBaseEntriesList()).isEmpty();
+            assertThat(cut.pinned().getTableIdsList()).contains(CutTables.toBytes(tables.readId(table)));
+        }
+    }
+
+    static List<FallbackCause> findCauses(CutResult result, String table) {
+        return result.getFallbacksList().stream()
+                .filter(summary -> summary.getTablesList().contains(table))
+                .map(FallbackSummary::getCause)
+                .toList();
     }
 
     private CutRequest describeBases() {
