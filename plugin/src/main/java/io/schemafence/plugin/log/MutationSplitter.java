@@ -1,6 +1,7 @@
 package io.schemafence.plugin.log;
 
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
@@ -31,11 +32,12 @@ final class MutationSplitter {
         void acceptUpdate(TableId tableId, long position, byte[] bytes, int offset, int length) throws IOException;
     }
 
-    private record Selection(long definitionEpoch, boolean isSelected) {}
+    /** The reference is weak, so that the cache retains no definition that has been replaced or dropped. */
+    private record KnownTable(TableId id, long definitionEpoch, boolean isSelected, WeakReference<TableMetadata> definition) {}
 
     private final TableFinder tables;
     private final Predicate<TableMetadata> selector;
-    private final Map<TableId, Selection> selections = new HashMap<>();
+    private final Map<TableId, KnownTable> knownTables = new HashMap<>();
 
     MutationSplitter(TableFinder tables, Predicate<TableMetadata> selector) {
         this.tables = tables;
@@ -50,6 +52,7 @@ final class MutationSplitter {
         for (int index = 0; index < updateCount; index++) {
             TableId id = TableId.fromRaw(mutation.getLong(), mutation.getLong());
             long definitionEpoch = VIntCoding.readUnsignedVInt(mutation);
+            KnownTable table = findTable(id, definitionEpoch);
             int start = mutation.position();
             if (updateCount > 1) {
                 firstKey = checkPartitionKey(mutation.duplicate(), firstKey);
@@ -57,11 +60,12 @@ final class MutationSplitter {
             if (index == updateCount - 1) {
                 mutation.position(mutation.limit());
             } else {
-                UpdateSkipper.skipUpdate(getTable(id, definitionEpoch), mutation);
+                UpdateSkipper.skipUpdate(getDefinition(id, table), mutation);
             }
-            if (isSelected(id, definitionEpoch)) {
+            // An unknown table has been dropped, so no cut needs its updates.
+            if (table != null && table.isSelected()) {
                 consumer.acceptUpdate(
-                        id, position, mutation.array(), mutation.arrayOffset() + start, mutation.position() - start);
+                        table.id(), position, mutation.array(), mutation.arrayOffset() + start, mutation.position() - start);
             }
         }
     }
@@ -76,28 +80,30 @@ final class MutationSplitter {
         return key;
     }
 
-    private TableMetadata getTable(TableId id, long definitionEpoch) throws IOException {
-        TableMetadata table = tables.findTable(id, definitionEpoch);
-        if (table == null) {
+    private TableMetadata getDefinition(TableId id, @Nullable KnownTable table) throws IOException {
+        TableMetadata definition = table == null ? null : table.definition().get();
+        if (table != null && definition == null) {
+            definition = tables.findTable(id, table.definitionEpoch());
+        }
+        if (definition == null) {
             throw new IOException("A mutation of several tables has an update of the unknown table " + id);
         }
-        return table;
+        return definition;
     }
 
-    /** An unknown table has been dropped, so no cut needs its updates. */
-    private boolean isSelected(TableId id, long definitionEpoch) {
-        Selection selection = selections.get(id);
-        if (selection == null || selection.definitionEpoch() != definitionEpoch) {
-            if (selections.size() >= MAX_CACHED_TABLE_COUNT) {
-                selections.clear();
+    private @Nullable KnownTable findTable(TableId id, long definitionEpoch) {
+        KnownTable table = knownTables.get(id);
+        if (table == null || table.definitionEpoch() != definitionEpoch) {
+            TableMetadata definition = tables.findTable(id, definitionEpoch);
+            if (definition == null) {
+                return null;
             }
-            TableMetadata table = tables.findTable(id, definitionEpoch);
-            if (table == null) {
-                return false;
+            if (knownTables.size() >= MAX_CACHED_TABLE_COUNT) {
+                knownTables.clear();
             }
-            selection = new Selection(definitionEpoch, selector.test(table));
-            selections.put(id, selection);
+            table = new KnownTable(definition.id, definitionEpoch, selector.test(definition), new WeakReference<>(definition));
+            knownTables.put(definition.id, table);
         }
-        return selection.isSelected();
+        return table;
     }
 }

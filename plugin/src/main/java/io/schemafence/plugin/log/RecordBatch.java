@@ -27,8 +27,7 @@ final class RecordBatch implements MutationSplitter.UpdateConsumer {
     public void acceptUpdate(TableId tableId, long position, byte[] bytes, int offset, int length) throws IOException {
         outputs.computeIfAbsent(tableId, id -> new TableOutput())
                 .writer
-                .writeRecord(new LogRecords.LogRecord(
-                        new LogPosition(position), UnsafeByteOperations.unsafeWrap(bytes, offset, length)));
+                .writeRecord(position, bytes, offset, length);
         byteCount += length;
     }
 

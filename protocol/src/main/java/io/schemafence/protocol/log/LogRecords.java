@@ -58,7 +58,7 @@ public final class LogRecords {
         private static final int BUFFER_BYTES = 32;
 
         private final CodedOutputStream output;
-        private LogPosition previous = new LogPosition(0);
+        private long previousPosition;
 
         public Writer(OutputStream output) {
             this.output = CodedOutputStream.newInstance(output, BUFFER_BYTES);
@@ -66,14 +66,21 @@ public final class LogRecords {
 
         /** Passes the whole record to the stream. */
         public void writeRecord(LogRecord record) throws IOException {
-            if (previous.isAfter(record.position())) {
+            byte[] update = record.update().toByteArray();
+            writeRecord(record.position().value(), update, 0, update.length);
+        }
+
+        /** Like {@link #writeRecord(LogRecord)} for an update in a range of {@code bytes}, without an allocation. */
+        public void writeRecord(long position, byte[] bytes, int offset, int length) throws IOException {
+            if (previousPosition > position) {
                 throw new IllegalArgumentException(
-                        "The record at position " + record.position() + " follows the one at " + previous);
+                        "The record at position " + position + " follows the one at " + previousPosition);
             }
-            output.writeUInt64NoTag(record.position().value() - previous.value());
-            output.writeBytesNoTag(record.update());
+            output.writeUInt64NoTag(position - previousPosition);
+            output.writeUInt32NoTag(length);
+            output.writeRawBytes(bytes, offset, length);
             output.flush();
-            previous = record.position();
+            previousPosition = position;
         }
     }
 
