@@ -10,6 +10,7 @@ import io.schemafence.protocol.log.CutRequest;
 import io.schemafence.protocol.log.FallbackTables;
 import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.CreateSnapshotRequest;
+import io.schemafence.protocol.plugin.FreeSpace;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.NodeStateRequest;
 import io.schemafence.protocol.plugin.PinnedDefinitionsRequest;
@@ -36,8 +37,6 @@ public final class SnapshotClient {
     public static final Duration LEASE = Duration.ofSeconds(60);
 
     private static final Duration SNAPSHOT_TIMEOUT = Duration.ofHours(1);
-    private static final double DEFAULT_FREE_FRACTION = 0.02;
-    private static final long MAX_DEFAULT_FREE_BYTES = 20L << 30;
 
     private final PluginClient plugin;
     private final OptionalLong minFreeBytes;
@@ -127,13 +126,13 @@ public final class SnapshotClient {
     }
 
     private static long computeDefaultFloor(NodeState node) throws IOException {
-        long floorBytes = MAX_DEFAULT_FREE_BYTES;
+        long floorBytes = FreeSpace.MAX_DEFAULT_MINIMUM_BYTES;
         for (String directory : node.getDataDirectoriesList()) {
             long volumeBytes = Path.of(directory).toFile().getTotalSpace();
             if (volumeBytes == 0) {
                 throw new IOException("the agent cannot access the node's data directory " + directory);
             }
-            floorBytes = Math.min(floorBytes, (long) (DEFAULT_FREE_FRACTION * (double) volumeBytes));
+            floorBytes = Math.min(floorBytes, FreeSpace.computeDefaultMinimumBytes(volumeBytes));
         }
         return floorBytes;
     }

@@ -11,6 +11,7 @@ import io.schemafence.acceptance.TestCluster;
 import io.schemafence.acceptance.repository.Orders;
 import io.schemafence.agent.attach.AttachSettings;
 import io.schemafence.agent.attach.PluginAttacher;
+import io.schemafence.protocol.log.ReadLogRequest;
 import io.schemafence.protocol.plugin.PluginBuild;
 import io.schemafence.protocol.plugin.PluginMethods;
 import io.schemafence.protocol.plugin.SnapshotAttemptRequest;
@@ -93,6 +94,15 @@ class AttachIT {
                 try (PluginAttacher attacher = startAttacher(node, INSTALLED_JARS)) {
                     plugin.awaitReady();
                 }
+                Path links = node.getStorageDirectory().resolve("commitlog/schemafence-links");
+                assertThat(links).doesNotExist();
+                plugin.client()
+                        .call(
+                                PluginMethods.READ_LOG,
+                                ReadLogRequest.newBuilder()
+                                        .setMinimumFreeBytes(0)
+                                        .build());
+                assertThat(links).isNotEmptyDirectory();
                 cluster.executeDdl("ALTER TABLE shop.orders WITH comment = '" + index + "'");
                 Orders.writeRows(cluster, index, index + 1);
                 plugin.client().call(PluginMethods.READ_BARRIER, Empty.getDefaultInstance());

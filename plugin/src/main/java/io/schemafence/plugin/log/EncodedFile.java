@@ -4,9 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32;
 import org.apache.cassandra.db.commitlog.CommitLogDescriptor;
-import org.apache.cassandra.io.util.DataInputBuffer;
 import org.apache.cassandra.schema.CompressionParams;
-import org.apache.cassandra.security.EncryptionContext;
 
 /**
  * The content of a closed segment that is compressed or encrypted. Its file has one section for each sync. Only the
@@ -37,15 +35,13 @@ final class EncodedFile implements SegmentContent {
     private final Section header;
     private Section section;
 
-    EncodedFile(PlainFile file, int contentLength, EncryptionContext nodeEncryption) throws IOException {
+    EncodedFile(PlainFile file, int contentLength, CommitLogDescriptor descriptor) throws IOException {
         int headerLength = file.readHeaderLength();
-        CommitLogDescriptor descriptor = CommitLogDescriptor.readHeader(
-                new DataInputBuffer(file.readBytes(0, headerLength), false), nodeEncryption);
         this.file = file;
         this.segmentId = descriptor.id;
         this.contentLength = contentLength;
         this.decoder = descriptor.getEncryptionContext().isEnabled()
-                ? new SectionDecryptor(file, descriptor.getEncryptionContext(), nodeEncryption.getChunkLength())
+                ? new SectionDecryptor(file, descriptor.getEncryptionContext())
                 : new SectionDecompressor(file, CompressionParams.createCompressor(descriptor.compression));
         this.header = new Section(0, headerLength, 0, headerLength);
         this.section = header;

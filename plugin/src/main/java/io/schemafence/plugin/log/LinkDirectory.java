@@ -2,6 +2,7 @@ package io.schemafence.plugin.log;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.schemafence.protocol.plugin.FreeSpace;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,9 +12,6 @@ import org.apache.cassandra.config.DatabaseDescriptor;
 
 /** The directory of the links. It is inside the commit log's directory, since a hard link cannot leave its volume. */
 final class LinkDirectory {
-    private static final long MAX_DEFAULT_FREE_BYTES = 20L << 30;
-    private static final int DEFAULT_FREE_PERCENT = 2;
-
     private final File commitLogDirectory = new File(DatabaseDescriptor.getCommitLogLocation());
     private final Path path = commitLogDirectory.toPath().resolve("schemafence-links");
 
@@ -33,7 +31,7 @@ final class LinkDirectory {
     long computeDefaultMinimumFreeBytes() {
         return Math.max(
                 2L * DatabaseDescriptor.getCommitLogSegmentSize(),
-                Math.min(MAX_DEFAULT_FREE_BYTES, commitLogDirectory.getTotalSpace() / 100 * DEFAULT_FREE_PERCENT));
+                FreeSpace.computeDefaultMinimumBytes(commitLogDirectory.getTotalSpace()));
     }
 
     void checkFreeSpace(long minimumBytes) throws IOException {

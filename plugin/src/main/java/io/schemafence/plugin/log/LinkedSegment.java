@@ -1,16 +1,15 @@
 package io.schemafence.plugin.log;
 
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.apache.cassandra.config.DatabaseDescriptor;
+import org.apache.cassandra.db.commitlog.CommitLogDescriptor;
 import org.apache.cassandra.db.commitlog.CommitLogSegment;
 import org.apache.cassandra.db.commitlog.FileDirectSegment;
 import org.apache.cassandra.db.commitlog.MemoryMappedSegment;
-import org.apache.cassandra.utils.FBUtilities;
-import org.apache.cassandra.utils.concurrent.OpOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,10 +17,6 @@ import org.jspecify.annotations.Nullable;
  * never writes to the commit log. Thread-safe.
  */
 final class LinkedSegment {
-    private static final Field APPEND_ORDER = FBUtilities.getProtectedField(CommitLogSegment.class, "appendOrder");
-    private static final Field END_OF_BUFFER = FBUtilities.getProtectedField(CommitLogSegment.class, "endOfBuffer");
-    private static final Field BUFFER = FBUtilities.getProtectedField(CommitLogSegment.class, "buffer");
-
     /**
      * The completely written part of a segment.
      *
@@ -30,6 +25,7 @@ final class LinkedSegment {
     record Extent(int end, boolean isFinal) {}
 
     private final Path link;
+    private final CommitLogDescriptor descriptor;
     private final boolean isMapped;
     private final boolean isEncoded;
 
@@ -41,6 +37,7 @@ final class LinkedSegment {
 
     LinkedSegment(CommitLogSegment segment, Path directory) throws IOException {
         link = Files.createLink(directory.resolve(segment.getName()), Path.of(segment.getPath()));
+        descriptor = segment.descriptor;
         isMapped = segment instanceof MemoryMappedSegment;
         isEncoded = segment instanceof FileDirectSegment;
         openSegment = segment;
@@ -58,8 +55,8 @@ final class LinkedSegment {
         }
         // To finish a segment, Cassandra moves this offset past the capacity, and its old value to endOfBuffer.
         int allocated = segment.getCurrentCommitLogPosition().position;
-        ((OpOrder) readField(APPEND_ORDER, segment)).awaitNewBarrier();
-        int endOfBuffer = (Integer) readField(END_OF_BUFFER, segment);
+        PrivateFields.getAppendOrder(segment).awaitNewBarrier();
+        int endOfBuffer = PrivateFields.getEndOfBuffer(segment);
         return new Extent(Math.min(allocated, endOfBuffer), allocated > endOfBuffer);
     }
 
@@ -81,14 +78,6 @@ final class LinkedSegment {
         return isMapped ? file : new BufferedContent(file);
     }
 
-    private static Object readField(Field field, CommitLogSegment segment) {
-        try {
-            return field.get(segment);
-        } catch (IllegalAccessException e) {
-            throw new LinkageError("Cannot read " + field, e);
-        }
-    }
-
     /** Reads Cassandra's buffer while the segment is open, because the file lacks the writes since the last sync. */
     private final class BufferedContent implements SegmentContent {
         private final PlainFile file;
@@ -104,9 +93,7 @@ final class LinkedSegment {
                 if (copyFromBuffer(offset, destination)) {
                     return;
                 }
-                closedContent = isEncoded
-                        ? new EncodedFile(file, awaitExtent().end(), DatabaseDescriptor.getEncryptionContext())
-                        : file;
+                closedContent = isEncoded ? new EncodedFile(file, awaitExtent().end(), descriptor) : file;
             }
             closedContent.readBytes(offset, destination);
         }
@@ -123,11 +110,9 @@ final class LinkedSegment {
             }
             // Cassandra completes the file and frees the buffer under this monitor. Writers do not acquire it.
             synchronized (segment) {
-                if (readField(BUFFER, segment) instanceof ByteBuffer buffer) {
-                    destination.put(buffer.slice(offset, destination.remaining()));
-                    return true;
-                }
-                return false;
+                Optional<ByteBuffer> buffer = PrivateFields.findBuffer(segment);
+                buffer.ifPresent(bytes -> destination.put(bytes.slice(offset, destination.remaining())));
+                return buffer.isPresent();
             }
         }
 

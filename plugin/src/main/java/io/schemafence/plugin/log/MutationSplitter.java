@@ -33,7 +33,8 @@ final class MutationSplitter {
     }
 
     /** The reference is weak, so that the cache retains no definition that has been replaced or dropped. */
-    private record KnownTable(TableId id, long definitionEpoch, boolean isSelected, WeakReference<TableMetadata> definition) {}
+    private record KnownTable(
+            TableId id, long definitionEpoch, boolean isSelected, WeakReference<TableMetadata> definition) {}
 
     private final TableFinder tables;
     private final Predicate<TableMetadata> selector;
@@ -65,7 +66,11 @@ final class MutationSplitter {
             // An unknown table has been dropped, so no cut needs its updates.
             if (table != null && table.isSelected()) {
                 consumer.acceptUpdate(
-                        table.id(), position, mutation.array(), mutation.arrayOffset() + start, mutation.position() - start);
+                        table.id(),
+                        position,
+                        mutation.array(),
+                        mutation.arrayOffset() + start,
+                        mutation.position() - start);
             }
         }
     }
@@ -101,7 +106,8 @@ final class MutationSplitter {
             if (knownTables.size() >= MAX_CACHED_TABLE_COUNT) {
                 knownTables.clear();
             }
-            table = new KnownTable(definition.id, definitionEpoch, selector.test(definition), new WeakReference<>(definition));
+            table = new KnownTable(
+                    definition.id, definitionEpoch, selector.test(definition), new WeakReference<>(definition));
             knownTables.put(definition.id, table);
         }
         return table;

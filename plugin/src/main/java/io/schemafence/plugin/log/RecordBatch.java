@@ -2,7 +2,6 @@ package io.schemafence.plugin.log;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.schemafence.protocol.log.LogPosition;
 import io.schemafence.protocol.log.LogRecords;
 import io.schemafence.protocol.log.TableRecords;
 import java.io.IOException;
@@ -25,9 +24,7 @@ final class RecordBatch implements MutationSplitter.UpdateConsumer {
 
     @Override
     public void acceptUpdate(TableId tableId, long position, byte[] bytes, int offset, int length) throws IOException {
-        outputs.computeIfAbsent(tableId, id -> new TableOutput())
-                .writer
-                .writeRecord(position, bytes, offset, length);
+        outputs.computeIfAbsent(tableId, id -> new TableOutput()).writer.writeRecord(position, bytes, offset, length);
         byteCount += length;
     }
 

@@ -4,10 +4,14 @@ import io.schemafence.plugin.log.EncodedFile.Section;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
+import java.util.HexFormat;
+import java.util.Map;
 import javax.crypto.Cipher;
+import org.apache.cassandra.config.TransparentDataEncryptionOptions;
 import org.apache.cassandra.io.compress.ICompressor;
 import org.apache.cassandra.security.EncryptionContext;
 import org.apache.cassandra.security.EncryptionUtils;
+import org.apache.cassandra.utils.JsonUtils;
 
 /** Decodes one block at a time. Cassandra splits a section into blocks, and compresses and encrypts each by itself. */
 final class SectionDecryptor implements EncodedFile.SectionDecoder {
@@ -20,15 +24,22 @@ final class SectionDecryptor implements EncodedFile.SectionDecoder {
     private int blockFileOffset;
     private int blockOffset;
 
-    /** A segment does not record {@code blockBytes}, so its {@code context} has only the default. */
-    SectionDecryptor(PlainFile file, EncryptionContext context, int blockBytes) throws IOException {
+    SectionDecryptor(PlainFile file, EncryptionContext context) throws IOException {
         this.file = file;
-        this.cipher = context.getDecryptor();
+        this.cipher = createCipher(file, context);
         this.compressor = context.getCompressor();
-        this.block = new byte[blockBytes];
+        this.block = new byte[context.getChunkLength()];
         // Compression and padding expand a block by a small fraction at most.
         this.encrypted = new byte[2 * block.length];
         this.compressed = new byte[encrypted.length];
+    }
+
+    /** Uses the node's cached key. Cassandra's own reader loads the keystore and derives the key for each segment. */
+    private static Cipher createCipher(PlainFile file, EncryptionContext context) throws IOException {
+        Map<?, ?> parameters = (Map<?, ?>) JsonUtils.decodeJson(file.readHeaderParameters());
+        byte[] iv = HexFormat.of().parseHex(String.valueOf(parameters.get(EncryptionContext.ENCRYPTION_IV)));
+        TransparentDataEncryptionOptions options = context.getTransparentDataEncryptionOptions();
+        return PrivateFields.getCipherFactory(context).getDecryptor(options.cipher, options.key_alias, iv);
     }
 
     @Override

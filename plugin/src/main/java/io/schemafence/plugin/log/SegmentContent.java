@@ -2,6 +2,7 @@ package io.schemafence.plugin.log;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.zip.CRC32;
 import org.apache.cassandra.utils.FBUtilities;
 
@@ -9,6 +10,9 @@ import org.apache.cassandra.utils.FBUtilities;
 @FunctionalInterface
 interface SegmentContent {
     int SYNC_MARKER_BYTES = 8;
+
+    /** A version, the segment's ID, and the length of the parameters. */
+    int HEADER_PREFIX_BYTES = Integer.BYTES + Long.BYTES + Short.BYTES;
 
     /** Fills the remaining bytes of {@code destination} from {@code offset}, or throws. */
     void readBytes(int offset, ByteBuffer destination) throws IOException;
@@ -19,9 +23,13 @@ interface SegmentContent {
         return bytes.flip();
     }
 
-    /** A header consists of a version, an ID, the length of its parameters, the parameters and a checksum. */
     default int readHeaderLength() throws IOException {
-        ByteBuffer prefix = readBytes(0, Integer.BYTES + Long.BYTES + Short.BYTES);
+        return HEADER_PREFIX_BYTES + readHeaderParameters().length + Integer.BYTES;
+    }
+
+    /** Returns the JSON object that follows the header's prefix, having checked the checksum that ends the header. */
+    default byte[] readHeaderParameters() throws IOException {
+        ByteBuffer prefix = readBytes(0, HEADER_PREFIX_BYTES);
         int version = prefix.getInt();
         long segmentId = prefix.getLong();
         int parametersLength = Short.toUnsignedInt(prefix.getShort());
@@ -31,7 +39,7 @@ interface SegmentContent {
         if (suffix.getInt(parametersLength) != (int) expected.getValue()) {
             throw new IOException("The segment is corrupt: its header has a wrong checksum");
         }
-        return prefix.capacity() + suffix.capacity();
+        return Arrays.copyOf(suffix.array(), parametersLength);
     }
 
     static CRC32 createChecksum(int... values) {

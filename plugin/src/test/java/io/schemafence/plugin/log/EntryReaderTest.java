@@ -151,7 +151,7 @@ class EntryReaderTest {
         try {
             return segment.getFormat() == Format.PLAIN
                     ? file
-                    : new EncodedFile(file, segment.getEnd(), segment.getEncryption());
+                    : new EncodedFile(file, segment.getEnd(), segment.getDescriptor());
         } catch (IOException | RuntimeException e) {
             file.close();
             throw e;

@@ -86,7 +86,7 @@ final class GeneratedSegment {
         ByteBuffer header = ByteBuffer.allocate(1024);
         CommitLogDescriptor.writeHeader(
                 header,
-                new CommitLogDescriptor(ID, compression, format == Format.ENCRYPTED ? ENCRYPTION : null),
+                getDescriptor(),
                 format == Format.ENCRYPTED
                         ? Map.of(EncryptionContext.ENCRYPTION_IV, HexFormat.of().formatHex(cipher.getIV()))
                         : Map.of());
@@ -104,8 +104,9 @@ final class GeneratedSegment {
         return format;
     }
 
-    EncryptionContext getEncryption() {
-        return ENCRYPTION;
+    CommitLogDescriptor getDescriptor() {
+        return new CommitLogDescriptor(
+                ID, compression, format == Format.ENCRYPTED ? ENCRYPTION : new EncryptionContext());
     }
 
     List<Entry> getEntries() {
