@@ -57,7 +57,7 @@ public final class RateGovernor {
     private final Set<DoubleSupplier> requiredRates = new HashSet<>();
     private final Supplier<ClientLatencySample> latencyProbe;
     private final LongSupplier nanoClock;
-    private double logBytesPerSecond;
+    private RunSample lastRun = new RunSample(0, Duration.ZERO, 0);
     private Observation latencyWindowStart;
     private Observation trafficWindowStart;
     private double quietSeconds = MAX_STALL_SECONDS;
@@ -84,11 +84,11 @@ public final class RateGovernor {
 
     /** Returns the pacer of a run of {@code storedBytes}, which were read from the log over {@code duration}. */
     public synchronized RunPacer createRunPacer(long storedBytes, Duration duration) {
-        logBytesPerSecond = (double) storedBytes * 1000 / (double) Math.max(1, duration.toMillis());
+        lastRun = new RunSample(storedBytes, duration, nanoClock.getAsLong());
         applyRate();
         // A backlog is read much faster than it was logged, and is then sent at a backup's rate.
         return new RunPacer(
-                cap, nodeIdle ? throttle.getRate() : Math.min(throttle.getRate(), LOG_RATE_RATIO * logBytesPerSecond));
+                cap, nodeIdle ? throttle.getRate() : Math.min(throttle.getRate(), LOG_RATE_RATIO * getLogRate()));
     }
 
     /** Registers an upload that uses {@link #getBackgroundThrottle}, by the rate below which it would fall behind. */
@@ -99,7 +99,7 @@ public final class RateGovernor {
 
     /** Registers a merge of runs as a background upload, until the result is closed. It may read and write all of the log. */
     public Closeable addMerge() {
-        DoubleSupplier requiredRate = () -> MERGE_RATE_RATIO * Math.min(logBytesPerSecond, controller.getRate());
+        DoubleSupplier requiredRate = () -> MERGE_RATE_RATIO * Math.min(getLogRate(), controller.getRate());
         addBackgroundUpload(requiredRate);
         return () -> removeUpload(requiredRate);
     }
@@ -200,6 +200,12 @@ public final class RateGovernor {
         }
     }
 
+    /** Returns the rate of the last run, or less once the next one is overdue. */
+    private double getLogRate() {
+        long nanos = Math.max(lastRun.duration().toNanos(), nanoClock.getAsLong() - lastRun.endNanos());
+        return (double) lastRun.storedBytes() * 1e9 / (double) Math.max(1, nanos);
+    }
+
     private boolean hasUploads() {
         return !requiredRates.isEmpty() || !backgroundRates.isEmpty();
     }
@@ -208,7 +214,7 @@ public final class RateGovernor {
         double capRate = cap.getRate();
         throttle.setRate(Math.min(capRate, computeRate(requiredRates, controller.getRate())));
         backgroundThrottle.setRate(Math.min(
-                Math.max(MIN_BACKGROUND_CAP_FRACTION * capRate, capRate - LOG_RATE_RATIO * logBytesPerSecond),
+                Math.max(MIN_BACKGROUND_CAP_FRACTION * capRate, capRate - LOG_RATE_RATIO * getLogRate()),
                 computeRate(backgroundRates, BACKGROUND_BYTES_PER_SECOND)));
     }
 
@@ -218,6 +224,8 @@ public final class RateGovernor {
                 uploads.stream().mapToDouble(DoubleSupplier::getAsDouble).sum());
         return nodeIdle ? Double.POSITIVE_INFINITY : Math.max(requiredRate, defaultRate);
     }
+
+    private record RunSample(long storedBytes, Duration duration, long endNanos) {}
 
     /** The node's cumulative histograms, and the bytes that the agent had read by then. */
     private record Observation(ClientLatencySample sample, long nanos, long readBytes) {

@@ -2,6 +2,7 @@ package io.schemafence.agent.rate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import io.schemafence.protocol.plugin.ClientLatencySample;
 import java.io.Closeable;
 import java.io.IOException;
@@ -107,6 +108,82 @@ class RateGovernorTest {
         governor.setCap(1000);
         assertThat(sampleRateAfterWrites(100)).isEqualTo(1000);
         assertThat(sampleRateAfterWrites(0)).isEqualTo(1000);
+    }
+
+    @Test
+    void holdsBackgroundUploadsAtALowRateUnlessTheyFallBehindOrTheNodeIsIdle() {
+        AtomicLong requiredRate = new AtomicLong();
+        governor.addBackgroundUpload(requiredRate::doubleValue);
+        assertThat(governor.getBackgroundThrottle().getRate()).isInfinite();
+        for (int i = 0; i < 1000; i++) {
+            sampleRateAfterWrites(100);
+        }
+        assertThat(governor.getBackgroundThrottle().getRate()).isEqualTo(RateGovernor.BACKGROUND_BYTES_PER_SECOND);
+
+        requiredRate.set(50_000_000);
+        assertThat(sampleRateAfterWrites(0)).as("a stall").isEqualTo(RateController.INITIAL_RATE);
+        assertThat(governor.getBackgroundThrottle().getRate()).isEqualTo(50_000_000);
+    }
+
+    @Test
+    void learnsTheBaselineDuringABackgroundUploadThatNeverEnds() {
+        governor.addBackgroundUpload(() -> 50_000_000);
+        for (int i = 0; i < 200; i++) {
+            sampleRateAfterWrites(100);
+        }
+
+        governor.addUpload(() -> 0);
+
+        // Without a baseline, each window would lower the rate.
+        for (int i = 0; i < 200; i++) {
+            assertThat(sampleRateAfterWrites(100)).isEqualTo(RateController.INITIAL_RATE);
+        }
+    }
+
+    @Test
+    void pacesARunAtTwiceItsRateWithinBoundsUntilACutNeedsIt() {
+        Duration second = Duration.ofSeconds(1);
+        sampleRateAfterWrites(0);
+        assertThat(governor.createRunPacer(1000, second).getRate()).isInfinite();
+        sampleRateAfterWrites(100);
+        assertThat(governor.createRunPacer(1000, second).getRate()).isEqualTo(RunPacer.MIN_BYTES_PER_SECOND);
+        assertThat(governor.createRunPacer(4_000_000, Duration.ZERO).getRate())
+                .as("a backlog")
+                .isEqualTo(RateController.INITIAL_RATE);
+
+        RunPacer pacer = governor.createRunPacer(4_000_000, second);
+        assertThat(pacer.getRate()).isEqualTo(8_000_000);
+        pacer.stopPacing();
+        assertThat(pacer.getRate()).isInfinite();
+    }
+
+    @Test
+    void leavesTheLogItsPartOfTheCapWhileItHasRuns() {
+        governor.setCap(8_000_000);
+
+        governor.createRunPacer(3_000_000, Duration.ofSeconds(1));
+        assertThat(governor.getBackgroundThrottle().getRate()).isEqualTo(2_000_000);
+        governor.createRunPacer(8_000_000, Duration.ofSeconds(1));
+        assertThat(governor.getBackgroundThrottle().getRate()).isEqualTo(1_000_000);
+
+        nanos.addAndGet(Duration.ofMinutes(1).toNanos());
+        sampleRateAfterWrites(0);
+        assertThat(governor.getBackgroundThrottle().getRate()).isBetween(7_500_000.0, 8_000_000.0);
+    }
+
+    @Test
+    void appliesTheCapToTheSumOfAllTransfers() throws InterruptedException {
+        governor.setCap(1_000_000);
+        RunPacer pacer = governor.createRunPacer(0, Duration.ofSeconds(1));
+        pacer.stopPacing();
+        Stopwatch stopwatch = Stopwatch.createStarted();
+
+        pacer.acquireBytes(50_000);
+        pacer.chargeBytes(50_000);
+        governor.getBackgroundThrottle().acquireRead(100_000);
+        governor.getThrottle().acquireRead(1);
+
+        assertThat(stopwatch.elapsed()).isGreaterThanOrEqualTo(Duration.ofMillis(200).minus(Throttle.MAX_READ_CREDIT));
     }
 
     private double sampleRateAfterWrites(int count) {
