@@ -38,6 +38,7 @@ final class RecordPacker implements AutoCloseable {
     private final Map<String, ObjectContent> packs = new HashMap<>();
     private final List<ByteBuffer> packBuffers = new ArrayList<>();
     private int packLength;
+    private long storedByteCount;
 
     /** {@code maxPackBytes} limits the extents of one pack, and must be at least 512 KiB. */
     RecordPacker(int maxPackBytes) {
@@ -54,6 +55,10 @@ final class RecordPacker implements AutoCloseable {
                 .setKind(DataEntry.Kind.MUTATION_LOG)
                 .addFiles(file)
                 .build();
+    }
+
+    long getStoredBytes() {
+        return storedByteCount;
     }
 
     /** Returns every pack by its provisional key. */
@@ -77,6 +82,7 @@ final class RecordPacker implements AutoCloseable {
                         .setUncompressedLength(storedBytes.length < contentLength ? contentLength : 0));
         packBuffers.add(ByteBuffer.wrap(storedBytes));
         packLength += storedBytes.length;
+        storedByteCount += storedBytes.length;
     }
 
     private void finishPack() {

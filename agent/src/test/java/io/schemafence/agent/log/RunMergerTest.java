@@ -60,10 +60,10 @@ class RunMergerTest {
     }
 
     @Test
-    void joinsNineThousandTablesInSeveralBatches() throws Exception {
+    void joinsNineThousandTablesFromSeveralBlocksIntoSeveralPacks() throws Exception {
         for (int runIndex = 0; runIndex < RunList.MERGED_RUN_COUNT; runIndex++) {
             for (int tableIndex = runIndex % 4; tableIndex < 9000; tableIndex += 4) {
-                fixture.plugin.addRecord(tableIndex, LogFixture.createUpdate(random, 20));
+                fixture.plugin.addRecord(tableIndex, LogFixture.createUpdate(random, runIndex < 4 ? 1000 : 20));
             }
             fixture.takeCut();
         }
@@ -74,7 +74,7 @@ class RunMergerTest {
         assertThat(SegmentReader.open(fixture.objects, merged.run().getIndex()).getEntryCount())
                 .isEqualTo(9000);
         assertThat(merged.objectLengths())
-                .as("the segment, and a pack for each batch")
+                .as("the segment, and two packs for 10 MB")
                 .hasSize(3);
         fixture.assertCutIsComplete();
         fixture.shipper.writeCheckpoint();
@@ -133,7 +133,7 @@ class RunMergerTest {
     /** Each run has a large entry of table 0, a small one of table 1, and a mark. */
     private void storeRuns(int runCount) throws Exception {
         for (int i = 0; i < runCount; i++) {
-            fixture.plugin.addRecord(0, LogFixture.createUpdate(random, RunMerger.MIN_REFERENCED_BYTES));
+            fixture.plugin.addRecord(0, LogFixture.createUpdate(random, RunCursor.MIN_LARGE_ENTRY_BYTES));
             fixture.plugin.addRecord(1, LogFixture.createUpdate(random, 1000));
             fixture.plugin.addMark();
             fixture.takeCut();

@@ -183,7 +183,8 @@ class RateGovernorTest {
         governor.getBackgroundThrottle().acquireRead(100_000);
         governor.getThrottle().acquireRead(1);
 
-        assertThat(stopwatch.elapsed()).isGreaterThanOrEqualTo(Duration.ofMillis(200).minus(Throttle.MAX_READ_CREDIT));
+        assertThat(stopwatch.elapsed())
+                .isGreaterThanOrEqualTo(Duration.ofMillis(200).minus(Throttle.MAX_READ_CREDIT));
     }
 
     private double sampleRateAfterWrites(int count) {
