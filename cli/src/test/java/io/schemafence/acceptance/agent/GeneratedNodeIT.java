@@ -91,7 +91,8 @@ class GeneratedNodeIT {
         repository.checkWritable();
         store = repository.getStore();
         agent = cluster.getAgent(1);
-        // The launcher's limits, under which a memory leak or an unbounded structure ends the process.
+        // The launcher's limits without the room for continuous backup. A leak or an unbounded structure ends the
+        // process.
         agent.addJvmFlags(
                 "-Xmx180m",
                 "-Xms128m",

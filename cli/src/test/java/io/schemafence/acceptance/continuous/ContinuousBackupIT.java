@@ -16,6 +16,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.protocol.format.DataEntry;
+import io.schemafence.protocol.format.LogRun;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.TableBase;
 import io.schemafence.protocol.id.SessionId;
@@ -37,9 +38,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -127,6 +130,32 @@ class ContinuousBackupIT {
         assertThat(restoreRows(cluster, id, ORDERS)).isEqualTo(expectedOrders);
         assertThat(restoreRows(cluster, id, COUNTERS)).isEqualTo(expectedCounters);
         assertRestoresTable(cluster, id, IDLE);
+    }
+
+    @Test
+    void restoreReadsAMergedRun() {
+        // Each cut stores a run, so only a merged run contains several.
+        Set<Long> cutPositions = new HashSet<>();
+        String id;
+        List<LogRun> runs;
+        do {
+            assertThat(cutPositions).as("cuts without a merge").hasSizeLessThan(64);
+            // A merge references large entries, and copies small ones.
+            String value = "x".repeat(cutPositions.size() % 4 == 0 ? 100_000 : 10);
+            cluster.executeCql("INSERT INTO " + ORDERS + " (k, v) VALUES (?, ?)", -1000 - cutPositions.size(), value);
+            id = takeBackup(cluster, "--include", ORDERS);
+            NodeManifest manifest = readTable(cluster, id, ORDERS).get(0).manifest();
+            cutPositions.add(manifest.getCut().getPosition());
+            runs = manifest.getLogRunsList();
+        } while (runs.stream()
+                .noneMatch(run -> cutPositions.stream()
+                                .filter(position -> position > run.getStart() && position <= run.getEnd())
+                                .count()
+                        > 4));
+
+        assertUsedLog(cluster, id, ORDERS);
+        cluster.runJson("verify", id, "--read-data");
+        assertRestoresTable(cluster, id, ORDERS);
     }
 
     @Test
