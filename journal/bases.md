@@ -71,3 +71,17 @@ only the directories that it needs, 16 at a time. These figures are computed, no
 
 What remains serial is a backup's or a session's own packs: 1,000 for each 16 GiB. The first backup of a 3 TB node has
 about 190 pages, which every cut lists until compaction has replaced those files.
+
+## The agent's own time in a cut
+
+`BaseFixture`, temporarily changed to 9,000 tables with 37,000 SSTables, a store in memory, one run each on a machine with
+a load of about 70 on 32 cores. The time runs from the attempt's start to its manifest, and includes the model plugin.
+
+| | Median of 12 cuts |
+| --- | --- |
+| First version | 466 ms |
+| Known handles are pruned only when they are twice the reused entries | 348 ms |
+
+Saving the new state is a further 305 of the attempt thread's 947 samples. It is inside both figures, but now follows the
+upload's completion, so the manifest does not wait for it. The rest is flat and linear in the entries: the reuse index, two
+passes that check each base's packs, and the manifest. Removing it needs an index that is kept between cuts.

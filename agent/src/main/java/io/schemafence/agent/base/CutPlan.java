@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +54,7 @@ final class CutPlan implements SnapshotPlan {
     private final StoredBases.Lease lease;
     private final SavedState offered;
     private final Future<ReuseIndex> reuseIndex;
+    private Supplier<SavedState> finalState;
     private SavedState reused = SavedState.EMPTY;
     private Future<List<StoredLog.StoredRun>> runs = CompletableFuture.completedFuture(List.of());
 
@@ -65,6 +67,7 @@ final class CutPlan implements SnapshotPlan {
         // The listing starts after the lease, so it has every object of the leased bases and runs.
         lease = context.bases().leaseBases();
         SavedState state = lease.getState();
+        finalState = lease::getState;
         reuseIndex = context.executor().submit(() -> context.uploader().loadReuseIndex(scope, lease.listObjects()));
         offered = isLogPinned ? lease.selectUsableBases(pinnedObjects) : state.discardBases(tableId -> true);
         refresher.suspendRefreshes();
@@ -114,7 +117,7 @@ final class CutPlan implements SnapshotPlan {
                 new BaseEntries(reused.discardBases(createdIds::contains).listEntries(), created);
         UploadResult upload = context.uploadSnapshot(scope, reuseIndex.get(), source, entries, throttle, counters);
         if (snapshot.hasCutResult()) {
-            lease.saveState(lease.getState().addUpload(snapshot, upload));
+            finalState = () -> lease.getState().addUpload(snapshot, upload);
         }
         // A new base needs no log, so the manifest describes it as a plain snapshot.
         UploadResult result = upload.retainBaseEntries(reused.tables().keySet());
@@ -123,12 +126,16 @@ final class CutPlan implements SnapshotPlan {
                 : result.withLog(awaitLog(snapshot.getCutResult().getCut()));
     }
 
+    /** Saves the new bases. The manifest does not wait for that. */
     @Override
     public void close() {
         reuseIndex.cancel(false);
         runs.cancel(true);
-        refresher.resumeRefreshes();
-        lease.close();
+        try (lease) {
+            lease.saveState(finalState.get());
+        } finally {
+            refresher.resumeRefreshes();
+        }
     }
 
     private UploadedLog awaitLog(LogCut cut) throws ExecutionException, InterruptedException {

@@ -53,7 +53,7 @@ public final class Uploader {
     private final AtomicLong startedUploadCount = new AtomicLong();
     private final AtomicLong endedUploadCount = new AtomicLong();
     private String handleScope = "";
-    private Map<Long, Fingerprint> knownHandles = Map.of();
+    private Map<Long, Fingerprint> knownHandles = new ConcurrentHashMap<>();
 
     /** {@code cacheDirectory} may be old or empty. {@code executor} must not bound its threads. */
     public Uploader(ObjectStore store, Path cacheDirectory, Executor executor) {
@@ -180,8 +180,15 @@ public final class Uploader {
         }
     }
 
-    /** Forgets the handles that belong neither to {@code snapshot} nor to a reused entry, and returns the others' fingerprints. */
+    /**
+     * Returns the fingerprints of known handles. It forgets those that belong neither to {@code snapshot} nor to a reused
+     * entry, unless they are too few to be worth a pass over the reused entries.
+     */
     private synchronized Map<Long, Fingerprint> retainKnownHandles(SnapshotSource snapshot, BaseEntries baseEntries) {
+        if (handleScope.equals(snapshot.getHandleScope())
+                && knownHandles.size() < 2 * baseEntries.reused().size()) {
+            return knownHandles;
+        }
         Map<Long, Fingerprint> retained =
                 new ConcurrentHashMap<>(snapshot.listHandles().size());
         if (handleScope.equals(snapshot.getHandleScope())) {
