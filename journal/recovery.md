@@ -29,8 +29,18 @@ The former schedules count for retention only. For `latest` they would make a de
 A restore of only roles, the schema or some tables must not end that state, so a restore records whether it loads all tables.
 The first version ended it at any user row: after the most urgent keyspace, the next hourly backup hid all others. The
 adoption requires every keyspace, but not every table, since a cluster that only changed its addresses keeps dropping tables. The state
-keeps the position of its end, because the empty backup is still the newest after the restore. Clients that create all keyspaces and write
-before the adoption pass for a restore; the former backup is held then too, but `latest` does not name it.
+keeps the position of its end, because the empty backup is still the newest after the restore.
+
+"Any row in any table" let an application's migrations pass for a restore: they create every keyspace, and write their version.
+
+| Evidence of a restore | Why not, or why |
+| --- | --- |
+| A table ID that a restore derived | A restore into an empty table keeps the client's ID, and `--schema-only` derives one too |
+| One row whose timestamp precedes the backup's end | A restore of one table passes, once migrations have created the others |
+| Such a row in every table with saved data | Chosen. It errs toward a refusal if a table's rows have all expired |
+| A completed restore of all tables in the catalog, and a table ID that derives from it | Also accepted, so that expiry does not disturb the usual order of steps |
+
+Clients still pass for a restore if they write old timestamps into every such table.
 
 ## A sole replica's loss
 

@@ -82,6 +82,36 @@ class RecoveryIT {
     }
 
     @Test
+    void rowsOfClientsBeforeTheAdoptionAreNoRestore() {
+        URI repository = FIXTURE.createDirectory().toUri();
+        CompletableFuture<TestCluster> targetStart =
+                FIXTURE.startClusterAsync(settings -> settings.nodeCount(1).repository(repository));
+        String lastId;
+        try (TestCluster lost = FIXTURE.startCluster(settings -> settings.nodeCount(1).repository(repository))) {
+            ClusterOperator operator = new ClusterOperator(lost);
+            operator.createTables("shop", "orders", "migrations");
+            lost.executeDdl("CREATE TABLE shop.unused (k int PRIMARY KEY)");
+            lastId = operator.takeBackup();
+        }
+
+        try (TestCluster target = targetStart.join()) {
+            ClusterOperator operator = new ClusterOperator(target);
+            operator.createTables("shop", "orders", "migrations");
+            target.runJson("repository", "adopt");
+            operator.takeBackup();
+            assertThat(operator.readProblems("recovery_pending")).contains(lastId, "--replace");
+            assertLatestIsRefused(target, lastId);
+
+            for (String table : List.of("shop.migrations", "shop.orders")) {
+                assertThat(operator.readProblems("recovery_pending")).contains(lastId);
+                target.runJson("restore", lastId, "--include", table, "--read-only", "--replace", "--skip-safety-backup", "--yes");
+                target.runJson("repository", "adopt");
+            }
+            assertThat(operator.readProblems("recovery_pending")).isEmpty();
+        }
+    }
+
+    @Test
     void lastBackupBeforeASoleReplicaLostItsFilesIsKeptAndNamed() throws IOException {
         try (TestCluster cluster =
                 FIXTURE.startCluster(settings -> settings.nodeCount(1).putConfig("retention.last", 1))) {

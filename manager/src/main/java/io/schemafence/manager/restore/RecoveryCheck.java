@@ -2,6 +2,14 @@ package io.schemafence.manager.restore;
 
 import static java.util.stream.Collectors.toSet;
 
+import static java.util.stream.Collectors.toMap;
+import static java.util.Objects.requireNonNull;
+import java.util.stream.Stream;
+import io.schemafence.protocol.format.SavedNode;
+import io.schemafence.repository.manifest.NodeManifestReader;
+import io.schemafence.manager.restore.plan.RestorePlanner;
+import java.util.function.Predicate;
+import java.util.Map;
 import io.schemafence.manager.restore.plan.TableName;
 import io.schemafence.manager.restore.schema.SchemaClient;
 import io.schemafence.protocol.error.AgentException;
@@ -46,7 +54,7 @@ final class RecoveryCheck {
                 .or(() -> history.findNewest(BackupEntry::hasRestorableTables))
                 .map(backup -> history.findUnrestoredPredecessor(backup).orElse(backup));
         try {
-            if (last.isPresent() && hasRestoredRows(last.get())) {
+            if (last.isPresent() && hasRestoredRows(state, last.get())) {
                 return Optional.empty();
             }
         } catch (AgentException | StoreException e) {
@@ -57,27 +65,55 @@ final class RecoveryCheck {
         return last.map(BackupEntry::id);
     }
 
-    /** Returns whether the cluster has the keyspaces of all the backup's user tables, and rows in one such table if there is any. */
-    private boolean hasRestoredRows(BackupEntry backup) throws InterruptedException {
+    /** Returns whether the cluster has all of the backup's keyspaces, and a row as old as the backup in each table with saved data. */
+    private boolean hasRestoredRows(CatalogState state, BackupEntry backup) throws InterruptedException {
         RootManifest root =
                 RootManifests.read(dependencies.store(), backup.requireResult().rootManifest());
-        Set<TableName> names = reader.readNewestSchema(root).getTablesList().stream()
-                .map(TableName::of)
-                .filter(name -> !SystemKeyspaces.contains(name.keyspace())
-                        && backup.parameters().selection().matches(name.keyspace(), name.table()))
-                .collect(toSet());
-        if (names.isEmpty()) {
+        Map<TableName, TableId> savedIds = indexIds(reader.readNewestSchema(root), name -> !SystemKeyspaces.contains(name.keyspace())
+                        && backup.parameters().selection().matches(name.keyspace(), name.table()));
+        if (savedIds.isEmpty()) {
             return true;
         }
         SchemaClient client = new SchemaClient(dependencies.discoverNodes(RETRY_TIMEOUT));
-        Set<String> keyspaces = names.stream().map(TableName::keyspace).collect(toSet());
+        Set<String> keyspaces = savedIds.keySet().stream().map(TableName::keyspace).collect(toSet());
         ClusterSchema schema = client.describeSchema(keyspaces).getSchema();
-        List<TableId> ids = schema.getTablesList().stream()
-                .filter(table -> names.contains(TableName.of(table)))
-                .map(table -> TableId.fromBytes(table.getId()))
-                .toList();
-        return schema.getKeyspacesCount() == keyspaces.size()
-                && !ids.isEmpty()
-                && !client.findNonEmptyTables(ids, new Epoch(schema.getEpoch())).isEmpty();
+        Map<TableName, TableId> liveIds = indexIds(schema, savedIds::containsKey);
+        if (schema.getKeyspacesCount() < keyspaces.size() || liveIds.isEmpty()) {
+            return false;
+        }
+        if (hasCompletedRestore(state, backup, liveIds)) {
+            return true;
+        }
+        Set<String> oldTables = client.findTablesWrittenBefore(
+                liveIds.values(), new Epoch(schema.getEpoch()), requireNonNull(backup.end()).time());
+        // A cluster that has only changed its addresses may have dropped tables since its last backup.
+        boolean isSource = savedIds.entrySet().containsAll(liveIds.entrySet());
+        Set<TableId> missingIds = (isSource ? liveIds : savedIds).keySet().stream()
+                .filter(name -> !oldTables.contains(name.toString()))
+                .map(savedIds::get)
+                .collect(toSet());
+        return !oldTables.isEmpty()
+                && (missingIds.isEmpty() || root.getNodesList().parallelStream().noneMatch(node -> hasSavedData(node, missingIds)));
+    }
+
+    /** Returns whether a completed restore of all tables has created one of {@code liveIds}. Some rows may have expired since. */
+    private static boolean hasCompletedRestore(CatalogState state, BackupEntry backup, Map<TableName, TableId> liveIds) {
+        return state.restores().values().stream()
+                .filter(restore -> restore.isCompleted() && restore.scope().loadsAllTables() && restore.backupId().equals(backup.id()))
+                .anyMatch(restore -> liveIds.entrySet().stream()
+                        .anyMatch(table -> table.getValue().toBytes().equals(RestorePlanner.deriveTargetId(restore.id(), table.getKey()))));
+    }
+
+    private boolean hasSavedData(SavedNode node, Set<TableId> tableIds) {
+        NodeManifestReader manifest = NodeManifestReader.open(dependencies.store(), node.getManifest());
+        return Stream.concat(Stream.of(manifest), manifest.getManifest().getLogRunsList().stream().map(run -> NodeManifestReader.forRun(dependencies.store(), run)))
+                .flatMap(part -> part.getTableSizes().entrySet().stream())
+                .anyMatch(size -> size.getValue() > 0 && tableIds.contains(size.getKey()));
+    }
+
+    private static Map<TableName, TableId> indexIds(ClusterSchema schema, Predicate<TableName> filter) {
+        return schema.getTablesList().stream()
+                .filter(table -> !table.hasView() && filter.test(TableName.of(table)))
+                .collect(toMap(TableName::of, table -> TableId.fromBytes(table.getId())));
     }
 }

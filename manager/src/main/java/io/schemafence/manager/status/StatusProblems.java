@@ -177,7 +177,7 @@ final class StatusProblems {
                         "This cluster has adopted the repository without restoring all of the former cluster's last backup, "
                                 + id,
                         "Run `schemafence restore " + id
-                                + " --roles` first; if it was restored in parts or its data is not needed, run `schemafence release "
+                                + " --roles` first, with --replace if clients have written to its tables; if it was restored in parts or its data is not needed, run `schemafence release "
                                 + id + "`"));
         recovery.lostKeyspaces()
                 .forEach((id, keyspaces) -> addProblem(

@@ -1,5 +1,8 @@
 package io.schemafence.plugin.ddl;
 
+import org.apache.cassandra.io.sstable.format.SSTableReader;
+import com.google.common.collect.Streams;
+import java.util.stream.LongStream;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.schemafence.plugin.metadata.LogCatchUp;
@@ -52,6 +55,14 @@ final class TableInspector {
             if (!data.liveSSTables().isEmpty() || !Iterables.all(data.getAllMemtables(), Memtable::isClean)) {
                 inspection.addNonEmptyTableIds(SchemaConverter.convertId(store.metadata.id));
             }
+            LongStream.concat(
+                            data.liveSSTables().stream().mapToLong(SSTableReader::getMinTimestamp),
+                            Streams.stream(data.getAllMemtables())
+                                    .filter(memtable -> !memtable.isClean())
+                                    .mapToLong(Memtable::getMinTimestamp)
+                                    .filter(timestamp -> timestamp != Memtable.NO_MIN_TIMESTAMP))
+                    .min()
+                    .ifPresent(timestamp -> inspection.putMinTimestamps(store.getKeyspaceName() + "." + store.name, timestamp));
             store.metadata().indexes.forEach(index -> inspectIndex(store, index, inspection));
         }
         return inspection.build();

@@ -164,11 +164,13 @@ public final class RestorePlanner {
         }
     }
 
-    /** Source IDs derive from an epoch and repeat across clusters, so each restore derives its own. */
     private TableDefinition assignTargetId(TableDefinition table) {
-        ByteString targetId =
-                new TableId(UUID.nameUUIDFromBytes((id + "/" + TableName.of(table)).getBytes(UTF_8))).toBytes();
-        return table.toBuilder().setId(targetId).clearFillingRestoreId().build();
+        return table.toBuilder().setId(deriveTargetId(id, TableName.of(table))).clearFillingRestoreId().build();
+    }
+
+    /** Source IDs derive from an epoch and repeat across clusters, so each restore derives its own. */
+    public static ByteString deriveTargetId(RestoreId id, TableName table) {
+        return new TableId(UUID.nameUUIDFromBytes((id + "/" + table).getBytes(UTF_8))).toBytes();
     }
 
     private void warnOfLostViews(TableDefinition replaced, List<TableDefinition> restoredViews) {

@@ -2,6 +2,10 @@ package io.schemafence.manager.restore.schema;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Maps;
+import java.util.stream.Stream;
+import java.util.concurrent.TimeUnit;
+import java.time.Instant;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.schemafence.manager.cluster.RestoreAgentClient;
@@ -129,14 +133,26 @@ public final class SchemaClient {
 
     /** Returns those of {@code tableIds} that hold data on a reachable node. */
     public Set<TableId> findNonEmptyTables(Collection<TableId> tableIds, Epoch epoch) throws InterruptedException {
+        return inspectTables(tableIds, epoch)
+                .flatMap(inspection -> inspection.getNonEmptyTableIdsList().stream())
+                .map(TableId::fromBytes)
+                .collect(toSet());
+    }
+
+    /** Returns the qualified names of those of {@code tableIds} that hold a write from before {@code time} on a reachable node. */
+    public Set<String> findTablesWrittenBefore(Collection<TableId> tableIds, Epoch epoch, Instant time) throws InterruptedException {
+        long maxTimestamp = TimeUnit.MILLISECONDS.toMicros(time.toEpochMilli());
+        return inspectTables(tableIds, epoch)
+                .flatMap(inspection -> Maps.filterValues(inspection.getMinTimestampsMap(), timestamp -> timestamp <= maxTimestamp).keySet().stream())
+                .collect(toSet());
+    }
+
+    private Stream<TableInspection> inspectTables(Collection<TableId> tableIds, Epoch epoch) throws InterruptedException {
         InspectTablesRequest request = createInspection(tableIds, epoch).build();
         return LoopFutures.awaitResult(
                         loop, nodes.callAwaitedNodes(endpoint -> agents.inspectTables(endpoint, request)))
                 .values()
-                .stream()
-                .flatMap(inspection -> inspection.getNonEmptyTableIdsList().stream())
-                .map(TableId::fromBytes)
-                .collect(toSet());
+                .stream();
     }
 
     /** Calls the coordinator, which is an available CMS member. After a failure, the next call uses another. */
