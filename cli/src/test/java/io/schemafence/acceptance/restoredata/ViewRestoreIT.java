@@ -11,6 +11,8 @@ import static io.schemafence.acceptance.restoredata.Restores.startRestoreWithFau
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import com.datastax.oss.driver.api.core.servererrors.WriteTimeoutException;
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
@@ -209,6 +211,24 @@ class ViewRestoreIT {
 
         awaitEmptyBatchlogs();
         assertViewKeysOnEveryNode("batched", FIRST_CITY, KEYS);
+    }
+
+    @Test
+    void replaceLeavesNoBatchOfADroppedTable() {
+        createItems(cluster, "logged", 3);
+        String backupId = Restores.backUpKeyspace(cluster, "logged");
+        cluster.getNode(3).blockVerbs("MUTATION_REQ");
+        cluster.getNode(4).blockVerbs("MUTATION_REQ");
+        assertThatThrownBy(() -> cluster.executeOnNode(
+                        1,
+                        ConsistencyLevel.ALL,
+                        "BEGIN BATCH DELETE FROM logged.items WHERE k = 1; DELETE FROM logged.items WHERE k = 2; APPLY BATCH"))
+                .isInstanceOf(WriteTimeoutException.class);
+        cluster.clearMessageFilters();
+
+        cluster.runJson("restore", backupId, "--replace", "--yes", "--skip-safety-backup");
+
+        awaitEmptyBatchlogs();
     }
 
     /** Creates the tables {@code items} and {@code people} and the view {@code by_city}, and returns their backup's ID. */

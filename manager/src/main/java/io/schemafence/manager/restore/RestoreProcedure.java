@@ -190,7 +190,7 @@ final class RestoreProcedure {
     }
 
     private void createTables() throws InterruptedException {
-        views.stopBuilds(TablePlans.filterByAction(plan, TablePlan.Action.REPLACE));
+        views.prepareDrops(TablePlans.filterByAction(plan, TablePlan.Action.REPLACE));
         grants.writeGuard(log.getEntry());
         schema.createTables(data::permitImport);
     }

@@ -19,7 +19,7 @@ final class ViewBuilds {
 
     /**
      * Waits until the batches that this node has stored so far are delivered, or at most until their replay is overdue.
-     * Unacknowledged view rows are among them, and a batch of a dropped view fails every later replay of the batchlog.
+     * Unacknowledged view rows are among them, and a batch of a dropped table or view fails every later replay of the batchlog.
      */
     static void drainBatchlog() throws InterruptedException {
         TimeUUID newestId = TimeUUID.Generator.nextTimeUUID();

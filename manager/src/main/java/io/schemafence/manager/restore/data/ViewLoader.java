@@ -40,15 +40,15 @@ public final class ViewLoader {
         this.id = id;
     }
 
-    /** Prepares the drop of {@code replacedTables}, which a node cannot apply while it holds a failed build of a view. */
-    public void stopBuilds(List<TablePlan> replacedTables) throws InterruptedException {
+    /** Stops the builds of the views of {@code replacedTables} and drains the batchlogs. Either can harm a node after the drop. */
+    public void prepareDrops(List<TablePlan> replacedTables) throws InterruptedException {
         StopViewBuildsRequest request = StopViewBuildsRequest.newBuilder()
                 .addAllBaseTableIds(replacedTables.stream()
                         .filter(TablePlan::getHadViews)
                         .map(TablePlan::getReplacedId)
                         .toList())
                 .build();
-        if (request.getBaseTableIdsCount() > 0) {
+        if (!replacedTables.isEmpty()) {
             nodes.tryNodes(
                     nodes.getAvailableNodes(),
                     (hostId, endpoint) -> nodes.getAgents().stopViewBuilds(endpoint, request));
