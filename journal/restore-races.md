@@ -120,7 +120,10 @@ of a drop can check that it is still empty. Only a bulk entry could drop and cre
 So the conflict fails only its table. A rejection names no table in a structured form, and the steps are idempotent, so a batch
 that fails is repeated in halves. The others are filled and unmarked, and then the restore fails.
 
-A table that is dropped between its creation and its import still fails the agents' jobs, and so the whole restore.
+A drop, or a new comment or compaction, between a table's creation and its import failed the agents' jobs, and so all tables.
+The first fix skipped a dropped table silently, and left it to the manager's check of the marks. That does not extend to
+an `ALTER`, which a client can revert before the check. So each agent reports the imports that Cassandra rejected. A truncation
+of a table that the restore created needs no digest: any record of it is new.
 
 ## User types
 

@@ -2,6 +2,8 @@ package io.schemafence.agent.restore;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemafence.protocol.plugin.CallStatus;
+import io.schemafence.protocol.plugin.PluginException;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -201,6 +203,11 @@ final class RestoreJob implements SstableDestination, Closeable {
                 area.recordImport(table.sourceId(), imported);
             }
             state.markImported(table.getDataBytes());
+        } catch (PluginException e) {
+            if (e.getCode() != CallStatus.Code.FAILED_PRECONDITION || release.fillingRestoreId().isEmpty()) {
+                throw new TableRestoreException(table.name(), e);
+            }
+            state.markRejected(release.targetId(), String.valueOf(e.getMessage()));
         } catch (IOException | RuntimeException e) {
             throw new TableRestoreException(table.name(), e);
         }

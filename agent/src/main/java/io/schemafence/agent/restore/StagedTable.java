@@ -33,8 +33,7 @@ record StagedTable(TableId sourceId, String name, ImmutableRangeSet<Long> ranges
                         .map(BuildResult::getDictionary)
                         .toList())
                 .build());
-        if (!loaded.getTableDropped()
-                && (loaded.getSstableCount() != sstables.size() || loaded.getDataBytes() != getDataBytes())) {
+        if (loaded.getSstableCount() != sstables.size() || loaded.getDataBytes() != getDataBytes()) {
             throw new IOException("Cassandra has loaded " + loaded.getSstableCount() + " SSTables with "
                     + loaded.getDataBytes() + " bytes, expected " + sstables.size() + " with " + getDataBytes());
         }

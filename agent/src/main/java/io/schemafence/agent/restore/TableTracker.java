@@ -63,6 +63,11 @@ final class TableTracker {
         notifyAll();
     }
 
+    synchronized void markRejected(TableId targetId, String reason) {
+        progress.putImportRejections(targetId.toString(), reason);
+        notifyAll();
+    }
+
     /** Keeps the first failure. */
     synchronized void markFailed(String message, boolean retryable) {
         if (!hasFailed()) {
@@ -85,13 +90,17 @@ final class TableTracker {
         while (!hasReached(milestone) && !hasFailed() && deadline - System.nanoTime() > 0) {
             TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
         }
-        return progress.clone().setMilestoneReached(hasReached(milestone));
+        NodeRestoreProgress.Builder result = progress.clone().setMilestoneReached(hasReached(milestone));
+        if (milestone == Milestone.IMPORTED && result.getMilestoneReached() && !hasFailed()) {
+            progress.getImportRejectionsMap().values().stream().findFirst().ifPresent(result::setFailure);
+        }
+        return result;
     }
 
     private boolean hasReached(Milestone milestone) {
         return switch (milestone) {
             case STAGED -> progress.getStagedTableCount() == tableIds.size();
-            case IMPORTED -> progress.getImportedTableCount() == releases.size();
+            case IMPORTED -> progress.getImportedTableCount() + progress.getImportRejectionsCount() == releases.size();
             default -> throw new IllegalArgumentException("milestone is " + milestone);
         };
     }

@@ -168,7 +168,7 @@ class RacingRestoreIT {
 
         JsonNode restore = awaitEnd(cluster, restoreId);
 
-        assertThat(restore.path("reason").asText()).as("%s", restore).contains("guarded.items", "write block");
+        assertThat(restore.path("reason").asText()).as("%s", restore).contains("guarded.items", "write block", "No table was dropped").doesNotContain("been dropped", "brings them back");
         assertThat(readLocalKeys(cluster, 1, "SELECT k FROM guarded.items")).hasSize(200);
     }
 
@@ -337,6 +337,40 @@ class RacingRestoreIT {
         assertThat(awaitEnd(cluster, restoreId).get("reason").asText())
                 .contains("pair_copy.dropped", "Restored 1 of 2 tables");
         assertThat(readLocalKeys(cluster, 1, "SELECT k FROM pair_copy.items")).hasSize(100);
+    }
+
+    @Test
+    void alteredAndTruncatedTablesDoNotStopTheOthers() throws IOException {
+        List<String> failedTables = List.of("commented", "compacted", "unmarked", "truncated");
+        Restores.createItems(cluster, "several", 2);
+        for (String table : failedTables) {
+            cluster.executeDdl("CREATE TABLE several." + table + " (k int PRIMARY KEY)");
+            cluster.executeCql("INSERT INTO several." + table + " (k) VALUES (1)");
+        }
+        String compaction = "compaction = {'class': 'LeveledCompactionStrategy'}";
+        String restoreId = startRestoreWithFault(
+                FIXTURE,
+                cluster,
+                () -> {
+                    cluster.executeDdl(
+                            "ALTER TABLE changed.commented WITH comment = 'new'",
+                            "ALTER TABLE changed.compacted WITH " + compaction,
+                            "ALTER TABLE changed.unmarked WITH comment = 'new' AND " + compaction);
+                    cluster.executeCql("TRUNCATE changed.truncated");
+                },
+                Restores.backUpKeyspace(cluster, "several"),
+                "--rename",
+                "several=changed");
+
+        String[] failedNames = failedTables.stream().map(table -> "changed." + table).toArray(String[]::new);
+        assertThat(awaitEnd(cluster, restoreId).get("reason").asText())
+                .contains(failedNames)
+                .contains("Restored 1 of 5 tables");
+        assertThat(readLocalKeys(cluster, 1, "SELECT k FROM changed.items")).hasSize(100);
+        assertThat(readLocalKeys(cluster, 2, "SELECT k FROM changed.items")).hasSize(100);
+        JsonNode backup = cluster.runCli("backup", "--include", "changed.*", "--json").parseJson();
+        assertThat(backup.path("reason").asText()).contains(failedNames).doesNotContain("changed.items");
+        assertThat(readProblems(cluster, "restore_unfinished")).contains(failedNames).doesNotContain("changed.items");
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.schemafence.manager.restore;
 
+import io.schemafence.manager.restore.plan.TableName;
+import io.schemafence.protocol.id.TableId;
 import com.google.protobuf.ByteString;
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.manager.eventloop.LoopFutures;
@@ -200,6 +202,7 @@ final class RestoreProcedure {
         boolean isFinished = false;
         while (!isFinished) {
             loop.runUntil(data::isImported);
+            failRejectedImports();
             progress.enterPhase(RestorePhase.BUILDING, grants.planFinalGuard(log.getEntry()));
             grants.checkImportedRoles().ifPresent(progress::addWarning);
             if (plan.getSavedGrants().getGrantsCount() > 0) {
@@ -217,13 +220,24 @@ final class RestoreProcedure {
             FillRecord.Builder record = grants.finishGrants(log.getEntry(), epoch);
             nodes.refreshRing(epoch);
             Map<HostId, NodeState> states = nodes.refreshStates();
-            states.values().forEach(truncations::requireNoTruncation);
+            states.values().forEach(state -> truncations.findTruncatedTables(state).forEach(schema.getFailedTables()::addTable));
             isFinished = data.isImported()
                     && nodes.getRing().getVersion().equals(ringVersion)
                     && data.getReport().getImportCount() == importCount
                     && storeFillRecord(record, states.keySet());
         }
         data.stopLoading();
+    }
+
+    /** Precedes the next phase, from which on the release of a failed restore marks no table again. */
+    private void failRejectedImports() throws InterruptedException {
+        for (TablePlan table : plan.getTablesList()) {
+            data.getReport()
+                    .findImportRejection(TableId.fromBytes(table.getTarget().getId()))
+                    .map(reason -> new TargetChangedException("Table " + TableName.of(table.getTarget()) + " was not imported: " + reason))
+                    .ifPresent(failure -> schema.getFailedTables().addTable(table, failure));
+        }
+        schema.remarkFailedTables();
     }
 
     /**

@@ -44,8 +44,7 @@ final class TruncationBaseline {
         return digests.computeIfAbsent(
                 HostId.fromBytes(state.getHostId()),
                 hostId -> computeDigest(selectRecords(state).stream()
-                        .filter(record -> Set.of(TablePlan.Action.FILL, TablePlan.Action.MERGE)
-                                .contains(getTable(record).getAction()))
+                        .filter(this::isExistingTable)
                         .toList()));
     }
 
@@ -54,16 +53,31 @@ final class TruncationBaseline {
         return digests.get(hostId);
     }
 
-    /** Throws {@link TargetChangedException} if the node has truncated a table since its digest was set. */
-    void requireNoTruncation(NodeState state) {
+    /**
+     * Returns a failure for each table that the node may have truncated since its digest was set. If the digest differs,
+     * those include all tables that existed before the restore and have ever been truncated.
+     */
+    Map<TablePlan, TargetChangedException> findTruncatedTables(NodeState state) {
+        Map<TablePlan, TargetChangedException> failures = new HashMap<>();
         List<TruncationRecord> records = selectRecords(state);
+        records.stream().filter(record -> !isExistingTable(record)).forEach(record -> failures.put(getTable(record), createFailure(record)));
+        List<TruncationRecord> existing = records.stream().filter(this::isExistingTable).toList();
         // A node without records may have a new disk.
-        if (!obtainDigest(state).equals(computeDigest(records)) && !records.isEmpty()) {
-            TruncationRecord newest =
-                    Collections.max(records, Comparator.comparingLong(TruncationRecord::getTruncatedAtMillis));
-            throw new TargetChangedException("Another client truncated table "
-                    + TableName.of(getTable(newest).getTarget()) + " during the restore, so its replicas may differ");
+        if (!obtainDigest(state).equals(computeDigest(existing)) && !existing.isEmpty()) {
+            TargetChangedException failure = createFailure(
+                    Collections.max(existing, Comparator.comparingLong(TruncationRecord::getTruncatedAtMillis)));
+            existing.forEach(record -> failures.put(getTable(record), failure));
         }
+        return failures;
+    }
+
+    private TargetChangedException createFailure(TruncationRecord record) {
+        return new TargetChangedException("Another client truncated table "
+                + TableName.of(getTable(record).getTarget()) + " during the restore, so its replicas may differ");
+    }
+
+    private boolean isExistingTable(TruncationRecord record) {
+        return Set.of(TablePlan.Action.FILL, TablePlan.Action.MERGE).contains(getTable(record).getAction());
     }
 
     private List<TruncationRecord> selectRecords(NodeState state) {

@@ -35,9 +35,7 @@ public final class StagingHandlers {
         LogCatchUp.awaitEpoch(request.getEpoch(), EPOCH_TIMEOUT);
         TableId tableId = TableId.fromUUID(UUIDGen.getUUID(request.getTableId().asReadOnlyByteBuffer()));
         ColumnFamilyStore table = ColumnFamilyStore.getIfExists(tableId);
-        if (table == null && !request.getFillingRestoreId().isEmpty()) {
-            return ImportSstablesResponse.newBuilder().setTableDropped(true).build();
-        } else if (table == null) {
+        if (table == null) {
             throw new PluginException(
                     CallStatus.Code.FAILED_PRECONDITION, "The target table " + tableId + " has been dropped");
         }

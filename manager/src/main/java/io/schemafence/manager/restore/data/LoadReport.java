@@ -1,5 +1,7 @@
 package io.schemafence.manager.restore.data;
 
+import io.schemafence.protocol.id.TableId;
+import java.util.Optional;
 import io.schemafence.protocol.agent.NodeRestoreProgress;
 import io.schemafence.protocol.agent.SkippedReplica;
 import io.schemafence.protocol.id.HostId;
@@ -17,6 +19,7 @@ public final class LoadReport {
     private final Map<HostId, NodeRestoreProgress> lastReports = new HashMap<>();
     private final Set<SkippedReplica> skippedReplicas = new LinkedHashSet<>();
     private final Set<String> damagedObjectKeys = new TreeSet<>();
+    private final Map<String, String> importRejections = new HashMap<>();
     private long downloadedBytes;
     private long importedBytes;
     private long changeCount;
@@ -48,6 +51,11 @@ public final class LoadReport {
         return List.copyOf(damagedObjectKeys);
     }
 
+    /** Returns why some node has not imported the table {@code targetId}. */
+    public Optional<String> findImportRejection(TableId targetId) {
+        return Optional.ofNullable(importRejections.get(targetId.toString()));
+    }
+
     void addReport(HostId hostId, NodeRestoreProgress report) {
         NodeRestoreProgress last = lastReports.getOrDefault(hostId, NodeRestoreProgress.getDefaultInstance());
         lastReports.put(hostId, report);
@@ -59,6 +67,7 @@ public final class LoadReport {
                         || report.getImportedTableCount() > last.getImportedTableCount())) {
             changeCount++;
         }
+        importRejections.putAll(report.getImportRejectionsMap());
         damagedObjectKeys.addAll(report.getDamagedObjectKeysList());
         report.getSkippedReplicasList().stream()
                 .limit(MAX_SKIPPED_REPLICA_COUNT - skippedReplicas.size())
