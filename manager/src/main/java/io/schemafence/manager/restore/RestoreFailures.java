@@ -1,5 +1,9 @@
 package io.schemafence.manager.restore;
 
+import static java.util.stream.Collectors.joining;
+import io.schemafence.repository.catalog.RestoreScope;
+import io.schemafence.manager.restore.plan.TargetChangedException;
+import java.util.List;
 import io.schemafence.repository.catalog.Reason;
 import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.catalog.RestoreEntry;
@@ -14,14 +18,23 @@ final class RestoreFailures {
         return describeFailure(restore, ReasonCode.CANCELLED, "Cancelled by " + actor);
     }
 
+    static Reason describeException(RestoreEntry restore, RuntimeException failure) {
+        return describeFailure(restore, ReasonCode.RESTORE_FAILED, String.valueOf(failure.getMessage()),
+                failure instanceof TargetChangedException conflict ? conflict.getUndroppedTables() : List.of());
+    }
+
     static Reason describeFailure(RestoreEntry restore, ReasonCode code, String cause) {
+        return describeFailure(restore, code, cause, List.of());
+    }
+
+    private static Reason describeFailure(RestoreEntry restore, ReasonCode code, String cause, List<String> undroppedTables) {
         if (restore.progress().phase() == RestorePhase.PREPARING) {
             return new Reason(code, cause + ". Nothing was changed.");
         }
         return new Reason(
                 code,
                 cause + ". Tables whose comment starts with '[incomplete:' may lack rows, and their compaction is off:"
-                        + " restore them again with --replace, or drop them." + describeDrops(restore));
+                        + " restore them again with --replace, or drop them." + describeDrops(restore, undroppedTables));
     }
 
     /** Returns whether the restore has come far enough to drop the tables that it replaces. */
@@ -40,15 +53,22 @@ final class RestoreFailures {
                 .map(backupId -> "schemafence restore " + backupId + selection + " --replace");
     }
 
-    private static String describeDrops(RestoreEntry restore) {
+    /** The undo command excludes {@code undroppedTables}, which may have newer writes than the safety backup. */
+    private static String describeDrops(RestoreEntry restore, List<String> undroppedTables) {
         if (!mayHaveDroppedTables(restore)) {
             return "";
         }
+        if (undroppedTables.size() == restore.scope().replacedTableCount()) {
+            return " No table was dropped.";
+        }
+        List<String> names = undroppedTables.size() > RestoreScope.MAX_NAME_COUNT ? List.of("UNDROPPED_TABLES") : undroppedTables;
+        String excludes = names.stream().map(name -> " --exclude " + name).collect(joining());
         return " The tables that it replaces "
                 + (restore.progress().phase() == RestorePhase.CREATING_SCHEMA ? "may have been" : "have been")
                 + " dropped"
+                + (undroppedTables.isEmpty() ? "" : ", except for " + undroppedTables.size())
                 + findUndoCommand(restore)
-                        .map(command -> "; `" + command + "` brings them back.")
+                        .map(command -> "; `" + command + excludes + "` brings them back.")
                         .orElse(", without a safety backup.");
     }
 }

@@ -232,8 +232,7 @@ public final class RestoreLifecycle implements PendingNodeFiller.Restores {
                                 "Backup " + restore.backupId()
                                         + " expired during the read-only restore, which does not pin it: "
                                         + failure.getMessage())
-                        : RestoreFailures.describeFailure(
-                                restore, ReasonCode.RESTORE_FAILED, String.valueOf(failure.getMessage())));
+                        : RestoreFailures.describeException(restore, failure));
     }
 
     /** A failure to record the damage must not hide the restore's own result. */

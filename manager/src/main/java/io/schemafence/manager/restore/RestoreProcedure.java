@@ -76,6 +76,15 @@ final class RestoreProcedure {
 
     /** Returns the progress with which the restore completes. */
     RestoreProgress runRemainingPhases() throws InterruptedException {
+        try {
+            return runPhases();
+        } catch (TargetChangedException e) {
+            boolean mayHaveRejectedDrop = RestoreFailures.mayHaveDroppedTables(log.getEntry()) && !schema.getFailedTables().listTables().isEmpty();
+            throw mayHaveRejectedDrop ? new TargetChangedException(e, schema.listUndroppedTables()) : e;
+        }
+    }
+
+    private RestoreProgress runPhases() throws InterruptedException {
         progress.trackProgress();
         if (isBefore(RestorePhase.FINISHING)) {
             data.startLoading();

@@ -47,6 +47,13 @@ public final class SchemaSteps {
         return withStatements(SchemaChange.newBuilder().setKeyspace(keyspace.getName()), statements);
     }
 
+    /** Returns whether the table that {@code plan} replaces has not been dropped. */
+    public boolean hasReplacedTable(TablePlan plan) {
+        return current.findTable(TableName.of(plan.getTarget()))
+                .filter(table -> table.getId().equals(plan.getReplacedId()))
+                .isPresent();
+    }
+
     /** Makes the table that is to be replaced reject writes. */
     public Optional<SchemaChange> blockWrites(TablePlan plan) {
         String triggerName = WriteBlock.getTriggerName(id);

@@ -103,8 +103,13 @@ public final class TargetSchema {
 
     /** Returns whether one of the tables that are to be replaced no longer exists. */
     public boolean hasDroppedTable() throws InterruptedException {
+        return listUndroppedTables().size() < getReplacedTables().size();
+    }
+
+    /** Returns the tables that are to be replaced and still exist. */
+    public List<TableName> listUndroppedTables() throws InterruptedException {
         SchemaSteps steps = createSteps(describeSchema());
-        return getReplacedTables().stream().map(steps::dropReplacedTable).anyMatch(Optional::isEmpty);
+        return getReplacedTables().stream().filter(steps::hasReplacedTable).map(table -> TableName.of(table.getTarget())).toList();
     }
 
     /**
