@@ -62,6 +62,11 @@ rule: until a repair, a crashed replica counts only beside such a survivor. Only
   datacenter's replicas are saved, no survivor is needed; otherwise one crash at RF 1 there would cost a repair.
 - The root manifest stores the rule as further quorums of one, so a restore that skips an unreadable node obeys it unchanged.
 
+A process without the plugin leaves no record of its crash, and Cassandra keeps no shutdown marker. In one trial, a node logged
+0 replayed mutations after a drain, and 54 and 86 after two kills, each of which lost all 3 unflushed rows. So the table that
+lost rows need not be replayed at all. The count goes only to the log file, whose location and retention are the operator's,
+and the next restart shows nothing of it. The limit is documented instead.
+
 ## Evidence that is missing or slow
 
 At 883ab03 two things left a node `unchecked` for every keyspace.
