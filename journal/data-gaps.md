@@ -75,8 +75,29 @@ table's compaction had ended; it is now read after all files are listed. A memta
 its flush writes no file.
 
 Inference stays inexact for the time without a plugin, and docs/coverage.md lists both directions. Unrecorded flushes add to
-a compaction's input bytes, so they can hide a smaller streamed file. An anticompaction that shrinks streamed files by over 10%,
-and a cleanup that leaves nothing of a file whose tokens span an owned range, look like a loss.
+a compaction's input bytes, so they can hide a smaller streamed file.
+One copy also explains two files with the same end tokens and timestamps, as two imports of one file showed.
+
+## Rewrites without a recognizable successor
+
+`UnobservedRewriteIT` reproduced three more false alarms; the cleanup with a compaction in one of two runs, with random tokens.
+Its anticompaction raised none even before the change, so that case rests on reading.
+
+| Case | Evidence now |
+| --- | --- |
+| A `scrub` of the replay's flush, which removes its intervals | The output keeps the header. A streamed file can have the same one, so the table's `BytesFlushed` must also exceed its live flushed files |
+| A `cleanup` and a compaction, a `cleanup` that empties a file, an anticompaction that shrinks streamed files | Cassandra deletes a file's partition of `system.sstable_activity_v2` with the file. The plugin reads that tombstone |
+
+The tombstones count only if they explain every doubtful file; otherwise they would free a compaction's input bytes to explain a
+lost one. These cases cannot be told from a loss, and remain `files_lost`:
+
+- **Sequential SSTable IDs**, Cassandra's default, unless a recorded file with a higher ID remains. If the newest file is lost, the
+  next flush takes its ID, and a compaction then writes the same tombstone.
+- **A rewrite by an earlier process**, whose output may have been lost since, or one whose tombstone has been purged.
+- **`best_effort`**, which deletes unreadable files in the same way.
+
+Rejected by reading: `BytesAnticompacted`, which counts flushes and repeated repairs too, and so would hide a streamed file; and
+recording each file's owned bytes, which takes index lookups for every range of every file after each ring change.
 
 ## Cost
 

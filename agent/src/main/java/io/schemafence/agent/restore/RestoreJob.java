@@ -2,8 +2,6 @@ package io.schemafence.agent.restore;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemafence.protocol.plugin.CallStatus;
-import io.schemafence.protocol.plugin.PluginException;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -24,6 +22,8 @@ import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.BuildResult;
 import io.schemafence.protocol.plugin.BuildSstableRequest;
+import io.schemafence.protocol.plugin.CallStatus;
+import io.schemafence.protocol.plugin.PluginException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -204,7 +204,8 @@ final class RestoreJob implements SstableDestination, Closeable {
             }
             state.markImported(table.getDataBytes());
         } catch (PluginException e) {
-            if (e.getCode() != CallStatus.Code.FAILED_PRECONDITION || release.fillingRestoreId().isEmpty()) {
+            if (e.getCode() != CallStatus.Code.FAILED_PRECONDITION
+                    || release.fillingRestoreId().isEmpty()) {
                 throw new TableRestoreException(table.name(), e);
             }
             state.markRejected(release.targetId(), String.valueOf(e.getMessage()));

@@ -43,19 +43,7 @@ final class RewrittenTables {
             for (int id = 1_000; id < 1_030; id++) {
                 cluster.executeCql("INSERT INTO %s.%s (id) VALUES (?)".formatted(keyspace, table), id);
             }
-            // The last argument is copyData. The others disable validation and keep the metadata.
-            node.getJmx()
-                    .invoke(
-                            "org.apache.cassandra.db:type=Tables,keyspace=%s,table=%s".formatted(keyspace, table),
-                            "importNewSSTables",
-                            Set.of(String.valueOf(foreignDataFile.getParent())),
-                            false,
-                            false,
-                            false,
-                            false,
-                            false,
-                            false,
-                            true);
+            importFile(node, keyspace, table, foreignDataFile);
         }
         node.flushTables(keyspace);
         cluster.executeDdl("ALTER TABLE " + keyspace + ".recompressed WITH compression = {'class': 'ZstdCompressor'}");
@@ -73,6 +61,22 @@ final class RewrittenTables {
                     .as(command.getValue())
                     .anyMatch(file -> !previousFiles.contains(file));
         });
+    }
+
+    static void importFile(CassandraNode node, String keyspace, String table, Path foreignDataFile) {
+        // The last argument is copyData. The others disable validation and keep the metadata.
+        node.getJmx()
+                .invoke(
+                        "org.apache.cassandra.db:type=Tables,keyspace=%s,table=%s".formatted(keyspace, table),
+                        "importNewSSTables",
+                        Set.of(String.valueOf(foreignDataFile.getParent())),
+                        false,
+                        false,
+                        false,
+                        false,
+                        false,
+                        false,
+                        true);
     }
 
     static List<Path> listDataFiles(CassandraNode node, String keyspace, String table) {

@@ -168,7 +168,10 @@ class RacingRestoreIT {
 
         JsonNode restore = awaitEnd(cluster, restoreId);
 
-        assertThat(restore.path("reason").asText()).as("%s", restore).contains("guarded.items", "write block", "No table was dropped").doesNotContain("been dropped", "brings them back");
+        assertThat(restore.path("reason").asText())
+                .as("%s", restore)
+                .contains("guarded.items", "write block", "No table was dropped")
+                .doesNotContain("been dropped", "brings them back");
         assertThat(readLocalKeys(cluster, 1, "SELECT k FROM guarded.items")).hasSize(200);
     }
 
@@ -362,15 +365,19 @@ class RacingRestoreIT {
                 "--rename",
                 "several=changed");
 
-        String[] failedNames = failedTables.stream().map(table -> "changed." + table).toArray(String[]::new);
+        String[] failedNames =
+                failedTables.stream().map(table -> "changed." + table).toArray(String[]::new);
         assertThat(awaitEnd(cluster, restoreId).get("reason").asText())
                 .contains(failedNames)
                 .contains("Restored 1 of 5 tables");
         assertThat(readLocalKeys(cluster, 1, "SELECT k FROM changed.items")).hasSize(100);
         assertThat(readLocalKeys(cluster, 2, "SELECT k FROM changed.items")).hasSize(100);
-        JsonNode backup = cluster.runCli("backup", "--include", "changed.*", "--json").parseJson();
+        JsonNode backup =
+                cluster.runCli("backup", "--include", "changed.*", "--json").parseJson();
         assertThat(backup.path("reason").asText()).contains(failedNames).doesNotContain("changed.items");
-        assertThat(readProblems(cluster, "restore_unfinished")).contains(failedNames).doesNotContain("changed.items");
+        assertThat(readProblems(cluster, "restore_unfinished"))
+                .contains(failedNames)
+                .doesNotContain("changed.items");
     }
 
     @Test

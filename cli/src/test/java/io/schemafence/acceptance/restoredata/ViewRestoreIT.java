@@ -10,10 +10,10 @@ import static io.schemafence.acceptance.restoredata.Restores.readProblems;
 import static io.schemafence.acceptance.restoredata.Restores.startRestoreWithFault;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import com.datastax.oss.driver.api.core.servererrors.WriteTimeoutException;
+
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import com.datastax.oss.driver.api.core.servererrors.WriteTimeoutException;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
@@ -219,10 +219,11 @@ class ViewRestoreIT {
         String backupId = Restores.backUpKeyspace(cluster, "logged");
         cluster.getNode(3).blockVerbs("MUTATION_REQ");
         cluster.getNode(4).blockVerbs("MUTATION_REQ");
-        assertThatThrownBy(() -> cluster.executeOnNode(
-                        1,
-                        ConsistencyLevel.ALL,
-                        "BEGIN BATCH DELETE FROM logged.items WHERE k = 1; DELETE FROM logged.items WHERE k = 2; APPLY BATCH"))
+        assertThatThrownBy(
+                        () -> cluster.executeOnNode(
+                                1,
+                                ConsistencyLevel.ALL,
+                                "BEGIN BATCH DELETE FROM logged.items WHERE k = 1; DELETE FROM logged.items WHERE k = 2; APPLY BATCH"))
                 .isInstanceOf(WriteTimeoutException.class);
         cluster.clearMessageFilters();
 

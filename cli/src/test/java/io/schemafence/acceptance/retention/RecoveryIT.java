@@ -87,7 +87,8 @@ class RecoveryIT {
         CompletableFuture<TestCluster> targetStart =
                 FIXTURE.startClusterAsync(settings -> settings.nodeCount(1).repository(repository));
         String lastId;
-        try (TestCluster lost = FIXTURE.startCluster(settings -> settings.nodeCount(1).repository(repository))) {
+        try (TestCluster lost =
+                FIXTURE.startCluster(settings -> settings.nodeCount(1).repository(repository))) {
             ClusterOperator operator = new ClusterOperator(lost);
             operator.createTables("shop", "orders", "migrations");
             lost.executeDdl("CREATE TABLE shop.unused (k int PRIMARY KEY)");
@@ -104,7 +105,15 @@ class RecoveryIT {
 
             for (String table : List.of("shop.migrations", "shop.orders")) {
                 assertThat(operator.readProblems("recovery_pending")).contains(lastId);
-                target.runJson("restore", lastId, "--include", table, "--read-only", "--replace", "--skip-safety-backup", "--yes");
+                target.runJson(
+                        "restore",
+                        lastId,
+                        "--include",
+                        table,
+                        "--read-only",
+                        "--replace",
+                        "--skip-safety-backup",
+                        "--yes");
                 target.runJson("repository", "adopt");
             }
             assertThat(operator.readProblems("recovery_pending")).isEmpty();

@@ -1,20 +1,16 @@
 package io.schemafence.manager.restore;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
-import static java.util.stream.Collectors.toMap;
-import static java.util.Objects.requireNonNull;
-import java.util.stream.Stream;
-import io.schemafence.protocol.format.SavedNode;
-import io.schemafence.repository.manifest.NodeManifestReader;
 import io.schemafence.manager.restore.plan.RestorePlanner;
-import java.util.function.Predicate;
-import java.util.Map;
 import io.schemafence.manager.restore.plan.TableName;
 import io.schemafence.manager.restore.schema.SchemaClient;
 import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.RootManifest;
+import io.schemafence.protocol.format.SavedNode;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.TableId;
@@ -24,11 +20,14 @@ import io.schemafence.repository.catalog.BackupHistory;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.cql.SystemKeyspaces;
+import io.schemafence.repository.manifest.NodeManifestReader;
 import io.schemafence.repository.store.StoreException;
 import java.time.Duration;
-import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -69,13 +68,16 @@ final class RecoveryCheck {
     private boolean hasRestoredRows(CatalogState state, BackupEntry backup) throws InterruptedException {
         RootManifest root =
                 RootManifests.read(dependencies.store(), backup.requireResult().rootManifest());
-        Map<TableName, TableId> savedIds = indexIds(reader.readNewestSchema(root), name -> !SystemKeyspaces.contains(name.keyspace())
+        Map<TableName, TableId> savedIds = indexIds(
+                reader.readNewestSchema(root),
+                name -> !SystemKeyspaces.contains(name.keyspace())
                         && backup.parameters().selection().matches(name.keyspace(), name.table()));
         if (savedIds.isEmpty()) {
             return true;
         }
         SchemaClient client = new SchemaClient(dependencies.discoverNodes(RETRY_TIMEOUT));
-        Set<String> keyspaces = savedIds.keySet().stream().map(TableName::keyspace).collect(toSet());
+        Set<String> keyspaces =
+                savedIds.keySet().stream().map(TableName::keyspace).collect(toSet());
         ClusterSchema schema = client.describeSchema(keyspaces).getSchema();
         Map<TableName, TableId> liveIds = indexIds(schema, savedIds::containsKey);
         if (schema.getKeyspacesCount() < keyspaces.size() || liveIds.isEmpty()) {
@@ -85,28 +87,40 @@ final class RecoveryCheck {
             return true;
         }
         Set<String> oldTables = client.findTablesWrittenBefore(
-                liveIds.values(), new Epoch(schema.getEpoch()), requireNonNull(backup.end()).time());
+                liveIds.values(),
+                new Epoch(schema.getEpoch()),
+                requireNonNull(backup.end()).time());
         // A cluster that has only changed its addresses may have dropped tables since its last backup.
         boolean isSource = savedIds.entrySet().containsAll(liveIds.entrySet());
-        Set<TableId> missingIds = (isSource ? liveIds : savedIds).keySet().stream()
-                .filter(name -> !oldTables.contains(name.toString()))
-                .map(savedIds::get)
-                .collect(toSet());
+        Set<TableId> missingIds = (isSource ? liveIds : savedIds)
+                .keySet().stream()
+                        .filter(name -> !oldTables.contains(name.toString()))
+                        .map(savedIds::get)
+                        .collect(toSet());
         return !oldTables.isEmpty()
-                && (missingIds.isEmpty() || root.getNodesList().parallelStream().noneMatch(node -> hasSavedData(node, missingIds)));
+                && (missingIds.isEmpty()
+                        || root.getNodesList().parallelStream().noneMatch(node -> hasSavedData(node, missingIds)));
     }
 
     /** Returns whether a completed restore of all tables has created one of {@code liveIds}. Some rows may have expired since. */
-    private static boolean hasCompletedRestore(CatalogState state, BackupEntry backup, Map<TableName, TableId> liveIds) {
+    private static boolean hasCompletedRestore(
+            CatalogState state, BackupEntry backup, Map<TableName, TableId> liveIds) {
         return state.restores().values().stream()
-                .filter(restore -> restore.isCompleted() && restore.scope().loadsAllTables() && restore.backupId().equals(backup.id()))
+                .filter(restore -> restore.isCompleted()
+                        && restore.scope().loadsAllTables()
+                        && restore.backupId().equals(backup.id()))
                 .anyMatch(restore -> liveIds.entrySet().stream()
-                        .anyMatch(table -> table.getValue().toBytes().equals(RestorePlanner.deriveTargetId(restore.id(), table.getKey()))));
+                        .anyMatch(table -> table.getValue()
+                                .toBytes()
+                                .equals(RestorePlanner.deriveTargetId(restore.id(), table.getKey()))));
     }
 
     private boolean hasSavedData(SavedNode node, Set<TableId> tableIds) {
         NodeManifestReader manifest = NodeManifestReader.open(dependencies.store(), node.getManifest());
-        return Stream.concat(Stream.of(manifest), manifest.getManifest().getLogRunsList().stream().map(run -> NodeManifestReader.forRun(dependencies.store(), run)))
+        return Stream.concat(
+                        Stream.of(manifest),
+                        manifest.getManifest().getLogRunsList().stream()
+                                .map(run -> NodeManifestReader.forRun(dependencies.store(), run)))
                 .flatMap(part -> part.getTableSizes().entrySet().stream())
                 .anyMatch(size -> size.getValue() > 0 && tableIds.contains(size.getKey()));
     }

@@ -1,13 +1,14 @@
 package io.schemafence.manager.restore;
 
 import static java.util.stream.Collectors.joining;
-import io.schemafence.repository.catalog.RestoreScope;
+
 import io.schemafence.manager.restore.plan.TargetChangedException;
-import java.util.List;
 import io.schemafence.repository.catalog.Reason;
 import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.catalog.RestoreEntry;
 import io.schemafence.repository.catalog.RestorePhase;
+import io.schemafence.repository.catalog.RestoreScope;
+import java.util.List;
 import java.util.Optional;
 
 /** Says what an unfinished restore leaves behind, and how to undo it. */
@@ -19,7 +20,10 @@ final class RestoreFailures {
     }
 
     static Reason describeException(RestoreEntry restore, RuntimeException failure) {
-        return describeFailure(restore, ReasonCode.RESTORE_FAILED, String.valueOf(failure.getMessage()),
+        return describeFailure(
+                restore,
+                ReasonCode.RESTORE_FAILED,
+                String.valueOf(failure.getMessage()),
                 failure instanceof TargetChangedException conflict ? conflict.getUndroppedTables() : List.of());
     }
 
@@ -27,14 +31,16 @@ final class RestoreFailures {
         return describeFailure(restore, code, cause, List.of());
     }
 
-    private static Reason describeFailure(RestoreEntry restore, ReasonCode code, String cause, List<String> undroppedTables) {
+    private static Reason describeFailure(
+            RestoreEntry restore, ReasonCode code, String cause, List<String> undroppedTables) {
         if (restore.progress().phase() == RestorePhase.PREPARING) {
             return new Reason(code, cause + ". Nothing was changed.");
         }
         return new Reason(
                 code,
                 cause + ". Tables whose comment starts with '[incomplete:' may lack rows, and their compaction is off:"
-                        + " restore them again with --replace, or drop them." + describeDrops(restore, undroppedTables));
+                        + " restore them again with --replace, or drop them."
+                        + describeDrops(restore, undroppedTables));
     }
 
     /** Returns whether the restore has come far enough to drop the tables that it replaces. */
@@ -61,7 +67,8 @@ final class RestoreFailures {
         if (undroppedTables.size() == restore.scope().replacedTableCount()) {
             return " No table was dropped.";
         }
-        List<String> names = undroppedTables.size() > RestoreScope.MAX_NAME_COUNT ? List.of("UNDROPPED_TABLES") : undroppedTables;
+        List<String> names =
+                undroppedTables.size() > RestoreScope.MAX_NAME_COUNT ? List.of("UNDROPPED_TABLES") : undroppedTables;
         String excludes = names.stream().map(name -> " --exclude " + name).collect(joining());
         return " The tables that it replaces "
                 + (restore.progress().phase() == RestorePhase.CREATING_SCHEMA ? "may have been" : "have been")

@@ -1,7 +1,5 @@
 package io.schemafence.manager.restore;
 
-import io.schemafence.manager.restore.plan.TableName;
-import io.schemafence.protocol.id.TableId;
 import com.google.protobuf.ByteString;
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.manager.eventloop.LoopFutures;
@@ -11,6 +9,7 @@ import io.schemafence.manager.restore.data.ViewLoader;
 import io.schemafence.manager.restore.fill.FillRecordFormat;
 import io.schemafence.manager.restore.fill.PendingNodeFiller;
 import io.schemafence.manager.restore.node.TargetNodes;
+import io.schemafence.manager.restore.plan.TableName;
 import io.schemafence.manager.restore.plan.TablePlans;
 import io.schemafence.manager.restore.plan.TargetChangedException;
 import io.schemafence.manager.restore.ring.Ring;
@@ -23,6 +22,7 @@ import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.Refusal;
@@ -79,7 +79,8 @@ final class RestoreProcedure {
         try {
             return runPhases();
         } catch (TargetChangedException e) {
-            boolean mayHaveRejectedDrop = RestoreFailures.mayHaveDroppedTables(log.getEntry()) && !schema.getFailedTables().listTables().isEmpty();
+            boolean mayHaveRejectedDrop = RestoreFailures.mayHaveDroppedTables(log.getEntry())
+                    && !schema.getFailedTables().listTables().isEmpty();
             throw mayHaveRejectedDrop ? new TargetChangedException(e, schema.listUndroppedTables()) : e;
         }
     }
@@ -229,7 +230,9 @@ final class RestoreProcedure {
             FillRecord.Builder record = grants.finishGrants(log.getEntry(), epoch);
             nodes.refreshRing(epoch);
             Map<HostId, NodeState> states = nodes.refreshStates();
-            states.values().forEach(state -> truncations.findTruncatedTables(state).forEach(schema.getFailedTables()::addTable));
+            states.values()
+                    .forEach(state ->
+                            truncations.findTruncatedTables(state).forEach(schema.getFailedTables()::addTable));
             isFinished = data.isImported()
                     && nodes.getRing().getVersion().equals(ringVersion)
                     && data.getReport().getImportCount() == importCount
@@ -243,7 +246,8 @@ final class RestoreProcedure {
         for (TablePlan table : plan.getTablesList()) {
             data.getReport()
                     .findImportRejection(TableId.fromBytes(table.getTarget().getId()))
-                    .map(reason -> new TargetChangedException("Table " + TableName.of(table.getTarget()) + " was not imported: " + reason))
+                    .map(reason -> new TargetChangedException(
+                            "Table " + TableName.of(table.getTarget()) + " was not imported: " + reason))
                     .ifPresent(failure -> schema.getFailedTables().addTable(table, failure));
         }
         schema.remarkFailedTables();

@@ -60,8 +60,11 @@ final class TruncationBaseline {
     Map<TablePlan, TargetChangedException> findTruncatedTables(NodeState state) {
         Map<TablePlan, TargetChangedException> failures = new HashMap<>();
         List<TruncationRecord> records = selectRecords(state);
-        records.stream().filter(record -> !isExistingTable(record)).forEach(record -> failures.put(getTable(record), createFailure(record)));
-        List<TruncationRecord> existing = records.stream().filter(this::isExistingTable).toList();
+        records.stream()
+                .filter(record -> !isExistingTable(record))
+                .forEach(record -> failures.put(getTable(record), createFailure(record)));
+        List<TruncationRecord> existing =
+                records.stream().filter(this::isExistingTable).toList();
         // A node without records may have a new disk.
         if (!obtainDigest(state).equals(computeDigest(existing)) && !existing.isEmpty()) {
             TargetChangedException failure = createFailure(
@@ -77,7 +80,8 @@ final class TruncationBaseline {
     }
 
     private boolean isExistingTable(TruncationRecord record) {
-        return Set.of(TablePlan.Action.FILL, TablePlan.Action.MERGE).contains(getTable(record).getAction());
+        return Set.of(TablePlan.Action.FILL, TablePlan.Action.MERGE)
+                .contains(getTable(record).getAction());
     }
 
     private List<TruncationRecord> selectRecords(NodeState state) {

@@ -1,9 +1,7 @@
 package io.schemafence.plugin.ddl;
 
-import org.apache.cassandra.io.sstable.format.SSTableReader;
-import com.google.common.collect.Streams;
-import java.util.stream.LongStream;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.schemafence.plugin.metadata.LogCatchUp;
 import io.schemafence.plugin.node.ClusterMembers;
@@ -15,10 +13,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.memtable.Memtable;
 import org.apache.cassandra.index.Index;
 import org.apache.cassandra.index.IndexStatusManager;
+import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.schema.IndexMetadata;
 import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.tcm.ClusterMetadataService;
@@ -62,7 +62,8 @@ final class TableInspector {
                                     .mapToLong(Memtable::getMinTimestamp)
                                     .filter(timestamp -> timestamp != Memtable.NO_MIN_TIMESTAMP))
                     .min()
-                    .ifPresent(timestamp -> inspection.putMinTimestamps(store.getKeyspaceName() + "." + store.name, timestamp));
+                    .ifPresent(timestamp ->
+                            inspection.putMinTimestamps(store.getKeyspaceName() + "." + store.name, timestamp));
             store.metadata().indexes.forEach(index -> inspectIndex(store, index, inspection));
         }
         return inspection.build();

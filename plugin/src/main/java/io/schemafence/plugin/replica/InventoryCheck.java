@@ -13,20 +13,31 @@ import io.schemafence.protocol.plugin.InventoryChange;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.apache.cassandra.config.Config;
+import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.cql3.QueryProcessor;
 import org.apache.cassandra.cql3.UntypedResultSet;
 import org.apache.cassandra.db.ColumnFamilyStore;
+import org.apache.cassandra.db.Keyspace;
+import org.apache.cassandra.db.ReadExecutionController;
+import org.apache.cassandra.db.SinglePartitionReadCommand;
 import org.apache.cassandra.db.SystemKeyspace;
 import org.apache.cassandra.db.lifecycle.SSTableSet;
+import org.apache.cassandra.db.marshal.CompositeType;
+import org.apache.cassandra.db.rows.UnfilteredRowIterator;
+import org.apache.cassandra.io.sstable.format.SSTableReader;
+import org.apache.cassandra.schema.SchemaConstants;
 import org.apache.cassandra.schema.TableId;
 import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.tcm.ClusterMetadata;
@@ -59,6 +70,10 @@ final class InventoryCheck {
                             .formatted(file, id, inventory.getEpoch(), metadata.epoch.getEpoch()));
                 }
             } else if (!inventory.isRecordedByProcess(TransactionFinisher.getProcessStartMillis())) {
+                // Read before the files, so that a flush in between does not look rewritten.
+                long flushedBytes = store.metric.bytesFlushed.getCount();
+                boolean isFlushing =
+                        !store.getTracker().getView().flushingMemtables.isEmpty();
                 tables.add(new TableState(
                         id,
                         inventory,
@@ -66,7 +81,9 @@ final class InventoryCheck {
                                 listLiveSstables(store),
                                 ownedRanges.apply(store.getKeyspaceName()),
                                 SystemKeyspace.getTruncatedAt(id),
-                                store.gcBefore(FBUtilities.nowInSeconds()))));
+                                store.gcBefore(FBUtilities.nowInSeconds()),
+                                !isFlushing && flushedBytes > sumLiveFlushedBytes(store),
+                                sstableId -> readDeletionMillis(store, sstableId))));
             }
         }
         // Read after the files of all tables, so that it has each compaction that has replaced one of them.
@@ -110,6 +127,38 @@ final class InventoryCheck {
                         SstableInventory.getLocalIntervals(sstable),
                         sstable.header.stats().minTimestamp))
                 .toList();
+    }
+
+    /** Adds up the files with writes from this process's commit log, whose segment IDs start at or after its start time. */
+    private static long sumLiveFlushedBytes(ColumnFamilyStore store) {
+        return Streams.stream(store.getSSTables(SSTableSet.CANONICAL))
+                .filter(sstable -> SstableInventory.summarizeSstable(sstable).getCommitLogSegment()
+                        >= TransactionFinisher.getProcessStartMillis())
+                .mapToLong(SSTableReader::uncompressedLength)
+                .sum();
+    }
+
+    /**
+     * Cassandra writes a tombstone to system.sstable_activity_v2 for each SSTable that it deletes. Under
+     * {@code best_effort}, those include unreadable ones.
+     */
+    private static long readDeletionMillis(ColumnFamilyStore store, String sstableId) {
+        if (DatabaseDescriptor.getDiskFailurePolicy() == Config.DiskFailurePolicy.best_effort) {
+            return 0;
+        }
+        ColumnFamilyStore activity = Keyspace.open(SchemaConstants.SYSTEM_KEYSPACE_NAME)
+                .getColumnFamilyStore(SystemKeyspace.SSTABLE_ACTIVITY_V2);
+        ByteBuffer key = ((CompositeType) activity.metadata().partitionKeyType)
+                .decompose(store.getKeyspaceName(), store.name, sstableId);
+        SinglePartitionReadCommand command =
+                SinglePartitionReadCommand.fullPartitionRead(activity.metadata(), FBUtilities.nowInSeconds(), key);
+        try (ReadExecutionController controller = command.executionController();
+                UnfilteredRowIterator partition = command.queryMemtableAndDisk(activity, controller)) {
+            long millis = TimeUnit.MICROSECONDS.toMillis(
+                    partition.partitionLevelDeletion().markedForDeleteAt());
+            // The output of an earlier process's rewrite may have been lost since.
+            return millis >= TransactionFinisher.getProcessStartMillis() ? millis : 0;
+        }
     }
 
     /** Returns, by qualified table name, the compactions that ended after the inventory's last record. */

@@ -114,6 +114,7 @@ final class SstableInventory implements INotificationConsumer, AutoCloseable {
     static SstableSummary summarizeSstable(SSTableReader sstable) {
         SstableSummary.Builder summary = SstableSummary.newBuilder()
                 .setFingerprint(computeFingerprint(sstable))
+                .setId(sstable.descriptor.id.toString())
                 .setSize(sstable.onDiskLength())
                 .setFirstToken(sstable.getFirst().getToken().getLongValue())
                 .setLastToken(sstable.getLast().getToken().getLongValue())

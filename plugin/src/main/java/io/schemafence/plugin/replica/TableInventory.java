@@ -2,13 +2,16 @@ package io.schemafence.plugin.replica;
 
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
+import com.google.common.primitives.Longs;
 import io.schemafence.protocol.plugin.InventoryChange;
 import io.schemafence.protocol.plugin.SstableSummary;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.apache.cassandra.db.commitlog.CommitLogPosition;
 import org.apache.cassandra.db.commitlog.IntervalSet;
 
@@ -35,9 +38,16 @@ final class TableInventory {
      * The table's current state.
      *
      * @param purgeableSeconds data that was deleted or had expired before this time may be dropped
+     * @param hasRewrittenFlush whether a file that this process has flushed no longer exists
+     * @param deletionMillisById when this process last deleted an SSTable with that ID, or 0 if that is unknown
      */
     record LiveTable(
-            List<LiveSstable> sstables, RangeSet<Long> ownedRanges, long truncatedAtMillis, long purgeableSeconds) {}
+            List<LiveSstable> sstables,
+            RangeSet<Long> ownedRanges,
+            long truncatedAtMillis,
+            long purgeableSeconds,
+            boolean hasRewrittenFlush,
+            ToLongFunction<String> deletionMillisById) {}
 
     /** A row of system.compaction_history. */
     record Compaction(long timeMillis, long inputBytes, long outputBytes) {}
@@ -80,7 +90,9 @@ final class TableInventory {
                 .filter(live ->
                         !sstablesByFingerprint.containsKey(live.summary().getFingerprint()))
                 .toList();
-        return (lastChange.getUnflushed() && !hasReplayedCommitLog(unrecorded, compactions))
+        return (lastChange.getUnflushed()
+                        && !hasReplayedCommitLog(unrecorded, compactions)
+                        && unrecorded.stream().noneMatch(live -> isRewrittenReplay(live, table)))
                 || hasLostFiles(table, unrecorded, compactions);
     }
 
@@ -98,6 +110,18 @@ final class TableInventory {
                         || flushed.stream()
                                 .anyMatch(live -> live.headerMinTimestamp() <= lastChange.getUnflushedMinTimestamp())
                         || !compactions.get().isEmpty());
+    }
+
+    /** Cleanup and scrub remove a file's commit log intervals, but keep its header. */
+    private boolean isRewrittenReplay(LiveSstable live, LiveTable table) {
+        long timestamp = lastChange.getUnflushedMinTimestamp();
+        return table.hasRewrittenFlush()
+                && lastChange.hasUnflushedMinTimestamp()
+                && mayBeRewrite(live)
+                && live.headerMinTimestamp() <= timestamp
+                && timestamp <= live.summary().getMaxTimestamp()
+                && sstablesByFingerprint.values().stream()
+                        .noneMatch(recorded -> isCopy(live, recorded, table.ownedRanges()));
     }
 
     private boolean holdsUnrecordedFlush(LiveSstable live) {
@@ -120,7 +144,12 @@ final class TableInventory {
                 .filter(sstable -> unrecorded.stream()
                         .noneMatch(live -> hasIntervalOf(live, sstable) && overlaps(live.summary(), sstable)))
                 .toList();
-        if (withoutSuccessor.isEmpty()) {
+        long maxLoadedNumber = sstablesByFingerprint.values().stream()
+                .filter(sstable -> !missing.containsKey(sstable.getFingerprint()))
+                .mapToLong(TableInventory::getSequenceNumber)
+                .max()
+                .orElse(0);
+        if (withoutSuccessor.stream().allMatch(sstable -> isDeletedByCassandra(sstable, table, maxLoadedNumber))) {
             return false;
         }
         List<Compaction> compactions = history.get();
@@ -133,6 +162,18 @@ final class TableInventory {
                 || (compactions.stream().noneMatch(compaction -> compaction.outputBytes() == 0)
                         && !withoutSuccessor.stream()
                                 .allMatch(sstable -> mayLackSuccessor(sstable, missing.values(), unrecorded, table)));
+    }
+
+    /** A restarted node numbers new files from its highest existing one, so the deletion of a higher number can be another file's. */
+    private boolean isDeletedByCassandra(SstableSummary sstable, LiveTable table, long maxLoadedNumber) {
+        return !sstable.getId().isEmpty()
+                && getSequenceNumber(sstable) <= maxLoadedNumber
+                && table.deletionMillisById().applyAsLong(sstable.getId()) >= lastChange.getTimeMillis();
+    }
+
+    /** Returns 0 for a UUID, which is never used again. */
+    private static long getSequenceNumber(SstableSummary sstable) {
+        return Objects.requireNonNullElse(Longs.tryParse(sstable.getId()), 0L);
     }
 
     /**

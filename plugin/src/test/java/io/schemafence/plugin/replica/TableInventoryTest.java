@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import io.schemafence.plugin.replica.TableInventory.Compaction;
 import io.schemafence.plugin.replica.TableInventory.LiveSstable;
 import io.schemafence.plugin.replica.TableInventory.LiveTable;
@@ -142,10 +143,10 @@ class TableInventoryTest {
         assertThat(hasLostData(inventory, createWithoutIntervals(2, 0, 50))).isFalse();
         assertThat(hasLostData(inventory, part)).isTrue();
         assertThat(inventory.hasLostData(
-                        new LiveTable(List.of(part), ImmutableRangeSet.of(Range.atMost(30L)), 0, 0), List::of))
+                        createTable(List.of(part), ImmutableRangeSet.of(Range.atMost(30L)), 0, 0), List::of))
                 .isFalse();
         assertThat(inventory.hasLostData(
-                        new LiveTable(List.of(), ImmutableRangeSet.of(Range.atLeast(51L)), 0, 0), List::of))
+                        createTable(List.of(), ImmutableRangeSet.of(Range.atLeast(51L)), 0, 0), List::of))
                 .isFalse();
     }
 
@@ -173,19 +174,62 @@ class TableInventoryTest {
         assertThat(inventory.isRecordedByProcess(800)).isFalse();
     }
 
+    @Test
+    void fileWithTheReplaysHeaderPassesForItOnlyAfterAFlushWasRewritten() {
+        TableInventory inventory = new TableInventory();
+        InventoryChange.Builder change = InventoryChange.newBuilder()
+                .setTimeMillis(RECORD_MILLIS)
+                .setUnflushed(true)
+                .setUnflushedMinTimestamp(0);
+        inventory.applyChange(change.build());
+        LiveSstable scrubbed = createWithoutIntervals(2, 0, 50);
+        LiveTable rewritten = new LiveTable(List.of(scrubbed), TokenRanges.WHOLE_RING, 0, 0, true, id -> 0);
+
+        assertThat(inventory.hasLostData(rewritten, List::of)).isFalse();
+        assertThat(hasLostData(inventory, scrubbed)).isTrue();
+        inventory.applyChange(change.addAdded(FIRST.summary()).build());
+        assertThat(inventory.hasLostData(rewritten, List::of)).isTrue();
+    }
+
+    @Test
+    void laterDeletionExplainsAFileOnlyIfItsIdCannotHaveBeenUsedAgain() {
+        assertThat(hasLostDeletedFile("3gw7_0ndy_3wlq829wcsddgwha1n", RECORD_MILLIS + 1))
+                .isFalse();
+        assertThat(hasLostDeletedFile("4", RECORD_MILLIS + 1)).isFalse();
+        assertThat(hasLostDeletedFile("4", RECORD_MILLIS - 1)).isTrue();
+        assertThat(hasLostDeletedFile("6", RECORD_MILLIS + 1)).isTrue();
+    }
+
+    /** The file with ID 5 remains. */
+    private static boolean hasLostDeletedFile(String deletedId, long deletionMillis) {
+        TableInventory inventory = new TableInventory();
+        inventory.applyChange(InventoryChange.newBuilder()
+                .setTimeMillis(RECORD_MILLIS)
+                .addAdded(FIRST.summary().toBuilder().setId("5"))
+                .addAdded(SECOND.summary().toBuilder().setId(deletedId))
+                .build());
+        return inventory.hasLostData(
+                new LiveTable(List.of(FIRST), TokenRanges.WHOLE_RING, 0, 0, false, id -> deletionMillis), List::of);
+    }
+
+    private static LiveTable createTable(
+            List<LiveSstable> sstables, RangeSet<Long> ownedRanges, long truncatedAtMillis, long purgeableSeconds) {
+        return new LiveTable(sstables, ownedRanges, truncatedAtMillis, purgeableSeconds, false, id -> 0);
+    }
+
     private static boolean hasLostData(TableInventory inventory, LiveSstable... live) {
-        return inventory.hasLostData(new LiveTable(List.of(live), TokenRanges.WHOLE_RING, 0, 0), List::of);
+        return inventory.hasLostData(createTable(List.of(live), TokenRanges.WHOLE_RING, 0, 0), List::of);
     }
 
     private static boolean hasLostAllFiles(TableInventory inventory, long truncatedAtMillis, long purgeableSeconds) {
         return inventory.hasLostData(
-                new LiveTable(List.of(), TokenRanges.WHOLE_RING, truncatedAtMillis, purgeableSeconds), List::of);
+                createTable(List.of(), TokenRanges.WHOLE_RING, truncatedAtMillis, purgeableSeconds), List::of);
     }
 
     private static boolean hasLostDataAfterCompaction(
             TableInventory inventory, long inputBytes, long outputBytes, LiveSstable... live) {
         return inventory.hasLostData(
-                new LiveTable(List.of(live), TokenRanges.WHOLE_RING, 0, 0),
+                createTable(List.of(live), TokenRanges.WHOLE_RING, 0, 0),
                 () -> List.of(new Compaction(RECORD_MILLIS + 1, inputBytes, outputBytes)));
     }
 

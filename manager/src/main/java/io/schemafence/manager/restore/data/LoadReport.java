@@ -1,14 +1,14 @@
 package io.schemafence.manager.restore.data;
 
-import io.schemafence.protocol.id.TableId;
-import java.util.Optional;
 import io.schemafence.protocol.agent.NodeRestoreProgress;
 import io.schemafence.protocol.agent.SkippedReplica;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.TableId;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 

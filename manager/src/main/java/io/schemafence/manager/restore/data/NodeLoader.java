@@ -146,7 +146,8 @@ final class NodeLoader {
         handleAnswer(context.nodes().callNode(hostId, endpoint -> agents.awaitRestore(endpoint, request)), progress -> {
             attempt.polling = false;
             context.report().addReport(hostId, progress);
-            if (!progress.getFailure().isEmpty() && !progress.getImportRejectionsMap().containsValue(progress.getFailure())) {
+            if (!progress.getFailure().isEmpty()
+                    && !progress.getImportRejectionsMap().containsValue(progress.getFailure())) {
                 handleFailure(new AgentException(
                         progress.getRetryable() ? AgentException.Kind.NODE_UNAVAILABLE : AgentException.Kind.REFUSED,
                         progress.getFailure()));

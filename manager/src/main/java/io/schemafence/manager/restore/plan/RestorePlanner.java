@@ -165,7 +165,10 @@ public final class RestorePlanner {
     }
 
     private TableDefinition assignTargetId(TableDefinition table) {
-        return table.toBuilder().setId(deriveTargetId(id, TableName.of(table))).clearFillingRestoreId().build();
+        return table.toBuilder()
+                .setId(deriveTargetId(id, TableName.of(table)))
+                .clearFillingRestoreId()
+                .build();
     }
 
     /** Source IDs derive from an epoch and repeat across clusters, so each restore derives its own. */

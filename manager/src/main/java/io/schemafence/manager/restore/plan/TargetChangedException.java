@@ -17,7 +17,8 @@ public final class TargetChangedException extends RuntimeException {
     /** Adds to {@code cause} the tables that were to be replaced and still exist. */
     public TargetChangedException(TargetChangedException cause, List<TableName> undroppedTables) {
         super(cause.getMessage(), cause);
-        this.undroppedTables = undroppedTables.stream().map(TableName::toString).collect(ImmutableList.toImmutableList());
+        this.undroppedTables =
+                undroppedTables.stream().map(TableName::toString).collect(ImmutableList.toImmutableList());
     }
 
     /** Returns the tables that are known not to have been dropped. */

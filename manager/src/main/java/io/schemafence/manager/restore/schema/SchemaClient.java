@@ -3,9 +3,6 @@ package io.schemafence.manager.restore.schema;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Maps;
-import java.util.stream.Stream;
-import java.util.concurrent.TimeUnit;
-import java.time.Instant;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.schemafence.manager.cluster.RestoreAgentClient;
@@ -26,12 +23,15 @@ import io.schemafence.protocol.schema.SchemaChange;
 import io.schemafence.protocol.schema.SchemaDescription;
 import io.schemafence.protocol.schema.TableInspection;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the schema calls of one restore, through any CMS member, and retries them while nodes or agents restart. */
@@ -140,17 +140,22 @@ public final class SchemaClient {
     }
 
     /** Returns the qualified names of those of {@code tableIds} that hold a write from before {@code time} on a reachable node. */
-    public Set<String> findTablesWrittenBefore(Collection<TableId> tableIds, Epoch epoch, Instant time) throws InterruptedException {
+    public Set<String> findTablesWrittenBefore(Collection<TableId> tableIds, Epoch epoch, Instant time)
+            throws InterruptedException {
         long maxTimestamp = TimeUnit.MILLISECONDS.toMicros(time.toEpochMilli());
         return inspectTables(tableIds, epoch)
-                .flatMap(inspection -> Maps.filterValues(inspection.getMinTimestampsMap(), timestamp -> timestamp <= maxTimestamp).keySet().stream())
+                .flatMap(inspection ->
+                        Maps.filterValues(inspection.getMinTimestampsMap(), timestamp -> timestamp <= maxTimestamp)
+                                .keySet()
+                                .stream())
                 .collect(toSet());
     }
 
-    private Stream<TableInspection> inspectTables(Collection<TableId> tableIds, Epoch epoch) throws InterruptedException {
+    private Stream<TableInspection> inspectTables(Collection<TableId> tableIds, Epoch epoch)
+            throws InterruptedException {
         InspectTablesRequest request = createInspection(tableIds, epoch).build();
         return LoopFutures.awaitResult(
-                        loop, nodes.callAwaitedNodes(endpoint -> agents.inspectTables(endpoint, request)))
+                loop, nodes.callAwaitedNodes(endpoint -> agents.inspectTables(endpoint, request)))
                 .values()
                 .stream();
     }

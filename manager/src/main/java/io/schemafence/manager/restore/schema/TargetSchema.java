@@ -109,7 +109,10 @@ public final class TargetSchema {
     /** Returns the tables that are to be replaced and still exist. */
     public List<TableName> listUndroppedTables() throws InterruptedException {
         SchemaSteps steps = createSteps(describeSchema());
-        return getReplacedTables().stream().filter(steps::hasReplacedTable).map(table -> TableName.of(table.getTarget())).toList();
+        return getReplacedTables().stream()
+                .filter(steps::hasReplacedTable)
+                .map(table -> TableName.of(table.getTarget()))
+                .toList();
     }
 
     /**
