@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.cluster.CassandraNode;
-import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,6 +31,7 @@ class MemtableRestoreIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
 
+    private static final String FLUSH_STALL = "io.schemafence.testkit:type=FlushStall";
     private static final int ROUND_COUNT = Integer.getInteger("schemafence.memtable.rounds", 3);
     private static final String SELECT_ROWS =
             "SELECT JSON bucket, id, label, note, tags, address, writetime(note), ttl(note) / 1000000 FROM %s.items";
@@ -188,11 +188,9 @@ class MemtableRestoreIT {
         createKeyspace("flushing", "skiplist");
         applyMutations("flushing", new Random(3), 50);
         List<String> expectedRows = readRows("flushing");
-        // The flush blocks in opening its digest file until the pipe has a reader.
         Path directory = findTableDirectory("flushing");
-        Path pipe = directory.resolve("pa-1-big-Digest.crc32");
-        CommandResult.runCommand(List.of("mkfifo", pipe.toString()), Map.of(), Polling.TIMEOUT)
-                .requireSuccess();
+        node.getJmx().createMBean(FLUSH_STALL, "io.schemafence.testnode.FlushStall");
+        node.getJmx().invoke(FLUSH_STALL, "startStall");
         var unused = CompletableFuture.runAsync(() -> node.flushTables("flushing"), task -> new Thread(task).start());
         String backupId;
         try {
@@ -203,7 +201,6 @@ class MemtableRestoreIT {
             backupId = backUp("flushing");
         } finally {
             node.kill();
-            Files.delete(pipe);
             node.start();
             cluster.awaitConnectivity();
         }
