@@ -6,11 +6,13 @@ import static io.schemafence.acceptance.continuous.ContinuousBackups.readRows;
 import static io.schemafence.acceptance.continuous.ContinuousBackups.takeBackup;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.process.Polling;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -92,7 +94,7 @@ class ContinuousTablesIT {
     }
 
     @Test
-    void purgedTombstonesResurrectNoRow() throws InterruptedException {
+    void purgedTombstonesResurrectNoRow() {
         String[] tables = createTables("purged", "shards", "collected", "late", "retained");
         cluster.executeDdl(
                 "ALTER TABLE purged.shards WITH compaction = {'class': 'UnifiedCompactionStrategy', 'min_sstable_size': '0B', 'base_shard_count': 4}");
@@ -108,12 +110,14 @@ class ContinuousTablesIT {
         assertRestores(takeLogBackup(tables), "purged_logged", tables);
 
         String[] purgedTables = {"purged.shards", "purged.collected", "purged.late"};
-        setGcGrace(0, purgedTables);
-        // A tombstone is purgeable from the second after that of its write.
-        Thread.sleep(1100);
-        node.runNodetool("garbagecollect", "purged", "collected").requireSuccess();
-        node.compactTables("purged");
-        setGcGrace(864_000, purgedTables);
+        runWithAgentPaused(() -> {
+            setGcGrace(0, purgedTables);
+            // A tombstone is purgeable from the second after that of its write.
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1100));
+            node.runNodetool("garbagecollect", "purged", "collected").requireSuccess();
+            node.compactTables("purged");
+            setGcGrace(864_000, purgedTables);
+        });
         cluster.executeCql(renderInsert("purged.late", 3) + " USING TIMESTAMP 1");
         cluster.executeCql(renderInsert("purged.retained", 3) + " USING TIMESTAMP 1");
         assertThat(Stream.of(tables).map(table -> readRows(cluster, table).size()))
@@ -158,12 +162,14 @@ class ContinuousTablesIT {
         insertRows(0, 5, tables);
         takeBackup(cluster);
 
-        cluster.executeDdl("ALTER KEYSPACE toggled WITH durable_writes = false", renderView("toggled.viewed"));
-        insertRows(5, 10, tables);
-        cluster.executeDdl(
-                "ALTER KEYSPACE toggled WITH durable_writes = true",
-                "DROP MATERIALIZED VIEW toggled.viewed_view",
-                "ALTER TABLE toggled.compacted DROP COMPACT STORAGE");
+        runWithAgentPaused(() -> {
+            cluster.executeDdl("ALTER KEYSPACE toggled WITH durable_writes = false", renderView("toggled.viewed"));
+            insertRows(5, 10, tables);
+            cluster.executeDdl(
+                    "ALTER KEYSPACE toggled WITH durable_writes = true",
+                    "DROP MATERIALIZED VIEW toggled.viewed_view",
+                    "ALTER TABLE toggled.compacted DROP COMPACT STORAGE");
+        });
         awaitEligibility(tables);
         takeFallbackBackup(tables);
 
@@ -281,6 +287,16 @@ class ContinuousTablesIT {
                     .isEqualTo(readRows(cluster, tables[index]));
         }
         return copies;
+    }
+
+    /** An agent that sees a table ineligible discards its base, which would hide whether the plugin notices the change. */
+    private static void runWithAgentPaused(Runnable action) {
+        cluster.getAgent(1).pause();
+        try {
+            action.run();
+        } finally {
+            cluster.getAgent(1).resume();
+        }
     }
 
     private static void awaitEligibility(String... tables) {

@@ -1,0 +1,89 @@
+# The cut: when a base and the log replace a snapshot
+
+## Problem
+
+A base plus the commit log equals a table only if nothing changed the table outside the log. Streaming, import, truncation, scrub,
+cleanup, Accord, views and `durable_writes = false` all do, and most leave no trace that a later cut could read. A wrong "valid" loses
+rows silently. A wrong "invalid" costs one ordinary snapshot.
+
+## One comparison
+
+Each table has a random generation, which listeners on its tracker and on the metadata log replace. Operations are allowed by name
+(flush, compaction, anticompaction, index summaries), so an unknown one invalidates.
+
+| Option | Why not |
+| --- | --- |
+| Evaluate eligibility only at each cut | Misses `durable_writes` set to false and back between two cuts |
+| Let the agent discard a base when it sees the table ineligible | It does, but it polls. See "Tests that proved nothing" |
+| Compare the truncation record too | Redundant: Cassandra sends `TruncationNotification` before it discards a file or saves the record |
+| Key generations by table ID | `CREATE TABLE ... WITH id` would keep one. They are keyed by the identity of the tracker |
+
+## The order
+
+`BasePlanner.createPlan` reads generations, position, schema, streams, and the generations again. Then come the write barrier and the pins.
+
+| Rule | Without it |
+| --- | --- |
+| Generation before position | A renewal takes its position, the table is truncated, and then its generation is read. The base is valid, and the log after its position returns truncated rows. "Generation before the pins", the first rule, allows this |
+| Schema after position | The header lacks a column of a record |
+| Generation again after the schema | The restore mark is gone or the table is eligible again, but the generation is from before the import or the unlogged writes |
+| `Keyspace.writeOrder` barrier between position and pins | A write is logged before the position and reaches its memtable after the capture. This cut is right, because the write was not acknowledged. Every later cut lacks it |
+
+The barrier can last as long as a flush, if writes wait for memtable space. Only new bases need it, so a cut without one skips it, and
+any other cut gives up its new bases after 1 s and is still a correct snapshot.
+
+The plan was that reused tables also take the monitor of a running truncation. They do not. That wait exists so that a snapshot which
+saw the discard ends after the record is saved. A discard has changed the generation, so such a table is pinned and waits. Every
+`nodetool compact`, cleanup and incremental repair holds the same monitor while it stops compactions, and would have delayed cuts for nothing.
+A drop is the same case: the store is gone, so the table takes the old path.
+
+## Writes that outlast ineligibility
+
+A stream into a view's base table applies its rows without the log, and continues after the view is dropped. So a table gets its first base
+only once it has been seen eligible with no incoming stream. Counting every open stream was simpler, but a node that sends to a
+bootstrapping peer would have had no base of a new table for hours.
+
+`Mutation.apply` reads `durable_writes` before it enters the write order, so no barrier covers a thread between those two steps. Nothing
+outside the write path can observe it. A table therefore stays ineligible for 5 s after the change is published. This is slack and not a
+proof: a thread that stalls for longer at exactly that point, while the rest of the process runs, leaves one replica's base without one
+write until the next renewal. The alternative was to keep such a table ineligible until a restart.
+
+## Tombstones
+
+A base plus the log is a node that stopped compacting, so purging resurrects nothing. The opposite difference remains: a purged tombstone still
+hides a late write with an older timestamp. The base's age is bounded by `gc_grace_seconds`, which covers tombstones written after it. Operators
+purge on purpose by lowering `gc_grace_seconds`, compacting and raising it, so raising it starts a generation. With the age rule alone, a table with a
+grace of seconds would be renewed without pause, so below 600 s it is ineligible.
+
+## Renewals beside cuts
+
+One permit used to serialize captures. A second spool for renewals was the smallest change, but a fallback would then store whole memtables again
+instead of the rows since the base. Renewals now have their own thread and share the images. A capture is offered to others only after its
+file is closed, by compare-and-set against the capture that it extends, and a cancelled snapshot no longer removes all images.
+
+## Measurements
+
+One node with 9,000 tables, on a 32-core machine with a load average of 30 to 46. Medians of `CreateSnapshot` and `EndSnapshot` through the socket, with
+the caller's encoding, from a temporary test.
+
+| Case | Time |
+| --- | --- |
+| All bases valid, first 21 cuts | 105 ms |
+| The same after 12 s of cuts | 63 ms |
+| `ListFallbackTables`, warm | 46 ms |
+| Counter table with 144,000 unflushed rows at 1,000 writes a second, paced as a plain snapshot | 789 ms |
+| The same in a cut, which paces only after 1 s | 267 ms |
+| That table and 9,000 reused ones | 323 ms |
+| The same during a renewal of 6.3 s | 253 ms |
+
+Known bases were first indexed by `ByteString`, whose hash collides for Cassandra's consecutive table IDs. `TableId` keys took a warm cut from 69 to 63 ms
+and the list from 55 to 46 ms, in single runs. The rest is hash lookups, about half of the samples in three maps. A flag on the generation could replace the second lookup
+of each store and save an estimated 10 ms, but needs its own rule for drops, so it was not built.
+
+## Tests that proved nothing
+
+With generations frozen and the barrier removed, eight tests failed, but the end-to-end tests of "ineligible and back" and of purged
+tombstones still passed. The agent had seen the table ineligible and discarded its base. They now pause the agent meanwhile.
+
+A stalled post-flush executor does not stop a `DROP TABLE` after the removal of the store: the node first flushes its metadata log. `CutIT` holds a read
+of the table open instead.
