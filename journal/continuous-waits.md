@@ -19,3 +19,8 @@ snapshot, answers every probe, and was waited for until its upload ended.
 A node that coverage needs is waited for as before, so none of this can change a status from `restorable`, except the
 shorter barrier. The 8 s for the roles of a missing node stay: with the 2 s they fit the goal of 15 s, and a shorter
 wait would lose roles on a busy node. `FaultCostTest` checks each rule on simulated time.
+
+The first version broke that claim. A node that misses the read of its truncation records loses its attempt, and at that
+step coverage is not known yet. With one node down and another that answered in 5 s, all six attempts were discarded after 2 s, and
+the backup was `incomplete`. The full timeout for that read would cost 10 s whenever a node stops just after its snapshot.
+So the first attempt gets 2 s, and the later ones 10 s; a silent node has no later snapshot.

@@ -110,6 +110,14 @@ final class NodeDriver {
         return stateAfter;
     }
 
+    /**
+     * Returns whether to wait for {@link #getStateAfter}. The timeout discards the attempt of a node that coverage may need,
+     * so the shorter one of an optional node applies only until an attempt has failed.
+     */
+    boolean isStateAfterAwaited() {
+        return stateAfter.isEmpty() && (failedAttemptCount == 0 ? liveness.isAwaited() : liveness.isAwaitedWithFullTimeout());
+    }
+
     Optional<StoredNode> getStored() {
         return stored;
     }

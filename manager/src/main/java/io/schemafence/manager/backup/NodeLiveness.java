@@ -110,7 +110,16 @@ final class NodeLiveness {
 
     /** Returns whether the node has answered within the timeout and is not known to be down. */
     boolean isAwaited() {
-        return !knownDown && !loop.hasElapsed(markedDown ? MARKED_DOWN_TIMEOUT : optionalTimeout, lastAnswerTime);
+        return isAwaitedWithin(optionalTimeout);
+    }
+
+    /** Like {@link #isAwaited}, without the shorter timeout of a continuous backup. */
+    boolean isAwaitedWithFullTimeout() {
+        return isAwaitedWithin(timeout);
+    }
+
+    private boolean isAwaitedWithin(Duration answerTimeout) {
+        return !knownDown && !loop.hasElapsed(markedDown ? MARKED_DOWN_TIMEOUT : answerTimeout, lastAnswerTime);
     }
 
     /** Returns whether to wait for the node when coverage does not hold. The failure detector alone may be wrong. */

@@ -237,6 +237,15 @@ class FaultCostTest {
     }
 
     @Test
+    void continuousBackupWaitsForTheSlowAnswersOfANodeThatCoverageNeeds() throws InterruptedException {
+        manager.startLogs();
+        nodes.get(0).running = false;
+        nodes.get(1).stateMillis = 5_000;
+
+        assertRestorableWithout(runBackup(), nodes.get(0));
+    }
+
+    @Test
     void continuousBackupWaitsForAllNodesIfAllAreCatchingUp() throws InterruptedException {
         manager.startLogs();
         nodes.forEach(node -> node.catchingUp = true);

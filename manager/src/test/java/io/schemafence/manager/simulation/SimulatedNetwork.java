@@ -42,11 +42,15 @@ final class SimulatedNetwork implements AgentClient {
 
     @Override
     public CompletableFuture<NodeState> getNodeState(String endpoint, NodeStateRequest request, Duration timeout) {
-        return sendCall(
-                endpoint,
-                node -> CompletableFuture.completedFuture(node.getState(request).toBuilder()
-                        .setMachineId(machineId)
-                        .build()));
+        return sendCall(endpoint, node -> {
+            NodeState state = node.getState(request).toBuilder().setMachineId(machineId).build();
+            if (node.stateMillis == 0) {
+                return CompletableFuture.completedFuture(state);
+            }
+            CompletableFuture<NodeState> answer = new CompletableFuture<>();
+            environment.scheduler.schedule(node.stateMillis, () -> answer.complete(state));
+            return answer;
+        });
     }
 
     @Override

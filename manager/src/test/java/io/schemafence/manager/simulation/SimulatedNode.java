@@ -40,6 +40,9 @@ public final class SimulatedNode {
 
     public boolean catchingUp;
 
+    /** The delay of each answer with the node's state. */
+    public long stateMillis;
+
     public long snapshotMillis = 50;
     public long packUploadMillis = 100;
 
