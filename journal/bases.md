@@ -62,6 +62,10 @@ It also ran one refresh at a time. A large renewal is paced to take a quarter of
 table got no base and a counter table's SSTables were left to the cut. Missing bases, renewals and ineligible tables now
 have a task each. They replace a table's entries only as a whole, so their order cannot mix two bases. I found both by reading.
 
+A cut that falls back cancels the refreshes of the same tables. It first did so before its upload, to save bytes. But after a
+gap the backup goes on without the node within 2 s and ends that upload. Backups more frequent than a refresh's duration
+thus kept the node without bases, and out of every backup. The cut now cancels them after its upload, and until then both upload.
+
 ## Directories within a session
 
 A listing is serial within a prefix, at 1,000 keys a request. A run every 2 s makes at least 5,400 objects an hour, and a

@@ -45,7 +45,7 @@ final class BaseRefresher {
         suspensionCount--;
     }
 
-    /** Cancels each running refresh of only such tables as a backup is about to upload. */
+    /** Cancels each running refresh of only such tables as a backup has uploaded. */
     synchronized void cancelRedundantRefreshes(Set<TableId> pinnedIds) {
         running.stream()
                 .filter(refresh -> pinnedIds.containsAll(refresh.getTableIds()))

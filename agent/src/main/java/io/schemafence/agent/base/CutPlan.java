@@ -89,7 +89,6 @@ final class CutPlan implements SnapshotPlan {
             runs = context.executor()
                     .submit(() -> lease.findRuns().orElseThrow().awaitRuns(result.getCut()));
         }
-        refresher.cancelRedundantRefreshes(Sets.difference(parseTableIds(snapshot.getTableIdsList()), reusedIds));
         LOG.info(
                 "Backup {}: uses bases and the log for {} of {} tables",
                 scope.writerId(),
@@ -118,6 +117,8 @@ final class CutPlan implements SnapshotPlan {
         UploadResult upload = context.uploadSnapshot(scope, reuseIndex.get(), source, entries, throttle, counters);
         if (snapshot.hasCutResult()) {
             finalState = () -> lease.getState().addUpload(snapshot, upload);
+            // Only now, because the backup may go on without this node and end the upload.
+            refresher.cancelRedundantRefreshes(Sets.difference(parseTableIds(snapshot.getTableIdsList()), reused.tables().keySet()));
         }
         // A new base needs no log, so the manifest describes it as a plain snapshot.
         UploadResult result = upload.retainBaseEntries(reused.tables().keySet());

@@ -183,14 +183,7 @@ final class BaseFixture implements AutoCloseable {
     @CanIgnoreReturnValue
     Backup backUp(List<ModelNode.Table> tables, boolean commits) throws Exception {
         BackupId id = BackupId.generate(Instant.EPOCH, random);
-        ReuseScope scope = new ReuseScope(
-                ModelNode.HOST_ID,
-                id,
-                List.copyOf(configuration.getBaseManifestsList()),
-                listProtectedWriters(),
-                Set.copyOf(configuration.getDamagedKeysList()),
-                Duration.ZERO,
-                true);
+        ReuseScope scope = createScope(id);
         failedBackups.add(id);
         UploadResult result;
         int attemptCount = 1;
@@ -219,6 +212,13 @@ final class BaseFixture implements AutoCloseable {
                     .isEqualTo(tables.contains(table) && !omittedIds.contains(table.id) ? table.rows : Set.of());
         }
         return new Backup(manifest, attemptCount);
+    }
+
+    /** Takes a cut and ends it before its upload, as a backup does that goes on without the node. */
+    void abandonCut() throws Exception {
+        try (SnapshotPlan plan = agent.planSnapshot(createScope(BackupId.generate(Instant.EPOCH, random)))) {
+            prepareUpload(plan, node.tables);
+        }
     }
 
     /** Deletes every object that neither the last backup, a failed one nor an open session protects. */
@@ -268,15 +268,24 @@ final class BaseFixture implements AutoCloseable {
     private UploadResult runAttempt(ReuseScope scope, List<ModelNode.Table> tables) throws Exception {
         try (SnapshotPlan plan = agent.planSnapshot(scope)) {
             AttemptId id = AttemptId.generate(random);
-            CreateSnapshotRequest.Builder request = CreateSnapshotRequest.newBuilder();
-            tables.forEach(table -> request.addIncludes(table.id.toString()));
-            plan.findCutRequest().ifPresent(request::setCut);
-            PinnedSnapshot pinned =
-                    snapshots.createSnapshot(ModelNode.HOST_ID, request).pinned();
-            plan.prepareUpload(pinned);
+            PinnedSnapshot pinned = prepareUpload(plan, tables);
             return plan.uploadSnapshot(
                     pinned, snapshots.openSnapshot(id, pinned), new Throttle(), new UploadCounters());
         }
+    }
+
+    @CanIgnoreReturnValue
+    private PinnedSnapshot prepareUpload(SnapshotPlan plan, List<ModelNode.Table> tables) throws Exception {
+        CreateSnapshotRequest.Builder request = CreateSnapshotRequest.newBuilder();
+        tables.forEach(table -> request.addIncludes(table.id.toString()));
+        plan.findCutRequest().ifPresent(request::setCut);
+        PinnedSnapshot pinned = snapshots.createSnapshot(ModelNode.HOST_ID, request).pinned();
+        plan.prepareUpload(pinned);
+        return pinned;
+    }
+
+    private ReuseScope createScope(BackupId id) {
+        return new ReuseScope(ModelNode.HOST_ID, id, List.copyOf(configuration.getBaseManifestsList()), listProtectedWriters(), Set.copyOf(configuration.getDamagedKeysList()), Duration.ZERO, true);
     }
 
     private Set<Long> restoreRows(NodeManifest manifest, ModelNode.Table table) {

@@ -1,5 +1,6 @@
 package io.schemafence.agent.base;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -171,6 +172,17 @@ class ContinuousBackupTest {
             fixture.log.storeRun();
             fixture.configureAgent();
         });
+
+        fixture.refreshAfter(SHORT_INTERVAL);
+
+        assertThat(fixture.agent.isCatchingUp()).isFalse();
+        assertNextBackupUsesBothBases();
+    }
+
+    @Test
+    void refreshAfterAGapSurvivesAnAbandonedCut() throws Exception {
+        fixture.log.startNewLog();
+        node.afterSnapshot.set(() -> assertThatCode(fixture::abandonCut).doesNotThrowAnyException());
 
         fixture.refreshAfter(SHORT_INTERVAL);
 
