@@ -57,3 +57,11 @@ for 1.6 KB of records, which also compress far worse. The first merger parsed ea
 
 **With 9,000 active tables the goal is missed**, at 0.54 to 0.72 core. The next step is a change of format: one frame for
 a run's many small tables, divided by table only when runs are merged.
+
+## Large updates
+
+A response and a run hold at least one whole update, so `max_mutation_size` bounded the agent's memory, not its own limits.
+I fed a shipper with the launcher's heap incompressible updates, with a store that took 4 s for each write and a cut waiting.
+Twelve of 16 MiB passed, twelve of 32 MiB left 287 of 390 MiB live, and twelve of 64 MiB or a single one of 128 MiB ended the
+process. A restarted agent reads the same position again, on every replica. Splitting records across responses and runs
+would break the rule that a run holds whole positions. So the plugin ends the log at an update above 16 MiB, and the tables take snapshots.

@@ -16,6 +16,9 @@ import org.apache.cassandra.schema.TableId;
 final class RecordBatch implements MutationSplitter.UpdateConsumer {
     private static final int TARGET_BYTES = 4 << 20;
 
+    /** Cassandra's default max_mutation_size. The agent's heap holds several copies of an update (journal/log-runs.md). */
+    static final int MAX_UPDATE_BYTES = 16 << 20;
+
     /** The objects that each table adds, so that the target bounds memory with many tables too. */
     private static final int TABLE_OVERHEAD_BYTES = 400;
 
@@ -24,6 +27,9 @@ final class RecordBatch implements MutationSplitter.UpdateConsumer {
 
     @Override
     public void acceptUpdate(TableId tableId, long position, byte[] bytes, int offset, int length) throws IOException {
+        if (length > MAX_UPDATE_BYTES) {
+            throw new IOException("An update of table %s has %d bytes; the limit is %d".formatted(tableId.asUUID(), length, MAX_UPDATE_BYTES));
+        }
         outputs.computeIfAbsent(tableId, id -> new TableOutput()).writer.writeRecord(position, bytes, offset, length);
         byteCount += length;
     }

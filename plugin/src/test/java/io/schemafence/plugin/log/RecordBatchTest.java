@@ -1,0 +1,24 @@
+package io.schemafence.plugin.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import org.apache.cassandra.schema.TableId;
+import org.junit.jupiter.api.Test;
+
+class RecordBatchTest {
+    @Test
+    void refusesOnlyAnUpdateAboveTheLimit() throws IOException {
+        TableId tableId = TableId.fromLong(1);
+        byte[] bytes = new byte[RecordBatch.MAX_UPDATE_BYTES + 1];
+        RecordBatch batch = new RecordBatch();
+
+        batch.acceptUpdate(tableId, 1, bytes, 0, RecordBatch.MAX_UPDATE_BYTES);
+
+        assertThat(batch.buildTables().get(0).getRecords().size()).isGreaterThan(RecordBatch.MAX_UPDATE_BYTES);
+        assertThatIOException()
+                .isThrownBy(() -> batch.acceptUpdate(tableId, 2, bytes, 0, bytes.length))
+                .withMessage("An update of table %s has 16777217 bytes; the limit is 16777216", tableId.asUUID());
+    }
+}
