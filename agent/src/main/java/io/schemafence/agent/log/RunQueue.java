@@ -114,7 +114,9 @@ final class RunQueue {
     synchronized void appendRun(RetainedRun run) {
         runs = runs.appendRun(run);
         storedNanos = pendingRuns.removeFirst().completeNanos();
-        subscribers.forEach(laterRuns -> laterRuns.add(run));
+        // A refresh can subscribe for hours, and the table sizes can be most of a run's memory.
+        RetainedRun withoutSizes = run.toBuilder().clearTableIds().clearTableSizes().build();
+        subscribers.forEach(laterRuns -> laterRuns.add(withoutSizes));
         notifyAll();
     }
 
