@@ -118,7 +118,8 @@ final class CutPlan implements SnapshotPlan {
         if (snapshot.hasCutResult()) {
             finalState = () -> lease.getState().addUpload(snapshot, upload);
             // Only now, because the backup may go on without this node and end the upload.
-            refresher.cancelRedundantRefreshes(Sets.difference(parseTableIds(snapshot.getTableIdsList()), reused.tables().keySet()));
+            refresher.cancelRedundantRefreshes(Sets.difference(
+                    parseTableIds(snapshot.getTableIdsList()), reused.tables().keySet()));
         }
         // A new base needs no log, so the manifest describes it as a plain snapshot.
         UploadResult result = upload.retainBaseEntries(reused.tables().keySet());

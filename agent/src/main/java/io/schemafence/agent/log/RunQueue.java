@@ -115,7 +115,8 @@ final class RunQueue {
         runs = runs.appendRun(run);
         storedNanos = pendingRuns.removeFirst().completeNanos();
         // A refresh can subscribe for hours, and the table sizes can be most of a run's memory.
-        RetainedRun withoutSizes = run.toBuilder().clearTableIds().clearTableSizes().build();
+        RetainedRun withoutSizes =
+                run.toBuilder().clearTableIds().clearTableSizes().build();
         subscribers.forEach(laterRuns -> laterRuns.add(withoutSizes));
         notifyAll();
     }

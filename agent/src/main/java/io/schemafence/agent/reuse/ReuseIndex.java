@@ -14,7 +14,6 @@ import io.schemafence.protocol.format.UnusableObjects;
 import io.schemafence.repository.manifest.NumberedKey;
 import io.schemafence.repository.manifest.ObjectListing;
 import io.schemafence.repository.manifest.ReferencedObjects;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -96,9 +95,7 @@ public final class ReuseIndex {
         // No entry names the objects of a run.
         Stream<String> unlistedKeys = manifests.stream()
                 .filter(NodeManifest::hasCut)
-                .flatMap(manifest -> ReferencedObjects.of(manifest).toSeries().stream())
-                .flatMap(series -> BitSet.valueOf(series.getNumbers().asReadOnlyByteBuffer()).stream()
-                        .mapToObj(number -> new NumberedKey(series.getKeyPrefix(), number)))
+                .flatMap(manifest -> ReferencedObjects.of(manifest).streamNumberedKeys())
                 .filter(key -> listing.getSize(key) == 0)
                 .map(NumberedKey::toString);
         Map<Boolean, List<String>> keysByNumbering = Streams.concat(

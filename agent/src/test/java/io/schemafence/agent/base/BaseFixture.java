@@ -279,13 +279,21 @@ final class BaseFixture implements AutoCloseable {
         CreateSnapshotRequest.Builder request = CreateSnapshotRequest.newBuilder();
         tables.forEach(table -> request.addIncludes(table.id.toString()));
         plan.findCutRequest().ifPresent(request::setCut);
-        PinnedSnapshot pinned = snapshots.createSnapshot(ModelNode.HOST_ID, request).pinned();
+        PinnedSnapshot pinned =
+                snapshots.createSnapshot(ModelNode.HOST_ID, request).pinned();
         plan.prepareUpload(pinned);
         return pinned;
     }
 
     private ReuseScope createScope(BackupId id) {
-        return new ReuseScope(ModelNode.HOST_ID, id, List.copyOf(configuration.getBaseManifestsList()), listProtectedWriters(), Set.copyOf(configuration.getDamagedKeysList()), Duration.ZERO, true);
+        return new ReuseScope(
+                ModelNode.HOST_ID,
+                id,
+                List.copyOf(configuration.getBaseManifestsList()),
+                listProtectedWriters(),
+                Set.copyOf(configuration.getDamagedKeysList()),
+                Duration.ZERO,
+                true);
     }
 
     private Set<Long> restoreRows(NodeManifest manifest, ModelNode.Table table) {

@@ -115,7 +115,8 @@ final class NodeDriver {
      * so the shorter one of an optional node applies only until an attempt has failed.
      */
     boolean isStateAfterAwaited() {
-        return stateAfter.isEmpty() && (failedAttemptCount == 0 ? liveness.isAwaited() : liveness.isAwaitedWithFullTimeout());
+        return stateAfter.isEmpty()
+                && (failedAttemptCount == 0 ? liveness.isAwaited() : liveness.isAwaitedWithFullTimeout());
     }
 
     Optional<StoredNode> getStored() {

@@ -143,8 +143,7 @@ final class NodeGroup {
 
     /** Waits for {@link #requestTruncations}. A node that does not answer loses its snapshot, which cannot be checked. So does one that has restarted since it reported its data gaps. */
     List<TruncationCheck.NodeStates> awaitTruncations(List<NodeSnapshot> snapshots) throws InterruptedException {
-        context.loop.runUntil(() -> streamDrivers(snapshots)
-                .noneMatch(NodeDriver::isStateAfterAwaited));
+        context.loop.runUntil(() -> streamDrivers(snapshots).noneMatch(NodeDriver::isStateAfterAwaited));
         streamDrivers(snapshots)
                 .filter(driver -> driver.getStateAfter()
                         .filter(state -> state.getDataGaps().getRunId()

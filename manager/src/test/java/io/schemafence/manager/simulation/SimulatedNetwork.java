@@ -43,7 +43,8 @@ final class SimulatedNetwork implements AgentClient {
     @Override
     public CompletableFuture<NodeState> getNodeState(String endpoint, NodeStateRequest request, Duration timeout) {
         return sendCall(endpoint, node -> {
-            NodeState state = node.getState(request).toBuilder().setMachineId(machineId).build();
+            NodeState state =
+                    node.getState(request).toBuilder().setMachineId(machineId).build();
             if (node.stateMillis == 0) {
                 return CompletableFuture.completedFuture(state);
             }

@@ -17,7 +17,7 @@ public interface MutationLog {
 
     /**
      * Returns the current end of the log, without I/O. Every mutation that was logged before the call is at or before it,
-     * and every mutation that is logged after the call is after it.
+     * and every mutation that enters Keyspace.writeOrder after the call is after it.
      */
     Optional<LogCut> findEnd();
 

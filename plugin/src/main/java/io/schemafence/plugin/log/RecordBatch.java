@@ -28,7 +28,8 @@ final class RecordBatch implements MutationSplitter.UpdateConsumer {
     @Override
     public void acceptUpdate(TableId tableId, long position, byte[] bytes, int offset, int length) throws IOException {
         if (length > MAX_UPDATE_BYTES) {
-            throw new IOException("An update of table %s has %d bytes; the limit is %d".formatted(tableId.asUUID(), length, MAX_UPDATE_BYTES));
+            throw new IOException("An update of table %s has %d bytes; the limit is %d"
+                    .formatted(tableId.asUUID(), length, MAX_UPDATE_BYTES));
         }
         outputs.computeIfAbsent(tableId, id -> new TableOutput()).writer.writeRecord(position, bytes, offset, length);
         byteCount += length;

@@ -8,10 +8,6 @@ public record LogPosition(long value) implements Comparable<LogPosition> {
         }
     }
 
-    public boolean isAfter(LogPosition other) {
-        return value > other.value;
-    }
-
     @Override
     public int compareTo(LogPosition other) {
         return Long.compare(value, other.value);

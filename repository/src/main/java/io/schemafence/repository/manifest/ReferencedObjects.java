@@ -81,10 +81,13 @@ public final class ReferencedObjects {
     }
 
     public Stream<String> streamKeys() {
-        return Stream.concat(
-                otherKeys.stream(),
-                numbersByPrefix.entrySet().stream()
-                        .flatMap(series -> series.getValue().stream().mapToObj(number -> series.getKey() + number)));
+        return Stream.concat(otherKeys.stream(), streamNumberedKeys().map(NumberedKey::toString));
+    }
+
+    public Stream<NumberedKey> streamNumberedKeys() {
+        return numbersByPrefix.entrySet().stream()
+                .flatMap(series ->
+                        series.getValue().stream().mapToObj(number -> new NumberedKey(series.getKey(), number)));
     }
 
     /** Returns the packs and segments in their stored form, sorted by prefix. */
