@@ -57,6 +57,11 @@ checkpoints, so that two managers see different states at one position and open 
 rises with the first such policy, and not with the first backup that has log. Raising it for every repository was rejected: an
 upgrade without the feature stays reversible.
 
+On a two-node cluster of 883ab03 that was upgraded process by process, the old manager, `verify`, `download` and
+`repository repair` stopped at that record and changed no object. Backups with one old agent had coverage `all`. That agent refused
+their restore, without a report of damage, until it was upgraded. Keeping the log off until every agent answers was rejected,
+because one dead node would then do the same.
+
 A repair used to validate a surviving commit against its sessions, so one lost `session_opened` would have dropped an hour of backups.
 It now removes them from the commit, as it removes a start's pins.
 
