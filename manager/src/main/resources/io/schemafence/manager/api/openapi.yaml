@@ -586,6 +586,7 @@ components:
         ready: {type: boolean}
         epoch: {type: [integer, "null"], format: int64}
         cassandra_version: {type: [string, "null"]}
+        agent_version: {type: [string, "null"]}
         last_backup_at: {type: [string, "null"], format: date-time}
         error: {type: [string, "null"]}
     CmsStatus:
