@@ -48,6 +48,11 @@ backup:
   # Set this if clients write at ONE. One dead node then makes every backup incomplete.
   #require_all_replicas: true
 
+# Stores the commit log of the scheduled tables at all times, so that a backup has little left to upload.
+continuous:
+  enabled: true
+  #base_age: 1h
+
 schedules:
   - name: hourly
     cron: "0 * * * *"

@@ -150,7 +150,8 @@ class InstallIT {
                 .isEqualTo("hourly");
         CommandResult status = distribution.runCli(configFile, "status");
         assertThat(status.stdout())
-                .contains("cms_too_small", "nodetool cms reconfigure", "hourly (0 * * * * UTC), next at");
+                .contains("cms_too_small", "nodetool cms reconfigure", "hourly (0 * * * * UTC), next at")
+                .containsPattern("Continuous backup +(on|starts)");
         String version = runCli("--version").stdout().strip().substring("schemafence ".length());
         assertThat(version).matches("[0-9.]+\\+([0-9a-f]{7,}|unknown)");
         assertThat(status.stdout().lines().filter(line -> line.contains(version)))

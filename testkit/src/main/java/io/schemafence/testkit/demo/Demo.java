@@ -65,6 +65,7 @@ public final class Demo implements AutoCloseable {
             loadData(source, workload);
             awaitSchemaChanges(workload);
             firstBackup = runBackup(source, "first");
+            awaitBases(source);
             awaitSchemaChanges(workload);
             long requestMicros = workload.getHistory().nextTimestamp();
             incrementalBackup = runBackup(source, "incremental");
@@ -116,6 +117,20 @@ public final class Demo implements AutoCloseable {
                 () -> workload.getAcknowledgedSchemaChangeCount() >= expectedCount);
     }
 
+    private void awaitBases(LocalCluster source) {
+        progress.accept("Waiting until every node has stored its bases and stores its commit log");
+        Polling.waitUntil(
+                "every node has bases",
+                () -> source.getCli()
+                                .run("status", "--json")
+                                .parseJson()
+                                .at("/continuous/nodes")
+                                .valueStream()
+                                .filter(node -> node.path("base_count").asInt() > 0)
+                                .count()
+                        == NODE_COUNT);
+    }
+
     private JsonNode runBackup(LocalCluster source, String label) {
         progress.accept("Taking the " + label + " backup");
         return source.getCli().runJson("backup");
@@ -150,6 +165,7 @@ public final class Demo implements AutoCloseable {
                 ClusterSettings.builder()
                         .subnet(reservation.getSubnet())
                         .nodeCount(NODE_COUNT)
+                        .continuous(true)
                         .repository(directory.resolve("repository").toUri())
                         .configureNodes(NodeSettings.Builder::skipSyncCalls)
                         .build());
