@@ -1,5 +1,12 @@
 package io.schemafence.plugin.worker;
 
+import com.google.common.util.concurrent.ListenableFuture;
+import com.google.common.util.concurrent.Futures;
+import java.util.concurrent.Executors;
+import java.util.Queue;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import java.util.concurrent.Executor;
+import java.util.Arrays;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
@@ -30,11 +37,18 @@ final class LogSorter implements Closeable {
     /** The buffers of a file that is being read. */
     private static final int READER_BYTES = 160 << 10;
 
+    /** Sorting and compressing a buffer takes several times as long as filling one. */
+    private static final int MAX_PENDING_SPILL_COUNT = 3;
+
+    private static final Executor SPILL_THREADS = Executors.newCachedThreadPool(
+            new ThreadFactoryBuilder().setNameFormat("log-spill-%d").setDaemon(true).build());
+
     private final Path directory;
     private final long memoryBytes;
     private final List<LogUpdate> buffer = new ArrayList<>();
     private final Deque<SortedFile> files = new ArrayDeque<>();
-    private long bufferBytes;
+    private final Queue<ListenableFuture<?>> pendingSpills = new ArrayDeque<>();
+private long bufferBytes;
 
     LogSorter(Path directory, long memoryBytes) {
         this.directory = directory;
@@ -44,7 +58,7 @@ final class LogSorter implements Closeable {
     void addUpdate(LogUpdate update) throws IOException {
         buffer.add(update);
         bufferBytes += UPDATE_OVERHEAD_BYTES + update.getSize();
-        if (bufferBytes >= memoryBytes) {
+        if (bufferBytes >= memoryBytes / (1 + MAX_PENDING_SPILL_COUNT)) {
             spillBuffer();
         }
     }
@@ -52,13 +66,12 @@ final class LogSorter implements Closeable {
     /** Returns the distinct updates in order. The iterator throws {@link UncheckedIOException}. */
     PeekingIterator<LogUpdate> sortUpdates() throws IOException {
         if (files.isEmpty()) {
-            return sortBuffer();
+            return sortBuffer(buffer);
         }
-        spillBuffer();
-        for (int count = countMergeableFiles(); count < files.size(); count = countMergeableFiles()) {
+        spillBuffer(); awaitSpills(0); for (int count = countMergeableFiles(); count < files.size(); count = countMergeableFiles()) {
             // The last intermediate merge rewrites no more files than the final one requires.
             int mergedCount = Math.min(count, files.size() - count + 1);
-            writeFile(mergeFiles(mergedCount));
+            createFile().writeUpdates(mergeFiles(mergedCount));
             for (int index = 0; index < mergedCount; index++) {
                 files.remove().close();
             }
@@ -69,27 +82,49 @@ final class LogSorter implements Closeable {
     /** Deletes the files. */
     @Override
     public void close() throws IOException {
-        buffer.clear();
-        while (!files.isEmpty()) {
-            files.remove().close();
-        }
+        buffer.clear(); // A spill is pending only after another failure, which the caller reports.
+var unused = Futures.getUnchecked(Futures.successfulAsList(pendingSpills));
+while (!files.isEmpty()) { files.remove().close(); }
     }
 
-    private PeekingIterator<LogUpdate> sortBuffer() {
-        buffer.sort(LogUpdate.ORDER);
-        return dropDuplicates(buffer.iterator());
+    /** Sorts by the tokens' upper halves as primitives, so that only updates with equal ones are compared as objects. */
+    private static PeekingIterator<LogUpdate> sortBuffer(List<LogUpdate> updates) {
+        long[] keys = new long[updates.size()];
+        Arrays.setAll(keys, index -> (updates.get(index).getToken() >> Integer.SIZE << Integer.SIZE) | index);
+        Arrays.sort(keys);
+        LogUpdate[] sorted = new LogUpdate[keys.length];
+        int groupStart = 0;
+        for (int index = 0; index < keys.length; index++) {
+            sorted[index] = updates.get((int) keys[index]);
+            if (index + 1 == keys.length || keys[index] >> Integer.SIZE != keys[index + 1] >> Integer.SIZE) {
+                Arrays.sort(sorted, groupStart, index + 1, LogUpdate.ORDER);
+                groupStart = index + 1;
+            }
+        }
+        return dropDuplicates(Iterators.forArray(sorted));
     }
 
     private void spillBuffer() throws IOException {
-        writeFile(sortBuffer());
+        awaitSpills(MAX_PENDING_SPILL_COUNT - 1);
+        SortedFile file = createFile();
+        List<LogUpdate> updates = List.copyOf(buffer);
+        pendingSpills.add(Futures.submit(() -> {
+            file.writeUpdates(sortBuffer(updates));
+            return file;
+        }, SPILL_THREADS));
         buffer.clear();
         bufferBytes = 0;
     }
 
-    private void writeFile(Iterator<LogUpdate> updates) throws IOException {
+    private void awaitSpills(int remainingCount) throws IOException {
+        while (pendingSpills.size() > remainingCount) {
+            Futures.getChecked(pendingSpills.remove(), IOException.class);
+        }
+    }
+
+    private SortedFile createFile() throws IOException {
         SortedFile file = new SortedFile(Files.createTempFile(directory, "log-", ".tmp"));
-        files.add(file);
-        file.writeUpdates(updates);
+        files.add(file); return file;
     }
 
     /** Returns how many of the first files fit in memory with their largest updates, and at least 2. */

@@ -251,11 +251,6 @@ class SstableBuilderTest {
                 writer.addRow(row.getKey().get(0), row.getKey().get(1), row.getValue(), ++timestamp);
             }
         }
-        return describeInput(inputDirectory);
-    }
-
-    /** Returns the only SSTable in {@code inputDirectory} as an input without ranges. */
-    static MergeInput.Builder describeInput(Path inputDirectory) throws IOException {
         MergeInput.Builder input = MergeInput.newBuilder().setSelectedFraction(1);
         for (File file : new File(inputDirectory).list()) {
             int separator = file.name().lastIndexOf('-');
