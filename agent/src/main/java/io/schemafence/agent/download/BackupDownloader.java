@@ -1,5 +1,7 @@
 package io.schemafence.agent.download;
 
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -50,6 +52,7 @@ import java.util.stream.Collectors;
  */
 public final class BackupDownloader {
     private static final String SCHEMA_FILE_NAME = "schema.cql";
+private static final int MANIFEST_THREAD_COUNT = 8;
 
     private final Repository repository;
     private final ObjectStore store;
@@ -134,7 +137,8 @@ public final class BackupDownloader {
 
     private NodeDirectory downloadNode(RootManifest root, HostId hostId, ClusterSchema schema, Path output)
             throws IOException {
-        SourceNodes sources = new SourceNodes(store, root, Runnable::run, output);
+        ExecutorService manifestReaders = Executors.newFixedThreadPool(MANIFEST_THREAD_COUNT);
+SourceNodes sources = new SourceNodes(store, root, manifestReaders, output);
         Map<String, Map<HostId, ImmutableRangeSet<Long>>> ownership = new HashMap<>();
         List<PlannedTable> tables = new ArrayList<>();
         for (TableDefinition table : schema.getTablesList()) {
@@ -158,8 +162,7 @@ public final class BackupDownloader {
             pipeline.stageTables(sources, tables);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-            throw new IOException("The download was interrupted", e);
-        }
+            throw new IOException("The download was interrupted", e); } finally { manifestReaders.shutdownNow(); }
         if (!root.hasSchema()) {
             Files.writeString(path.resolve(SCHEMA_FILE_NAME), SchemaScript.render(schema));
         }

@@ -1,5 +1,11 @@
 package io.schemafence.plugin.worker;
 
+import org.apache.cassandra.db.rows.EncodingStats;
+import org.apache.cassandra.io.sstable.format.big.BigFormat;
+import org.apache.cassandra.io.sstable.Descriptor;
+import io.schemafence.protocol.plugin.SstableComponents;
+import io.schemafence.protocol.plugin.StagedSstable;
+import io.schemafence.protocol.plugin.InputFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -221,27 +227,31 @@ class LogSourceTest {
 
     @Test
     void sstableWhoseCellsAllExpireAfter2038DoesNotChangeTheDeletionTimesOfOtherInputs() throws IOException {
-        Path baseDirectory = Files.createTempDirectory(directory, "base");
-        try (CQLSSTableWriter writer = CQLSSTableWriter.builder()
-                .inDirectory(baseDirectory.toString())
-                .forTable(
-                        "CREATE TABLE expiry.rows (k int, c int, PRIMARY KEY (k, c)) WITH CLUSTERING ORDER BY (c DESC)")
-                .using("INSERT INTO expiry.rows (k, c) VALUES (?, ?) USING TTL 600000000")
-                .build()) {
-            writer.addRow(1, 0);
+        BuildSstableRequest baseRequest = createRequest().build();
+        TableLayout layout = new TableLayout(baseRequest.getTable());
+        PartitionUpdate insert = PartitionUpdate.singleRowUpdate(layout.getMetadata(), ByteBufferUtil.bytes(1), createRow(600_000_000));
+        Descriptor descriptor = SstableName.createOutputDescriptor(baseRequest, BigFormat.getInstance().getLatestVersion(), 1);
+        StagedSstable staged;
+        try (SstableSeries series = new SstableSeries(() -> descriptor, layout.getMetadata(), OutputLayout.create(baseRequest),
+                new SstableSeries.Contents(layout.createHeader(EncodingStats.Collector.collect(insert.staticRow(), insert.iterator(), insert.deletionInfo())), 1, 0, 0, 0))) {
+            series.appendPartition(insert.unfilteredIterator());
+            staged = SstableName.describeFiles(descriptor, series.finishSeries().get(descriptor));
         }
-        PartitionUpdate deletion = PartitionUpdate.fullPartitionDelete(
-                oldTable, ByteBufferUtil.bytes(1), Long.MAX_VALUE - 1, RandomUpdates.NOW_SECONDS);
+        MergeInput.Builder base = MergeInput.newBuilder().setName(staged.getName()).setSelectedFraction(1)
+                .addAllRanges(TokenRanges.toRanges(TokenRanges.WHOLE_RING));
+        staged.getComponentSizesMap().forEach((component, size) -> base.putFiles(component,
+                InputFile.newBuilder().setPath(SstableComponents.getStagedPath(staged, component).toString()).setSize(size).build()));
+        PartitionUpdate deletion = PartitionUpdate.singleRowUpdate(oldTable, ByteBufferUtil.bytes(1),
+ BTreeRow.emptyDeletedRow(insert.lastRow().clustering(), Row.Deletion.regular(DeletionTime.build(2, RandomUpdates.NOW_SECONDS))));
 
-        BuildResult result = SstableBuilder.buildSstables(createRequest()
-                .addInputs(SstableBuilderTest.describeInput(baseDirectory)
-                        .addAllRanges(TokenRanges.toRanges(TokenRanges.WHOLE_RING)))
-                .addInputs(writeLog(oldTable, LogFixture.createRecord(1, deletion)))
-                .build());
+        BuildResult result = SstableBuilder.buildSstables(createRequest().addInputs(base)
+                .addInputs(writeLog(oldTable, LogFixture.createRecord(1, deletion))).build());
 
         List<String> actual = new ArrayList<>();
         LogFixture.scanPartitions(result, newTable, partition -> describePartition(partition, actual));
-        assertThat(actual).containsExactly(deletion.partitionKey() + " " + deletion.partitionLevelDeletion());
+        List<String> expected = new ArrayList<>();
+ describePartition(deletion.unfilteredIterator(), expected);
+ assertThat(actual).hasSize(2).isEqualTo(expected);
     }
 
     private String findFailure(MergeInput.Builder input) throws IOException {
@@ -254,11 +264,12 @@ class LogSourceTest {
         return LogFixture.writeLog(directory, header, List.of(List.of(records)));
     }
 
-    private LogRecord createInsert(int key, int ttl) {
-        Row row = BTreeRow.noCellLiveRow(
+    private static Row createRow(int ttl) { return BTreeRow.noCellLiveRow(
                 Clustering.make(ByteBufferUtil.bytes(0)),
                 LivenessInfo.withExpirationTime(1, ttl, RandomUpdates.NOW_SECONDS + ttl));
-        return LogFixture.createRecord(key, PartitionUpdate.singleRowUpdate(oldTable, ByteBufferUtil.bytes(key), row));
+        }
+
+private LogRecord createInsert(int key, int ttl) {return LogFixture.createRecord(key, PartitionUpdate.singleRowUpdate(oldTable, ByteBufferUtil.bytes(key), createRow(ttl)));
     }
 
     private BuildSstableRequest.Builder createRequest() throws IOException {

@@ -1,5 +1,8 @@
 package io.schemafence.agent.restore.plan;
 
+import io.schemafence.agent.restore.stream.SavedFile;
+import io.schemafence.protocol.plugin.LogInput;
+import io.schemafence.protocol.format.StoredFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,8 +44,8 @@ class TaskPlannerTest {
         for (int node = random.nextInt(4); node >= 0; node--) {
             ImmutableRangeSet<Long> owned = random.nextBoolean() ? target : generateRanges(random);
             for (int remaining = random.nextInt(5); remaining > 0; remaining--) {
-                entries.add(createEntry(node, entries.size(), 1L << random.nextInt(10, 36), owned));
-            }
+                entries.add(createEntry(node, entries.size(), 1L << random.nextInt(10, 36), owned)); }
+ if (random.nextBoolean()) { entries.add(createLog(node, 1L << random.nextInt(10, 36), owned)); }
         }
 
         List<BuildTask> tasks = planTasks(entries, target, random.nextInt(1, 5), false);
@@ -54,6 +57,10 @@ class TaskPlannerTest {
                     .filter(input -> input.source().equals(source))
                     .forEach(input -> disjointUnion.addAll(input.ranges()));
             assertThat(disjointUnion.build()).isEqualTo(source.validRanges().intersection(target));
+            if (source.isLog()) {
+                assertThat(tasks).filteredOn(task -> task.inputs().stream().anyMatch(input -> input.source().equals(source)))
+                    .noneMatch(BuildTask::copy).extracting(BuildTask::directoryIndex).doesNotHaveDuplicates();
+            }
         }
     }
 
@@ -75,6 +82,31 @@ class TaskPlannerTest {
                 .allSatisfy(task -> assertThat(task.inputs()).hasSize(3));
         assertThat(tasks.stream().mapToLong(BuildTask::expectedBytes).sum())
                 .isBetween(8 * GIBIBYTE - 100, 8 * GIBIBYTE + 100);
+    }
+
+    @Test
+    void copiesTheSstableOfABaseAndConvertsItsLog() {
+        ReplicaEntry log = createLog(0, GIBIBYTE, TokenRanges.WHOLE_RING);
+
+        List<BuildTask> tasks = planTasks(List.of(createEntry(0, 1, GIBIBYTE), log), false);
+
+        assertThat(tasks).extracting(BuildTask::copy).containsExactly(true, false);
+        assertThat(tasks.get(1).inputs()).extracting(TaskInput::source).containsExactly(log);
+        assertThat(tasks.get(1).disk().getOverlapping()).isTrue();
+    }
+
+    @Test
+    void startsTheLogsOfASlicedTableFirstAndReservesSpaceToSortThem() {
+        List<ReplicaEntry> entries = IntStream.range(0, 3).boxed()
+                .flatMap(node -> Stream.of(createEntry(node, node, 8 * GIBIBYTE), createLog(node, GIBIBYTE, TokenRanges.WHOLE_RING)))
+                .toList();
+
+        List<BuildTask> tasks = planTasks(entries, false);
+
+        assertThat(tasks).hasSize(9);
+        assertThat(tasks.get(0).inputs()).hasSize(3).allMatch(input -> input.source().isLog());
+        assertThat(tasks.get(0).disk().getOverlapping()).isTrue();
+        assertThat(tasks.get(0).computeRequiredBytes()).isEqualTo(4 * GIBIBYTE);
     }
 
     @Test
@@ -145,6 +177,11 @@ class TaskPlannerTest {
     private static ReplicaEntry createEntry(int node, DataEntry.Builder entry, ImmutableRangeSet<Long> owned) {
         return ReplicaEntry.create(
                 new HostId(new UUID(0, node)), entry.build(), owned, new ExtentSpool(Path.of("unused")));
+    }
+
+    private static ReplicaEntry createLog(int node, long size, ImmutableRangeSet<Long> owned) {
+        SavedFile data = new SavedFile(StoredFile.newBuilder().setSize(size).build(), new ExtentSpool(Path.of("unused")));
+        return ReplicaEntry.createForLog(new HostId(new UUID(0, node)), LogInput.getDefaultInstance(), data, owned);
     }
 
     private static DataEntry.Builder describeEntry(int sequence, long size) {

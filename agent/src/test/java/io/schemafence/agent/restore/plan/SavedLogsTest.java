@@ -1,0 +1,158 @@
+package io.schemafence.agent.restore.plan;
+
+import org.junit.jupiter.api.AfterEach;
+import com.google.common.io.Closer;
+import java.util.concurrent.ForkJoinPool;
+import io.schemafence.agent.restore.stream.DamagedObjects;
+import org.junit.jupiter.api.Test;
+import com.google.common.collect.Iterables;
+import io.schemafence.protocol.format.NodeManifest;
+import org.junit.jupiter.api.io.TempDir;
+import io.schemafence.protocol.format.TokenRanges;
+import java.util.function.IntFunction;
+import io.schemafence.repository.store.ObjectStore;
+import java.util.Map;
+import io.schemafence.protocol.format.DataEntry;
+import java.util.Optional;
+import io.schemafence.protocol.format.RootManifest;
+import org.junit.jupiter.params.ParameterizedTest;
+import com.google.common.collect.ImmutableRangeSet;
+import io.schemafence.repository.store.ForwardingObjectStore;
+import java.util.stream.IntStream;
+import io.schemafence.protocol.id.TableId;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.nio.file.Path;
+import java.io.IOException;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.repository.manifest.SegmentWriter;
+import java.util.List;
+import io.schemafence.protocol.format.BlobReference;
+import org.junit.jupiter.api.BeforeEach;
+import io.schemafence.repository.store.MemoryObjectStore;
+import io.schemafence.protocol.format.TableBase;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.schemafence.repository.pack.Blobs;
+import io.schemafence.protocol.plugin.SstableComponents;
+import com.google.protobuf.ByteString;
+import java.io.InputStream;
+import java.util.UUID;
+import io.schemafence.protocol.format.TableDefinition;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** One node whose run {@code i} covers the positions (10i, 10i + 10], with a file of {@code i + 1} bytes for each table. */
+class SavedLogsTest {
+    private static final HostId HOST = new HostId(new UUID(0, 1));
+    private static final int TABLE_COUNT = 1000;
+    private static final int RUN_COUNT = 6;
+    private static final int TABLE_WITHOUT_BASE = 999;
+
+    private final AtomicInteger readCount = new AtomicInteger();
+    private final ObjectStore store = new ForwardingObjectStore(new MemoryObjectStore()) {
+        @Override
+        public InputStream openRange(String key, long offset, long length) {
+            readCount.addAndGet(key.startsWith("run-") ? 1 : 0);
+            return super.openRange(key, offset, length);
+        }
+    };
+    private final NodeManifest.Builder manifest = NodeManifest.newBuilder().setFormatVersion(2);
+
+    private final Closer resources = Closer.create();
+
+@TempDir Path directory;
+
+@AfterEach void closeResources() throws IOException { resources.close(); }
+
+    /** The base of table {@code t} is at position {@code t % 56}, and the cut at 55. */
+    @BeforeEach
+    void writeSegments() {
+        manifest.getCutBuilder().setPosition(55);
+        manifest.addSegmentsBuilder().setIndex(writeSegment("bases", TABLE_WITHOUT_BASE, index -> DataEntry.newBuilder()
+                .setKind(DataEntry.Kind.TABLE_BASE).setBase(TableBase.newBuilder().setReplayFrom(index % 56))));
+        for (int runIndex = 0; runIndex < RUN_COUNT; runIndex++) {
+            DataEntry.Builder entry = DataEntry.newBuilder().setKind(DataEntry.Kind.MUTATION_LOG);
+            entry.addFilesBuilder().setSize(runIndex + 1L).addExtentsBuilder().getBlobBuilder().setLength(runIndex + 1L);
+            manifest.addLogRunsBuilder().setStart(10L * runIndex).setEnd(10L * runIndex + 10)
+                    .setIndex(writeSegment("run-" + runIndex, TABLE_COUNT, index -> entry));
+        }
+    }
+
+    @Test
+    void tableGetsTheRunsAfterItsBaseAndEachRunIsReadOnce() {
+        List<SourceNodes.TableEntries> tables = readTables();
+
+        assertThat(tables).allMatch(table -> table.failures().isEmpty());
+        assertThat(listFileSizes(tables.get(0))).containsExactly(1L, 2L, 3L, 4L, 5L, 6L);
+        assertThat(listFileSizes(tables.get(29))).containsExactly(3L, 4L, 5L, 6L);
+        assertThat(listFileSizes(tables.get(560 + 30))).containsExactly(4L, 5L, 6L);
+        assertThat(tables.get(55).entries()).isEmpty();
+        assertThat(tables.get(TABLE_WITHOUT_BASE).entries()).isEmpty();
+        assertThat(readCount).as("requests for indexes and blocks").hasValue(2 * RUN_COUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2, 5})
+    void gapMakesTheReplicaUnreadableForTheTablesThatNeedTheRun(int runIndex) {
+        manifest.removeLogRuns(runIndex);
+
+        assertUnreadableBefore(Math.min(55, 10 * runIndex + 10), "manifest");
+    }
+
+    @Test
+    void lostSegmentMakesTheReplicaUnreadableForTheTablesThatNeedItsRun() {
+        store.delete(List.of("run-1"));
+
+        assertUnreadableBefore(20, "run-1");
+    }
+
+    @Test
+    void baseWithoutACutIsUnreadable() {
+        manifest.clearCut();
+
+        assertUnreadableBefore(56, "manifest");
+    }
+
+    private void assertUnreadableBefore(int position, String damagedKey) {
+        List<SourceNodes.TableEntries> tables = readTables();
+        assertThat(tables.subList(0, position)).allSatisfy(table -> {
+            assertThat(table.entries()).isEmpty();
+            assertThat(table.failures()).map(DamagedObjects::findKey).containsExactly(Optional.of(damagedKey));
+        });
+        assertThat(tables.subList(position, 56)).allMatch(table -> table.failures().isEmpty());
+        assertThat(tables.get(TABLE_WITHOUT_BASE).failures()).isEmpty();
+    }
+
+    private static List<Long> listFileSizes(SourceNodes.TableEntries table) {
+        ReplicaEntry entry = Iterables.getOnlyElement(table.entries());
+        List<Long> sizes = entry.log().orElseThrow().getFileSizesList();
+        assertThat(entry.files().get(SstableComponents.DATA).getExtents()).map(extent -> extent.getBlob().getLength()).isEqualTo(sizes);
+        return sizes;
+    }
+
+    private List<SourceNodes.TableEntries> readTables() {
+        RootManifest.Builder root = RootManifest.newBuilder();
+        root.addNodesBuilder().setManifest(Blobs.writeMessage(store, () -> "manifest", manifest.build())).getNodeBuilder().setHostId(HOST.toBytes());
+        ImmutableRangeSet<Long> ring = TokenRanges.WHOLE_RING;
+        List<PlannedTable> tables = IntStream.range(0, TABLE_COUNT)
+                .mapToObj(index -> PlannedTable.create(TableDefinition.newBuilder().setId(createTableId(index)).build().toByteString(),
+                        "shop", Map.of(HOST, ring), ring, List.of(new TargetDisk(0, ring))))
+                .toList();
+        SourceNodes sources = resources.register(new SourceNodes(store, root.build(), ForkJoinPool.commonPool(), directory));
+            List<List<PlannedTable>> groups = sources.groupTables(tables);
+            assertThat(groups).hasSizeGreaterThan(1);
+            return groups.stream().flatMap(group -> sources.readEntries(group).stream()).toList();
+    }
+
+    private BlobReference writeSegment(String key, int tableCount, IntFunction<DataEntry.Builder> entries) {
+        SegmentWriter writer = new SegmentWriter();
+        for (int index = 0; index < tableCount; index++) {
+            writer.addEntry(entries.apply(index).setTableId(createTableId(index)).build());
+        }
+        SegmentWriter.EncodedSegment segment = writer.encode(key);
+        store.put(key, segment.bytes().toByteArray());
+        return segment.index();
+    }
+
+    private static ByteString createTableId(int index) {
+        return new TableId(new UUID(0, index)).toBytes();
+    }
+}
