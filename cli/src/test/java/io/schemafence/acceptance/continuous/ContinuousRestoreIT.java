@@ -1,5 +1,6 @@
 package io.schemafence.acceptance.continuous;
 
+import io.schemafence.protocol.id.TableId;
 import com.google.common.collect.ObjectArrays;
 import io.schemafence.testkit.process.Unchecked;
 import java.nio.file.Files;
@@ -144,7 +145,8 @@ class ContinuousRestoreIT {
         source.runJson("download", backupId, "--output-directory", output.toString(), "--include", "shop.*", "--node", hostId);
 
         target.executeDdl(Files.readString(output.resolve("schema.cql")).strip().split(";\\s*"));
-        for (String table : List.of("orders", "events")) {
+        target.executeDdl("ALTER KEYSPACE shop WITH replication = {'class': 'NetworkTopologyStrategy', 'datacenter1': 1}");
+for (String table : List.of("orders", "events")) {
             Path directory = output.resolve(Path.of(hostId, "shop", table));
             target.getNode(1).runNodetool("import", "--extended-verify", "shop", table, directory.toString()).requireSuccess();
             assertRows(target, "shop." + table, "shop." + table);
@@ -191,7 +193,7 @@ class ContinuousRestoreIT {
         awaitBases(source);
         insertRows("shop.removed", 0, 20);
         List<String> expected = readRows(source, "shop.removed");
-        assertUsedLog(source, takeBackup(source), "shop.removed");
+        TableId tableId = new TableId(source.executeCql("SELECT id FROM system_schema.tables WHERE keyspace_name = 'shop' AND table_name = 'removed'").one().getUuid(0));
         String id;
         // The backup waits for node 3, which holds the only replica of some rows of single.items.
         source.getAgent(3).pause();
@@ -203,6 +205,7 @@ class ContinuousRestoreIT {
             source.getAgent(3).resume();
         }
         Polling.waitUntil("the backup has ended", () -> source.runJson("show", id).hasNonNull("finished_at"));
+assertThat(readTable(source, id, tableId)).allMatch(stored -> stored.dataEntries().isEmpty()).anyMatch(stored -> !stored.logEntries().isEmpty());
 
         restoreCopy(target, id, "shop.removed", "dropped", "--dropped").requireSuccess();
 
