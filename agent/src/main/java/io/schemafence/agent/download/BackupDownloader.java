@@ -1,7 +1,5 @@
 package io.schemafence.agent.download;
 
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -43,6 +41,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -52,7 +52,7 @@ import java.util.stream.Collectors;
  */
 public final class BackupDownloader {
     private static final String SCHEMA_FILE_NAME = "schema.cql";
-private static final int MANIFEST_THREAD_COUNT = 8;
+    private static final int MANIFEST_THREAD_COUNT = 8;
 
     private final Repository repository;
     private final ObjectStore store;
@@ -138,7 +138,7 @@ private static final int MANIFEST_THREAD_COUNT = 8;
     private NodeDirectory downloadNode(RootManifest root, HostId hostId, ClusterSchema schema, Path output)
             throws IOException {
         ExecutorService manifestReaders = Executors.newFixedThreadPool(MANIFEST_THREAD_COUNT);
-SourceNodes sources = new SourceNodes(store, root, manifestReaders, output);
+        SourceNodes sources = new SourceNodes(store, root, manifestReaders, output);
         Map<String, Map<HostId, ImmutableRangeSet<Long>>> ownership = new HashMap<>();
         List<PlannedTable> tables = new ArrayList<>();
         for (TableDefinition table : schema.getTablesList()) {
@@ -162,7 +162,10 @@ SourceNodes sources = new SourceNodes(store, root, manifestReaders, output);
             pipeline.stageTables(sources, tables);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-            throw new IOException("The download was interrupted", e); } finally { manifestReaders.shutdownNow(); }
+            throw new IOException("The download was interrupted", e);
+        } finally {
+            manifestReaders.shutdownNow();
+        }
         if (!root.hasSchema()) {
             Files.writeString(path.resolve(SCHEMA_FILE_NAME), SchemaScript.render(schema));
         }

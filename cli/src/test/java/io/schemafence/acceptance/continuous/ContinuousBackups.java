@@ -152,10 +152,13 @@ public final class ContinuousBackups {
                             names.toArray())
                     .one();
         }
-        return readTable(cluster, backupId, new TableId(requireNonNull(row, table + " does not exist").getUuid(0)));
-}
+        return readTable(
+                cluster,
+                backupId,
+                new TableId(requireNonNull(row, table + " does not exist").getUuid(0)));
+    }
 
-public static List<StoredTable> readTable(TestCluster cluster, String backupId, TableId tableId) {
+    public static List<StoredTable> readTable(TestCluster cluster, String backupId, TableId tableId) {
         try (Repository repository = openRepository(cluster)) {
             BlobReference root = repository
                     .getCatalog()

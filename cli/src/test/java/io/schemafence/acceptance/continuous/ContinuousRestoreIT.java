@@ -1,44 +1,45 @@
 package io.schemafence.acceptance.continuous;
 
-import io.schemafence.protocol.id.TableId;
-import com.google.common.collect.ObjectArrays;
-import io.schemafence.testkit.process.Unchecked;
-import java.nio.file.Files;
-import java.util.List;
-import com.datastax.oss.driver.api.core.cql.Row;
-import io.schemafence.testkit.process.CommandResult;
-import com.google.common.collect.Lists;
-import io.schemafence.testkit.cluster.NodeSettings;
-import com.datastax.oss.driver.api.core.ConsistencyLevel;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import io.schemafence.testkit.process.Polling;
-import java.nio.file.Path;
-import java.util.concurrent.CompletableFuture;
-import java.util.Map;
-import io.schemafence.acceptance.TestCluster;
-import org.junit.jupiter.api.TestMethodOrder;
-import io.schemafence.testkit.cluster.CassandraNode;
-import java.io.IOException;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeAll;
-import com.google.common.io.MoreFiles;
-import java.nio.ByteBuffer;
-import java.util.HashMap;
-import org.junit.jupiter.api.Test;
-import com.google.common.collect.Streams;
-import org.junit.jupiter.api.Order;
-import com.fasterxml.jackson.databind.JsonNode;
-import io.schemafence.protocol.format.BlobReference;
-import org.junit.jupiter.api.MethodOrderer;
-import java.util.Random;
-import io.schemafence.acceptance.AcceptanceFixture;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.schemafence.acceptance.continuous.ContinuousBackups.assertUsedLog;
 import static io.schemafence.acceptance.continuous.ContinuousBackups.awaitBases;
 import static io.schemafence.acceptance.continuous.ContinuousBackups.readRows;
 import static io.schemafence.acceptance.continuous.ContinuousBackups.readTable;
 import static io.schemafence.acceptance.continuous.ContinuousBackups.takeBackup;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
+
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import com.datastax.oss.driver.api.core.cql.Row;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
+import com.google.common.collect.ObjectArrays;
+import com.google.common.collect.Streams;
+import com.google.common.io.MoreFiles;
+import io.schemafence.acceptance.AcceptanceFixture;
+import io.schemafence.acceptance.TestCluster;
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.testkit.cluster.CassandraNode;
+import io.schemafence.testkit.cluster.NodeSettings;
+import io.schemafence.testkit.process.CommandResult;
+import io.schemafence.testkit.process.Polling;
+import io.schemafence.testkit.process.Unchecked;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Restores bases and logs of three replicas with each option, into their own cluster and into one of a single node. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -67,10 +68,15 @@ class ContinuousRestoreIT {
     @BeforeAll
     static void createBackup() {
         repository = FIXTURE.createDirectory();
-        CompletableFuture<TestCluster> targetStart = FIXTURE.startClusterAsync(
-                settings -> settings.nodeCount(1).repository(repository.toUri()).configureNodes(NodeSettings.Builder::skipSchemaFlushes));
-        source = FIXTURE.startCluster(settings -> settings.nodeCount(3).cmsCount(1).continuous(true).repository(repository.toUri())
-                .putConfig("backup.barrier_timeout", "15s").configureNodes(NodeSettings.Builder::skipSchemaFlushes));
+        CompletableFuture<TestCluster> targetStart = FIXTURE.startClusterAsync(settings -> settings.nodeCount(1)
+                .repository(repository.toUri())
+                .configureNodes(NodeSettings.Builder::skipSchemaFlushes));
+        source = FIXTURE.startCluster(settings -> settings.nodeCount(3)
+                .cmsCount(1)
+                .continuous(true)
+                .repository(repository.toUri())
+                .putConfig("backup.barrier_timeout", "15s")
+                .configureNodes(NodeSettings.Builder::skipSchemaFlushes));
         source.executeDdl(
                 "CREATE KEYSPACE shop WITH replication = {'class': 'NetworkTopologyStrategy', 'datacenter1': 3}",
                 "CREATE KEYSPACE single WITH replication = {'class': 'NetworkTopologyStrategy', 'datacenter1': 1}",
@@ -105,26 +111,40 @@ class ContinuousRestoreIT {
         assertRows(target, "other.events", EVENTS);
         assertRows(target, ITEMS, ITEMS);
         String query = "SELECT k, WRITETIME(v), WRITETIME(s), WRITETIME(tags) FROM ";
-        assertThat(target.executeCql(query + "other.orders").map(Row::getFormattedContents).all())
-                .isEqualTo(source.executeCql(query + ORDERS).map(Row::getFormattedContents).all());
+        assertThat(target.executeCql(query + "other.orders")
+                        .map(Row::getFormattedContents)
+                        .all())
+                .isEqualTo(source.executeCql(query + ORDERS)
+                        .map(Row::getFormattedContents)
+                        .all());
     }
 
     @Test
     void listAndShowIncludeATableThatIsOnlyInTheLog() {
-        assertThat(source.runJson("list", "--table", EVENTS).findValuesAsText("id")).contains(backupId);
+        assertThat(source.runJson("list", "--table", EVENTS).findValuesAsText("id"))
+                .contains(backupId);
         assertThat(source.runJson("show", backupId).get("total_bytes").asLong())
                 .isGreaterThan(source.runJson("list").get(0).get("total_bytes").asLong() + 3 * 100 * VALUE_BYTES);
     }
 
     @Test
     void dryRunEstimatesATableThatIsOnlyInTheLog() {
-        JsonNode plan = restoreCopy(target, backupId, EVENTS, "estimated", "--dry-run").requireSuccess().parseJson();
-        JsonNode restore = restoreCopy(target, backupId, EVENTS, "estimated").requireSuccess().parseJson();
+        JsonNode plan = restoreCopy(target, backupId, EVENTS, "estimated", "--dry-run")
+                .requireSuccess()
+                .parseJson();
+        JsonNode restore = restoreCopy(target, backupId, EVENTS, "estimated")
+                .requireSuccess()
+                .parseJson();
 
         assertRows(target, "estimated.events", EVENTS);
-        assertThat(plan.findValue("download_bytes").asLong()).isCloseTo(restore.get("downloaded_bytes").asLong(), withinPercentage(20));
-        assertThat(plan.findValue("restored_bytes").asLong()).isCloseTo(
-                listDataFiles(target.getNode(1), "estimated").stream().mapToLong(file -> file.toFile().length()).sum(), withinPercentage(20));
+        assertThat(plan.findValue("download_bytes").asLong())
+                .isCloseTo(restore.get("downloaded_bytes").asLong(), withinPercentage(20));
+        assertThat(plan.findValue("restored_bytes").asLong())
+                .isCloseTo(
+                        listDataFiles(target.getNode(1), "estimated").stream()
+                                .mapToLong(file -> file.toFile().length())
+                                .sum(),
+                        withinPercentage(20));
     }
 
     @Test
@@ -142,13 +162,17 @@ class ContinuousRestoreIT {
     void stockImportAcceptsADownload() throws IOException {
         Path output = FIXTURE.createDirectory();
         String hostId = source.getNode(2).getHostId();
-        source.runJson("download", backupId, "--output-directory", output.toString(), "--include", "shop.*", "--node", hostId);
+        source.runJson(
+                "download", backupId, "--output-directory", output.toString(), "--include", "shop.*", "--node", hostId);
 
         target.executeDdl(Files.readString(output.resolve("schema.cql")).strip().split(";\\s*"));
-        target.executeDdl("ALTER KEYSPACE shop WITH replication = {'class': 'NetworkTopologyStrategy', 'datacenter1': 1}");
-for (String table : List.of("orders", "events")) {
+        target.executeDdl(
+                "ALTER KEYSPACE shop WITH replication = {'class': 'NetworkTopologyStrategy', 'datacenter1': 1}");
+        for (String table : List.of("orders", "events")) {
             Path directory = output.resolve(Path.of(hostId, "shop", table));
-            target.getNode(1).runNodetool("import", "--extended-verify", "shop", table, directory.toString()).requireSuccess();
+            target.getNode(1)
+                    .runNodetool("import", "--extended-verify", "shop", table, directory.toString())
+                    .requireSuccess();
             assertRows(target, "shop." + table, "shop." + table);
         }
     }
@@ -162,7 +186,8 @@ for (String table : List.of("orders", "events")) {
         JsonNode restore = source.runJson("restore", backupId, "--include", ITEMS, "--replace", "--yes");
 
         assertRows(source, ITEMS, ITEMS);
-        restoreCopy(target, restore.get("safety_backup_id").asText(), ITEMS, "safety").requireSuccess();
+        restoreCopy(target, restore.get("safety_backup_id").asText(), ITEMS, "safety")
+                .requireSuccess();
         assertThat(readRows(target, "safety.items")).isEqualTo(laterRows);
     }
 
@@ -173,11 +198,17 @@ for (String table : List.of("orders", "events")) {
         List<ContinuousBackups.StoredTable> replicas = readTable(source, backupId, EVENTS);
         invertLogByte(replicas.get(0));
 
-        JsonNode restore = restoreCopy(target, backupId, EVENTS, "damaged").requireSuccess().parseJson();
+        JsonNode restore = restoreCopy(target, backupId, EVENTS, "damaged")
+                .requireSuccess()
+                .parseJson();
 
         assertRows(target, "damaged.events", EVENTS);
         assertThat(restore.get("warnings").toString()).contains("The log of the saved node");
-        assertThat(source.runCli("show", backupId, "--json").parseJson().get("status").asText()).isEqualTo("damaged");
+        assertThat(source.runCli("show", backupId, "--json")
+                        .parseJson()
+                        .get("status")
+                        .asText())
+                .isEqualTo("damaged");
 
         invertLogByte(replicas.get(1));
         CommandResult refusal = restoreCopy(target, backupId, EVENTS, "uncovered");
@@ -193,19 +224,29 @@ for (String table : List.of("orders", "events")) {
         awaitBases(source);
         insertRows("shop.removed", 0, 20);
         List<String> expected = readRows(source, "shop.removed");
-        TableId tableId = new TableId(source.executeCql("SELECT id FROM system_schema.tables WHERE keyspace_name = 'shop' AND table_name = 'removed'").one().getUuid(0));
+        TableId tableId = new TableId(source.executeCql(
+                        "SELECT id FROM system_schema.tables WHERE keyspace_name = 'shop' AND table_name = 'removed'")
+                .one()
+                .getUuid(0));
         String id;
         // The backup waits for node 3, which holds the only replica of some rows of single.items.
         source.getAgent(3).pause();
         try {
             id = source.runJson("backup", "--detach").get("id").asText();
-            Polling.waitUntil("nodes 1 and 2 have their cuts", () -> Stream.of(1, 2).allMatch(number -> source.getAgent(number).readLog().contains(id + ": pinned")));
+            Polling.waitUntil(
+                    "nodes 1 and 2 have their cuts",
+                    () -> Stream.of(1, 2)
+                            .allMatch(
+                                    number -> source.getAgent(number).readLog().contains(id + ": pinned")));
             source.executeDdl("DROP TABLE shop.removed");
         } finally {
             source.getAgent(3).resume();
         }
-        Polling.waitUntil("the backup has ended", () -> source.runJson("show", id).hasNonNull("finished_at"));
-assertThat(readTable(source, id, tableId)).allMatch(stored -> stored.dataEntries().isEmpty()).anyMatch(stored -> !stored.logEntries().isEmpty());
+        Polling.waitUntil(
+                "the backup has ended", () -> source.runJson("show", id).hasNonNull("finished_at"));
+        assertThat(readTable(source, id, tableId))
+                .allMatch(stored -> stored.dataEntries().isEmpty())
+                .anyMatch(stored -> !stored.logEntries().isEmpty());
 
         restoreCopy(target, id, "shop.removed", "dropped", "--dropped").requireSuccess();
 
@@ -226,7 +267,8 @@ assertThat(readTable(source, id, tableId)).allMatch(stored -> stored.dataEntries
         String id = backup.get("id").asText();
         assertUsedLog(source, id, EVENTS);
 
-        restoreCopy(target, id, EVENTS, "unproven", "--schema-from", "newest", "--allow-incomplete").requireSuccess();
+        restoreCopy(target, id, EVENTS, "unproven", "--schema-from", "newest", "--allow-incomplete")
+                .requireSuccess();
 
         assertThat(readRows(target, "unproven.events")).isEqualTo(expected);
     }
@@ -234,21 +276,31 @@ assertThat(readTable(source, id, tableId)).allMatch(stored -> stored.dataEntries
     private static void changeOrders() {
         insertRows(ORDERS, 310, 360);
         for (int key = 0; key < 10; key++) {
-            executeOnAll("UPDATE shop.orders SET s = 1, tags = {1, 2}, home = {city: 'Bern'}, note = 7 WHERE k = ? AND c = 1", key);
+            executeOnAll(
+                    "UPDATE shop.orders SET s = 1, tags = {1, 2}, home = {city: 'Bern'}, note = 7 WHERE k = ? AND c = 1",
+                    key);
         }
         executeOnAll("DELETE FROM shop.orders WHERE k = 20");
         executeOnAll("DELETE FROM shop.orders WHERE k = 21 AND c > 1");
         executeOnAll("DELETE v FROM shop.orders WHERE k = 22 AND c = 0");
-        source.executeDdl("ALTER TABLE shop.orders DROP (note, tags)", "ALTER TABLE shop.orders RENAME c TO note",
-                "ALTER TABLE shop.orders ADD tags set<int>", "ALTER TYPE shop.address ADD zip int");
-        executeOnAll("UPDATE shop.orders USING TTL 86400 SET tags = tags + {3}, home.zip = 3000 WHERE k = 1 AND note = 1");
+        source.executeDdl(
+                "ALTER TABLE shop.orders DROP (note, tags)",
+                "ALTER TABLE shop.orders RENAME c TO note",
+                "ALTER TABLE shop.orders ADD tags set<int>",
+                "ALTER TYPE shop.address ADD zip int");
+        executeOnAll(
+                "UPDATE shop.orders USING TTL 86400 SET tags = tags + {3}, home.zip = 3000 WHERE k = 1 AND note = 1");
     }
 
     private static void insertRows(String table, int startIndex, int endIndex) {
         for (int index = startIndex; index < endIndex; index++) {
             byte[] value = new byte[VALUE_BYTES];
             RANDOM.nextBytes(value);
-            executeOnAll("INSERT INTO " + table + " (k, c, v) VALUES (?, ?, ?)", index / 4, index % 4, ByteBuffer.wrap(value));
+            executeOnAll(
+                    "INSERT INTO " + table + " (k, c, v) VALUES (?, ?, ?)",
+                    index / 4,
+                    index % 4,
+                    ByteBuffer.wrap(value));
         }
     }
 
@@ -257,9 +309,19 @@ assertThat(readTable(source, id, tableId)).allMatch(stored -> stored.dataEntries
     }
 
     /** Restores {@code table} into a new keyspace that every node of {@code cluster} replicates. */
-    private static CommandResult restoreCopy(TestCluster cluster, String id, String table, String keyspace, String... options) {
-        String[] arguments = {"restore", id, "--json", "--include", table, "--rename", table.substring(0, table.indexOf('.')) + "=" + keyspace,
-            "--replication", "datacenter1=" + cluster.getNodes().size()};
+    private static CommandResult restoreCopy(
+            TestCluster cluster, String id, String table, String keyspace, String... options) {
+        String[] arguments = {
+            "restore",
+            id,
+            "--json",
+            "--include",
+            table,
+            "--rename",
+            table.substring(0, table.indexOf('.')) + "=" + keyspace,
+            "--replication",
+            "datacenter1=" + cluster.getNodes().size()
+        };
         return cluster.runCli(ObjectArrays.concat(arguments, options, String.class));
     }
 
@@ -268,12 +330,15 @@ assertThat(readTable(source, id, tableId)).allMatch(stored -> stored.dataEntries
     }
 
     private static List<Path> listDataFiles(CassandraNode node, String keyspace) {
-        return Streams.stream(MoreFiles.fileTraverser().breadthFirst(node.getDataDirectory().resolve(keyspace)))
-                .filter(file -> file.toString().endsWith("-Data.db")).toList();
+        return Streams.stream(MoreFiles.fileTraverser()
+                        .breadthFirst(node.getDataDirectory().resolve(keyspace)))
+                .filter(file -> file.toString().endsWith("-Data.db"))
+                .toList();
     }
 
     private static void invertLogByte(ContinuousBackups.StoredTable replica) throws IOException {
-        BlobReference blob = replica.logEntries().get(0).getFiles(0).getExtents(0).getBlob();
+        BlobReference blob =
+                replica.logEntries().get(0).getFiles(0).getExtents(0).getBlob();
         Path pack = repository.resolve(blob.getKey());
         byte[] content = Files.readAllBytes(pack);
         content[Math.toIntExact(blob.getOffset())] ^= (byte) 0xff;

@@ -2,8 +2,11 @@ package io.schemafence.acceptance.restoredata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.acceptance.continuous.ContinuousBackups;
 import io.schemafence.repository.encryption.Keysets;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,7 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Restores the committed repositories, which every later version must read. Never change them. For a new format, run
  * {@code StoredFormatIT#writeFixture} with {@code -Dschemafence.fixture=NAME}, and add the name below.
  *
- * <p>Commit 883ab03 wrote {@code format-2-released}. Its {@code catalog/reserve}, 1 MiB of random bytes, is omitted.
+ * <p>Commit 883ab03 wrote {@code format-2-released}. Its {@code catalog/reserve}, 1 MiB of random bytes, is omitted, as
+ * in later fixtures.
  */
 class StoredFormatIT {
     @RegisterExtension
@@ -29,12 +33,23 @@ class StoredFormatIT {
     private static final String FIXTURE_PROPERTY = "schemafence.fixture";
     private static final String KEY_FILE_NAME = "test-keys.json";
 
+    /** Ends the name of a fixture whose second backup has bases and log. */
+    private static final String LOG_SUFFIX = "-log";
+
     @ParameterizedTest
-    @ValueSource(strings = {"format-1", "format-1-encrypted", "format-2", "format-2-encrypted", "format-2-released"})
+    @ValueSource(
+            strings = {
+                "format-1",
+                "format-1-encrypted",
+                "format-2",
+                "format-2-encrypted",
+                "format-2-released",
+                "format-3-log"
+            })
     void restoresARepositoryOfAnEarlierVersion(String name) throws IOException {
         Path fixture = FIXTURE.createDirectory();
         TableFiles.copyFiles(FIXTURES.resolve(name), fixture);
-        try (TestCluster target = startCluster(fixture, 1)) {
+        try (TestCluster target = startCluster(fixture, 1, false)) {
             assertThat(target.runJson("list").findValuesAsText("status")).containsExactly("restorable", "restorable");
             target.runJson("verify", "latest", "--read-data");
             target.runJson("restore", "latest", "--read-only", "--replication", "datacenter1=1");
@@ -52,6 +67,12 @@ class StoredFormatIT {
                     .containsExactly("{'id': 1}");
             assertThat(readJson(target, "SELECT JSON total FROM fixture.visits"))
                     .containsExactly("{'total': 111}");
+            if (name.endsWith(LOG_SUFFIX)) {
+                assertThat(readJson(target, "SELECT JSON id, note, tags, writetime(note) AS time FROM fixture.events"))
+                        .containsExactlyInAnyOrder(
+                                "{'id': 1, 'note': 'in base', 'tags': [1, 2], 'time': 10}",
+                                "{'id': 3, 'note': 'in log', 'tags': null, 'time': 20}");
+            }
         }
     }
 
@@ -65,14 +86,19 @@ class StoredFormatIT {
         if (destination.toString().endsWith("-encrypted")) {
             Keysets.createKeyFile(fixture.resolve(KEY_FILE_NAME));
         }
-        try (TestCluster source = startCluster(fixture, 2)) {
+        boolean continuous = destination.toString().endsWith(LOG_SUFFIX);
+        try (TestCluster source = startCluster(fixture, 2, continuous)) {
             source.executeDdl(
                     TableRows.createKeyspace("fixture", 2),
                     "CREATE TYPE fixture.address (street text, zip int)",
                     "CREATE TABLE fixture.people (id int PRIMARY KEY, home frozen<address>, note text, tags set<int>, age int)",
                     "CREATE INDEX ON fixture.people (note) USING 'sai'",
                     "CREATE MATERIALIZED VIEW fixture.people_by_note AS SELECT id, note FROM fixture.people WHERE id IS NOT NULL AND note IS NOT NULL PRIMARY KEY (note, id)",
-                    "CREATE TABLE fixture.visits (id int PRIMARY KEY, total counter, obsolete counter)");
+                    "CREATE TABLE fixture.visits (id int PRIMARY KEY, total counter, obsolete counter)",
+                    "CREATE TABLE fixture.events (id int PRIMARY KEY, note text, tags set<int>, obsolete bigint)");
+            source.executeCql(
+                    "INSERT INTO fixture.events (id, note, tags) VALUES (1, 'in base', {1}) USING TIMESTAMP 10");
+            source.executeCql("INSERT INTO fixture.events (id, note) VALUES (2, 'deleted') USING TIMESTAMP 10");
             source.executeCql(
                     "INSERT INTO fixture.people (id, home, note, tags) VALUES (1, {street: 'a', zip: 1}, 'older', {1}) USING TIMESTAMP 10");
             source.executeCql("INSERT INTO fixture.people (id, note) VALUES (2, 'kept') USING TIMESTAMP 10");
@@ -82,6 +108,15 @@ class StoredFormatIT {
             source.executeCql("INSERT INTO fixture.people (id, note) VALUES (4, 'in memory') USING TIMESTAMP 15");
             source.executeCql("UPDATE fixture.visits SET total = total + 10 WHERE id = 1");
             source.runJson("backup");
+            if (continuous) {
+                ContinuousBackups.awaitBases(source);
+            }
+
+            source.executeCql("UPDATE fixture.events USING TIMESTAMP 20 SET tags = tags + {2} WHERE id = 1");
+            source.executeCql("DELETE FROM fixture.events USING TIMESTAMP 20 WHERE id = 2");
+            source.executeCql(
+                    "INSERT INTO fixture.events (id, note, obsolete) VALUES (3, 'in log', 1) USING TIMESTAMP 20");
+            source.executeDdl("ALTER TABLE fixture.events DROP obsolete");
 
             source.executeDdl("ALTER TABLE fixture.visits DROP obsolete");
             source.executeCql("INSERT INTO fixture.people (id, note) VALUES (5, 'flushed') USING TIMESTAMP 20");
@@ -90,14 +125,20 @@ class StoredFormatIT {
                     "UPDATE fixture.people USING TIMESTAMP 20 SET note = 'newer', tags = tags + {2} WHERE id = 1");
             source.executeCql("DELETE FROM fixture.people USING TIMESTAMP 20 WHERE id = 3");
             source.executeCql("UPDATE fixture.visits SET total = total + 100 WHERE id = 1");
-            source.runJson("backup");
+            String backupId = ContinuousBackups.takeBackup(source);
+            if (continuous) {
+                ContinuousBackups.assertUsedLog(source, backupId, "fixture.events");
+            }
         }
+        MoreFiles.deleteRecursively(
+                fixture.resolve("repository/catalog/reserve"), RecursiveDeleteOption.ALLOW_INSECURE);
         TableFiles.copyFiles(fixture, destination);
     }
 
-    private static TestCluster startCluster(Path fixture, int nodeCount) {
+    private static TestCluster startCluster(Path fixture, int nodeCount, boolean continuous) {
         return FIXTURE.startCluster(settings -> {
             settings.nodeCount(nodeCount)
+                    .continuous(continuous)
                     .rackCount(1)
                     .cmsCount(1)
                     .repository(fixture.resolve("repository").toUri())

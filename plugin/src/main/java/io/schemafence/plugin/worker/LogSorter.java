@@ -1,17 +1,13 @@
 package io.schemafence.plugin.worker;
 
-import com.google.common.util.concurrent.ListenableFuture;
-import com.google.common.util.concurrent.Futures;
-import java.util.concurrent.Executors;
-import java.util.Queue;
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import java.util.concurrent.Executor;
-import java.util.Arrays;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import com.google.common.io.Closer;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,9 +15,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import org.apache.cassandra.io.util.BufferedDataOutputStreamPlus;
 import org.apache.cassandra.io.util.NIODataInputStream;
 import org.jspecify.annotations.Nullable;
@@ -40,15 +40,17 @@ final class LogSorter implements Closeable {
     /** Sorting and compressing a buffer takes several times as long as filling one. */
     private static final int MAX_PENDING_SPILL_COUNT = 3;
 
-    private static final Executor SPILL_THREADS = Executors.newCachedThreadPool(
-            new ThreadFactoryBuilder().setNameFormat("log-spill-%d").setDaemon(true).build());
+    private static final Executor SPILL_THREADS = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
+            .setNameFormat("log-spill-%d")
+            .setDaemon(true)
+            .build());
 
     private final Path directory;
     private final long memoryBytes;
     private final List<LogUpdate> buffer = new ArrayList<>();
     private final Deque<SortedFile> files = new ArrayDeque<>();
     private final Queue<ListenableFuture<?>> pendingSpills = new ArrayDeque<>();
-private long bufferBytes;
+    private long bufferBytes;
 
     LogSorter(Path directory, long memoryBytes) {
         this.directory = directory;
@@ -68,7 +70,9 @@ private long bufferBytes;
         if (files.isEmpty()) {
             return sortBuffer(buffer);
         }
-        spillBuffer(); awaitSpills(0); for (int count = countMergeableFiles(); count < files.size(); count = countMergeableFiles()) {
+        spillBuffer();
+        awaitSpills(0);
+        for (int count = countMergeableFiles(); count < files.size(); count = countMergeableFiles()) {
             // The last intermediate merge rewrites no more files than the final one requires.
             int mergedCount = Math.min(count, files.size() - count + 1);
             createFile().writeUpdates(mergeFiles(mergedCount));
@@ -83,8 +87,10 @@ private long bufferBytes;
     @Override
     public void close() throws IOException {
         buffer.clear(); // A spill is pending only after another failure, which the caller reports.
-var unused = Futures.getUnchecked(Futures.successfulAsList(pendingSpills));
-while (!files.isEmpty()) { files.remove().close(); }
+        var unused = Futures.getUnchecked(Futures.successfulAsList(pendingSpills));
+        while (!files.isEmpty()) {
+            files.remove().close();
+        }
     }
 
     /** Sorts by the tokens' upper halves as primitives, so that only updates with equal ones are compared as objects. */
@@ -108,10 +114,12 @@ while (!files.isEmpty()) { files.remove().close(); }
         awaitSpills(MAX_PENDING_SPILL_COUNT - 1);
         SortedFile file = createFile();
         List<LogUpdate> updates = List.copyOf(buffer);
-        pendingSpills.add(Futures.submit(() -> {
-            file.writeUpdates(sortBuffer(updates));
-            return file;
-        }, SPILL_THREADS));
+        pendingSpills.add(Futures.submit(
+                () -> {
+                    file.writeUpdates(sortBuffer(updates));
+                    return file;
+                },
+                SPILL_THREADS));
         buffer.clear();
         bufferBytes = 0;
     }
@@ -124,7 +132,8 @@ while (!files.isEmpty()) { files.remove().close(); }
 
     private SortedFile createFile() throws IOException {
         SortedFile file = new SortedFile(Files.createTempFile(directory, "log-", ".tmp"));
-        files.add(file); return file;
+        files.add(file);
+        return file;
     }
 
     /** Returns how many of the first files fit in memory with their largest updates, and at least 2. */

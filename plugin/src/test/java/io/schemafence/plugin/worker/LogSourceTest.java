@@ -1,11 +1,5 @@
 package io.schemafence.plugin.worker;
 
-import org.apache.cassandra.db.rows.EncodingStats;
-import org.apache.cassandra.io.sstable.format.big.BigFormat;
-import org.apache.cassandra.io.sstable.Descriptor;
-import io.schemafence.protocol.plugin.SstableComponents;
-import io.schemafence.protocol.plugin.StagedSstable;
-import io.schemafence.protocol.plugin.InputFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,7 +16,10 @@ import io.schemafence.protocol.log.LogRecords.LogRecord;
 import io.schemafence.protocol.plugin.BuildResult;
 import io.schemafence.protocol.plugin.BuildSstableRequest;
 import io.schemafence.protocol.plugin.ExpiredCellsRequest;
+import io.schemafence.protocol.plugin.InputFile;
 import io.schemafence.protocol.plugin.MergeInput;
+import io.schemafence.protocol.plugin.SstableComponents;
+import io.schemafence.protocol.plugin.StagedSstable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -52,10 +49,12 @@ import org.apache.cassandra.db.rows.BTreeRow;
 import org.apache.cassandra.db.rows.Cell;
 import org.apache.cassandra.db.rows.ColumnData;
 import org.apache.cassandra.db.rows.ComplexColumnData;
+import org.apache.cassandra.db.rows.EncodingStats;
 import org.apache.cassandra.db.rows.Row;
 import org.apache.cassandra.db.rows.UnfilteredRowIterator;
 import org.apache.cassandra.db.rows.UnfilteredRowIterators;
-import org.apache.cassandra.io.sstable.CQLSSTableWriter;
+import org.apache.cassandra.io.sstable.Descriptor;
+import org.apache.cassandra.io.sstable.format.big.BigFormat;
 import org.apache.cassandra.schema.ColumnMetadata;
 import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.schema.Types;
@@ -229,29 +228,54 @@ class LogSourceTest {
     void sstableWhoseCellsAllExpireAfter2038DoesNotChangeTheDeletionTimesOfOtherInputs() throws IOException {
         BuildSstableRequest baseRequest = createRequest().build();
         TableLayout layout = new TableLayout(baseRequest.getTable());
-        PartitionUpdate insert = PartitionUpdate.singleRowUpdate(layout.getMetadata(), ByteBufferUtil.bytes(1), createRow(600_000_000));
-        Descriptor descriptor = SstableName.createOutputDescriptor(baseRequest, BigFormat.getInstance().getLatestVersion(), 1);
+        PartitionUpdate insert =
+                PartitionUpdate.singleRowUpdate(layout.getMetadata(), ByteBufferUtil.bytes(1), createRow(600_000_000));
+        Descriptor descriptor = SstableName.createOutputDescriptor(
+                baseRequest, BigFormat.getInstance().getLatestVersion(), 1);
         StagedSstable staged;
-        try (SstableSeries series = new SstableSeries(() -> descriptor, layout.getMetadata(), OutputLayout.create(baseRequest),
-                new SstableSeries.Contents(layout.createHeader(EncodingStats.Collector.collect(insert.staticRow(), insert.iterator(), insert.deletionInfo())), 1, 0, 0, 0))) {
+        try (SstableSeries series = new SstableSeries(
+                () -> descriptor,
+                layout.getMetadata(),
+                OutputLayout.create(baseRequest),
+                new SstableSeries.Contents(
+                        layout.createHeader(EncodingStats.Collector.collect(
+                                insert.staticRow(), insert.iterator(), insert.deletionInfo())),
+                        1,
+                        0,
+                        0,
+                        0))) {
             series.appendPartition(insert.unfilteredIterator());
             staged = SstableName.describeFiles(descriptor, series.finishSeries().get(descriptor));
         }
-        MergeInput.Builder base = MergeInput.newBuilder().setName(staged.getName()).setSelectedFraction(1)
+        MergeInput.Builder base = MergeInput.newBuilder()
+                .setName(staged.getName())
+                .setSelectedFraction(1)
                 .addAllRanges(TokenRanges.toRanges(TokenRanges.WHOLE_RING));
-        staged.getComponentSizesMap().forEach((component, size) -> base.putFiles(component,
-                InputFile.newBuilder().setPath(SstableComponents.getStagedPath(staged, component).toString()).setSize(size).build()));
-        PartitionUpdate deletion = PartitionUpdate.singleRowUpdate(oldTable, ByteBufferUtil.bytes(1),
- BTreeRow.emptyDeletedRow(insert.lastRow().clustering(), Row.Deletion.regular(DeletionTime.build(2, RandomUpdates.NOW_SECONDS))));
+        staged.getComponentSizesMap()
+                .forEach((component, size) -> base.putFiles(
+                        component,
+                        InputFile.newBuilder()
+                                .setPath(SstableComponents.getStagedPath(staged, component)
+                                        .toString())
+                                .setSize(size)
+                                .build()));
+        PartitionUpdate deletion = PartitionUpdate.singleRowUpdate(
+                oldTable,
+                ByteBufferUtil.bytes(1),
+                BTreeRow.emptyDeletedRow(
+                        insert.lastRow().clustering(),
+                        Row.Deletion.regular(DeletionTime.build(2, RandomUpdates.NOW_SECONDS))));
 
-        BuildResult result = SstableBuilder.buildSstables(createRequest().addInputs(base)
-                .addInputs(writeLog(oldTable, LogFixture.createRecord(1, deletion))).build());
+        BuildResult result = SstableBuilder.buildSstables(createRequest()
+                .addInputs(base)
+                .addInputs(writeLog(oldTable, LogFixture.createRecord(1, deletion)))
+                .build());
 
         List<String> actual = new ArrayList<>();
         LogFixture.scanPartitions(result, newTable, partition -> describePartition(partition, actual));
         List<String> expected = new ArrayList<>();
- describePartition(deletion.unfilteredIterator(), expected);
- assertThat(actual).hasSize(2).isEqualTo(expected);
+        describePartition(deletion.unfilteredIterator(), expected);
+        assertThat(actual).hasSize(2).isEqualTo(expected);
     }
 
     private String findFailure(MergeInput.Builder input) throws IOException {
@@ -264,12 +288,15 @@ class LogSourceTest {
         return LogFixture.writeLog(directory, header, List.of(List.of(records)));
     }
 
-    private static Row createRow(int ttl) { return BTreeRow.noCellLiveRow(
+    private static Row createRow(int ttl) {
+        return BTreeRow.noCellLiveRow(
                 Clustering.make(ByteBufferUtil.bytes(0)),
                 LivenessInfo.withExpirationTime(1, ttl, RandomUpdates.NOW_SECONDS + ttl));
-        }
+    }
 
-private LogRecord createInsert(int key, int ttl) {return LogFixture.createRecord(key, PartitionUpdate.singleRowUpdate(oldTable, ByteBufferUtil.bytes(key), createRow(ttl)));
+    private LogRecord createInsert(int key, int ttl) {
+        return LogFixture.createRecord(
+                key, PartitionUpdate.singleRowUpdate(oldTable, ByteBufferUtil.bytes(key), createRow(ttl)));
     }
 
     private BuildSstableRequest.Builder createRequest() throws IOException {

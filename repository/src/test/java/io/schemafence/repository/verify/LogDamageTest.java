@@ -1,42 +1,43 @@
 package io.schemafence.repository.verify;
 
-import io.schemafence.repository.repair.RepositoryRepair;
-import java.time.Clock;
-import io.schemafence.repository.repair.RepairReport;
-import io.schemafence.protocol.id.BackupId;
-import io.schemafence.protocol.selection.TableSelection;
-import io.schemafence.repository.manifest.ReferencedObjects;
-import org.junit.jupiter.api.Test;
-import io.schemafence.protocol.format.NodeManifest;
-import io.schemafence.repository.store.ObjectStore;
-import java.util.ArrayList;
-import io.schemafence.protocol.format.DataEntry;
-import java.util.Optional;
-import io.schemafence.protocol.format.RootManifest;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.schemafence.repository.schema.SchemaStore;
-import io.schemafence.repository.catalog.BackupEntry;
-import io.schemafence.repository.manifest.NodeManifestReader;
-import java.util.UUID;
-import io.schemafence.repository.catalog.BackupStatus;
-import io.schemafence.protocol.id.TableId;
-import io.schemafence.repository.catalog.CatalogFixture;
-import io.schemafence.repository.store.ObjectKeys;
-import io.schemafence.protocol.id.HostId;
-import io.schemafence.repository.store.MetadataCopies;
-import io.schemafence.repository.manifest.SegmentWriter;
-import java.util.List;
-import io.schemafence.repository.manifest.NodeManifests;
-import io.schemafence.protocol.format.BlobReference;
-import io.schemafence.protocol.format.ClusterSchema;
-import org.junit.jupiter.api.BeforeEach;
-import io.schemafence.protocol.format.TableBase;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.schemafence.repository.pack.Blobs;
-import com.google.protobuf.ByteString;
-import io.schemafence.repository.backup.RootManifests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.ClusterSchema;
+import io.schemafence.protocol.format.DataEntry;
+import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.protocol.format.RootManifest;
+import io.schemafence.protocol.format.TableBase;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.backup.RootManifests;
+import io.schemafence.repository.catalog.BackupEntry;
+import io.schemafence.repository.catalog.BackupStatus;
+import io.schemafence.repository.catalog.CatalogFixture;
+import io.schemafence.repository.manifest.NodeManifestReader;
+import io.schemafence.repository.manifest.NodeManifests;
+import io.schemafence.repository.manifest.ReferencedObjects;
+import io.schemafence.repository.manifest.SegmentWriter;
+import io.schemafence.repository.pack.Blobs;
+import io.schemafence.repository.repair.RepairReport;
+import io.schemafence.repository.repair.RepositoryRepair;
+import io.schemafence.repository.schema.SchemaStore;
+import io.schemafence.repository.store.MetadataCopies;
+import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.repository.store.ObjectStore;
+import java.time.Clock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The runs (0, 10] and (10, 20] each have a pack with one byte of each of three tables. Table 0 needs both runs, table 1
@@ -50,7 +51,8 @@ class LogDamageTest {
     private final BackupId id = fixture.startBackup(TableSelection.ALL);
     private final String packPrefix = ObjectKeys.createNodeKey(HOST, id, "pack") + "-";
     private final ReferencedObjects objects = new ReferencedObjects();
-    private final NodeManifest.Builder manifest = NodeManifest.newBuilder().setBackupId(id.value()).setHostId(HOST.toBytes());
+    private final NodeManifest.Builder manifest =
+            NodeManifest.newBuilder().setBackupId(id.value()).setHostId(HOST.toBytes());
 
     @BeforeEach
     void writeObjects() {
@@ -62,11 +64,19 @@ class LogDamageTest {
             List<DataEntry.Builder> entries = new ArrayList<>();
             for (byte index = 0; index < 3; index++) {
                 DataEntry.Builder entry = DataEntry.newBuilder().setKind(DataEntry.Kind.MUTATION_LOG);
-                entry.addFilesBuilder().setSize(1).addExtentsBuilder().setBlob(Blobs.createReference(packKey, index, new byte[] {index}));
+                entry.addFilesBuilder()
+                        .setSize(1)
+                        .addExtentsBuilder()
+                        .setBlob(Blobs.createReference(packKey, index, new byte[] {index}));
                 entries.add(entry);
             }
-            manifest.addLogRunsBuilder().setStart(10L * runIndex).setEnd(10L * runIndex + 10).setIndex(writeSegment(entries));
-            bases.add(DataEntry.newBuilder().setKind(DataEntry.Kind.TABLE_BASE).setBase(TableBase.newBuilder().setReplayFrom(10L * runIndex)));
+            manifest.addLogRunsBuilder()
+                    .setStart(10L * runIndex)
+                    .setEnd(10L * runIndex + 10)
+                    .setIndex(writeSegment(entries));
+            bases.add(DataEntry.newBuilder()
+                    .setKind(DataEntry.Kind.TABLE_BASE)
+                    .setBase(TableBase.newBuilder().setReplayFrom(10L * runIndex)));
         }
         manifest.addSegmentsBuilder().setIndex(writeSegment(bases));
         manifest.addAllObjects(objects.toSeries()).getCutBuilder().setPosition(15);
@@ -74,9 +84,11 @@ class LogDamageTest {
 
     @Test
     void onlyAManifestWithACutHasFormatVersion2() {
-        assertThat(NodeManifests.read(store, writeManifest()).getFormatVersion()).isEqualTo(2);
+        assertThat(NodeManifests.read(store, writeManifest()).getFormatVersion())
+                .isEqualTo(2);
         manifest.clearCut().clearLogRuns();
-        assertThat(NodeManifests.read(store, writeManifest()).getFormatVersion()).isEqualTo(1);
+        assertThat(NodeManifests.read(store, writeManifest()).getFormatVersion())
+                .isEqualTo(1);
     }
 
     @Test
@@ -89,9 +101,11 @@ class LogDamageTest {
 
     @Test
     void entryOfAnUnknownKindIsRefused() {
-        manifest.addSegmentsBuilder().setIndex(writeSegment(List.of(DataEntry.newBuilder().setKindValue(99))));
+        manifest.addSegmentsBuilder()
+                .setIndex(writeSegment(List.of(DataEntry.newBuilder().setKindValue(99))));
 
-        assertThatThrownBy(() -> NodeManifestReader.open(store, writeManifest()).readBases()).hasMessageContaining("entry of kind 99");
+        assertThatThrownBy(() -> NodeManifestReader.open(store, writeManifest()).readBases())
+                .hasMessageContaining("entry of kind 99");
     }
 
     @Test
@@ -118,7 +132,9 @@ class LogDamageTest {
     @ParameterizedTest
     @ValueSource(strings = {"pack", "segment", "run"})
     void lossOfTheFirstRunDamagesOnlyTheTableThatNeedsIt(String lostPart) {
-        String key = lostPart.equals("pack") ? packPrefix + 0 : manifest.getLogRuns(0).getIndex().getKey();
+        String key = lostPart.equals("pack")
+                ? packPrefix + 0
+                : manifest.getLogRuns(0).getIndex().getKey();
         if (lostPart.equals("run")) {
             manifest.removeLogRuns(0);
         } else {
@@ -137,10 +153,11 @@ class LogDamageTest {
         byte[] expected = store.get(key);
         store.put(key, new byte[expected.length]);
 
-        RepairReport report = new RepositoryRepair(store, Clock.systemUTC(), Runnable::run).repairRepository("operator", false);
+        RepairReport report =
+                new RepositoryRepair(store, Clock.systemUTC(), Runnable::run).repairRepository("operator", false);
 
-assertThat(report.damagedBackups()).isEmpty();
-assertThat(store.get(key)).isEqualTo(expected);
+        assertThat(report.damagedBackups()).isEmpty();
+        assertThat(store.get(key)).isEqualTo(expected);
     }
 
     private VerifyReport verifyBackup(boolean readData, double samplePercent) {
@@ -159,11 +176,17 @@ assertThat(store.get(key)).isEqualTo(expected);
     private void commitBackup() {
         ClusterSchema.Builder schema = ClusterSchema.newBuilder();
         for (int index = 0; index < 3; index++) {
-            schema.addTablesBuilder().setId(createTableId(index)).setKeyspace("shop").setName("table_" + index);
+            schema.addTablesBuilder()
+                    .setId(createTableId(index))
+                    .setKeyspace("shop")
+                    .setName("table_" + index);
         }
-        RootManifest.Builder root = RootManifest.newBuilder().setBackupId(id.value()).setSchema(new SchemaStore(store).write(id, schema.build(), null));
+        RootManifest.Builder root = RootManifest.newBuilder()
+                .setBackupId(id.value())
+                .setSchema(new SchemaStore(store).write(id, schema.build(), null));
         root.addNodesBuilder().setManifest(writeManifest()).getNodeBuilder().setHostId(HOST.toBytes());
-        fixture.append(CatalogFixture.createCommit(id, BackupStatus.RESTORABLE, List.of(), RootManifests.write(store, root.build())));
+        fixture.append(CatalogFixture.createCommit(
+                id, BackupStatus.RESTORABLE, List.of(), RootManifests.write(store, root.build())));
     }
 
     /** Entry {@code i} becomes an entry of table {@code i}. */

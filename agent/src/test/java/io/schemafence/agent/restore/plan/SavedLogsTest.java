@@ -1,43 +1,44 @@
 package io.schemafence.agent.restore.plan;
 
-import org.junit.jupiter.api.AfterEach;
-import com.google.common.io.Closer;
-import java.util.concurrent.ForkJoinPool;
-import io.schemafence.agent.restore.stream.DamagedObjects;
-import org.junit.jupiter.api.Test;
-import com.google.common.collect.Iterables;
-import io.schemafence.protocol.format.NodeManifest;
-import org.junit.jupiter.api.io.TempDir;
-import io.schemafence.protocol.format.TokenRanges;
-import java.util.function.IntFunction;
-import io.schemafence.repository.store.ObjectStore;
-import java.util.Map;
-import io.schemafence.protocol.format.DataEntry;
-import java.util.Optional;
-import io.schemafence.protocol.format.RootManifest;
-import org.junit.jupiter.params.ParameterizedTest;
-import com.google.common.collect.ImmutableRangeSet;
-import io.schemafence.repository.store.ForwardingObjectStore;
-import java.util.stream.IntStream;
-import io.schemafence.protocol.id.TableId;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.nio.file.Path;
-import java.io.IOException;
-import io.schemafence.protocol.id.HostId;
-import io.schemafence.repository.manifest.SegmentWriter;
-import java.util.List;
-import io.schemafence.protocol.format.BlobReference;
-import org.junit.jupiter.api.BeforeEach;
-import io.schemafence.repository.store.MemoryObjectStore;
-import io.schemafence.protocol.format.TableBase;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.schemafence.repository.pack.Blobs;
-import io.schemafence.protocol.plugin.SstableComponents;
-import com.google.protobuf.ByteString;
-import java.io.InputStream;
-import java.util.UUID;
-import io.schemafence.protocol.format.TableDefinition;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Iterables;
+import com.google.common.io.Closer;
+import com.google.protobuf.ByteString;
+import io.schemafence.agent.restore.stream.DamagedObjects;
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.DataEntry;
+import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.protocol.format.RootManifest;
+import io.schemafence.protocol.format.TableBase;
+import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.format.TokenRanges;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.plugin.SstableComponents;
+import io.schemafence.repository.manifest.SegmentWriter;
+import io.schemafence.repository.pack.Blobs;
+import io.schemafence.repository.store.ForwardingObjectStore;
+import io.schemafence.repository.store.MemoryObjectStore;
+import io.schemafence.repository.store.ObjectStore;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One node whose run {@code i} covers the positions (10i, 10i + 10], with a file of {@code i + 1} bytes for each table. */
 class SavedLogsTest {
@@ -58,20 +59,35 @@ class SavedLogsTest {
 
     private final Closer resources = Closer.create();
 
-@TempDir Path directory;
+    @TempDir
+    Path directory;
 
-@AfterEach void closeResources() throws IOException { resources.close(); }
+    @AfterEach
+    void closeResources() throws IOException {
+        resources.close();
+    }
 
     /** The base of table {@code t} is at position {@code t % 56}, and the cut at 55. */
     @BeforeEach
     void writeSegments() {
         manifest.getCutBuilder().setPosition(55);
-        manifest.addSegmentsBuilder().setIndex(writeSegment("bases", TABLE_WITHOUT_BASE, index -> DataEntry.newBuilder()
-                .setKind(DataEntry.Kind.TABLE_BASE).setBase(TableBase.newBuilder().setReplayFrom(index % 56))));
+        manifest.addSegmentsBuilder()
+                .setIndex(writeSegment(
+                        "bases",
+                        TABLE_WITHOUT_BASE,
+                        index -> DataEntry.newBuilder()
+                                .setKind(DataEntry.Kind.TABLE_BASE)
+                                .setBase(TableBase.newBuilder().setReplayFrom(index % 56))));
         for (int runIndex = 0; runIndex < RUN_COUNT; runIndex++) {
             DataEntry.Builder entry = DataEntry.newBuilder().setKind(DataEntry.Kind.MUTATION_LOG);
-            entry.addFilesBuilder().setSize(runIndex + 1L).addExtentsBuilder().getBlobBuilder().setLength(runIndex + 1L);
-            manifest.addLogRunsBuilder().setStart(10L * runIndex).setEnd(10L * runIndex + 10)
+            entry.addFilesBuilder()
+                    .setSize(runIndex + 1L)
+                    .addExtentsBuilder()
+                    .getBlobBuilder()
+                    .setLength(runIndex + 1L);
+            manifest.addLogRunsBuilder()
+                    .setStart(10L * runIndex)
+                    .setEnd(10L * runIndex + 10)
                     .setIndex(writeSegment("run-" + runIndex, TABLE_COUNT, index -> entry));
         }
     }
@@ -117,35 +133,52 @@ class SavedLogsTest {
             assertThat(table.entries()).isEmpty();
             assertThat(table.failures()).map(DamagedObjects::findKey).containsExactly(Optional.of(damagedKey));
         });
-        assertThat(tables.subList(position, 56)).allMatch(table -> table.failures().isEmpty());
+        assertThat(tables.subList(position, 56))
+                .allMatch(table -> table.failures().isEmpty());
         assertThat(tables.get(TABLE_WITHOUT_BASE).failures()).isEmpty();
     }
 
     private static List<Long> listFileSizes(SourceNodes.TableEntries table) {
         ReplicaEntry entry = Iterables.getOnlyElement(table.entries());
         List<Long> sizes = entry.log().orElseThrow().getFileSizesList();
-        assertThat(entry.files().get(SstableComponents.DATA).getExtents()).map(extent -> extent.getBlob().getLength()).isEqualTo(sizes);
+        assertThat(entry.files().get(SstableComponents.DATA).getExtents())
+                .map(extent -> extent.getBlob().getLength())
+                .isEqualTo(sizes);
         return sizes;
     }
 
     private List<SourceNodes.TableEntries> readTables() {
         RootManifest.Builder root = RootManifest.newBuilder();
-        root.addNodesBuilder().setManifest(Blobs.writeMessage(store, () -> "manifest", manifest.build())).getNodeBuilder().setHostId(HOST.toBytes());
+        root.addNodesBuilder()
+                .setManifest(Blobs.writeMessage(store, () -> "manifest", manifest.build()))
+                .getNodeBuilder()
+                .setHostId(HOST.toBytes());
         ImmutableRangeSet<Long> ring = TokenRanges.WHOLE_RING;
         List<PlannedTable> tables = IntStream.range(0, TABLE_COUNT)
-                .mapToObj(index -> PlannedTable.create(TableDefinition.newBuilder().setId(createTableId(index)).build().toByteString(),
-                        "shop", Map.of(HOST, ring), ring, List.of(new TargetDisk(0, ring))))
+                .mapToObj(index -> PlannedTable.create(
+                        TableDefinition.newBuilder()
+                                .setId(createTableId(index))
+                                .build()
+                                .toByteString(),
+                        "shop",
+                        Map.of(HOST, ring),
+                        ring,
+                        List.of(new TargetDisk(0, ring))))
                 .toList();
-        SourceNodes sources = resources.register(new SourceNodes(store, root.build(), ForkJoinPool.commonPool(), directory));
-            List<List<PlannedTable>> groups = sources.groupTables(tables);
-            assertThat(groups).hasSizeGreaterThan(1);
-            return groups.stream().flatMap(group -> sources.readEntries(group).stream()).toList();
+        SourceNodes sources =
+                resources.register(new SourceNodes(store, root.build(), ForkJoinPool.commonPool(), directory));
+        List<List<PlannedTable>> groups = sources.groupTables(tables);
+        assertThat(groups).hasSizeGreaterThan(1);
+        return groups.stream()
+                .flatMap(group -> sources.readEntries(group).stream())
+                .toList();
     }
 
     private BlobReference writeSegment(String key, int tableCount, IntFunction<DataEntry.Builder> entries) {
         SegmentWriter writer = new SegmentWriter();
         for (int index = 0; index < tableCount; index++) {
-            writer.addEntry(entries.apply(index).setTableId(createTableId(index)).build());
+            writer.addEntry(
+                    entries.apply(index).setTableId(createTableId(index)).build());
         }
         SegmentWriter.EncodedSegment segment = writer.encode(key);
         store.put(key, segment.bytes().toByteArray());

@@ -1,22 +1,22 @@
 package io.schemafence.agent.restore.plan;
 
-import io.schemafence.agent.restore.stream.SavedFile;
-import io.schemafence.protocol.plugin.LogInput;
-import io.schemafence.protocol.format.StoredFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableRangeSet;
 import io.schemafence.agent.restore.stream.ExtentSpool;
+import io.schemafence.agent.restore.stream.SavedFile;
 import io.schemafence.protocol.format.ColumnDefinition;
 import io.schemafence.protocol.format.ColumnKind;
 import io.schemafence.protocol.format.DataEntry;
+import io.schemafence.protocol.format.StoredFile;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TokenRange;
 import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.plugin.LogInput;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,8 +44,11 @@ class TaskPlannerTest {
         for (int node = random.nextInt(4); node >= 0; node--) {
             ImmutableRangeSet<Long> owned = random.nextBoolean() ? target : generateRanges(random);
             for (int remaining = random.nextInt(5); remaining > 0; remaining--) {
-                entries.add(createEntry(node, entries.size(), 1L << random.nextInt(10, 36), owned)); }
- if (random.nextBoolean()) { entries.add(createLog(node, 1L << random.nextInt(10, 36), owned)); }
+                entries.add(createEntry(node, entries.size(), 1L << random.nextInt(10, 36), owned));
+            }
+            if (random.nextBoolean()) {
+                entries.add(createLog(node, 1L << random.nextInt(10, 36), owned));
+            }
         }
 
         List<BuildTask> tasks = planTasks(entries, target, random.nextInt(1, 5), false);
@@ -58,8 +61,12 @@ class TaskPlannerTest {
                     .forEach(input -> disjointUnion.addAll(input.ranges()));
             assertThat(disjointUnion.build()).isEqualTo(source.validRanges().intersection(target));
             if (source.isLog()) {
-                assertThat(tasks).filteredOn(task -> task.inputs().stream().anyMatch(input -> input.source().equals(source)))
-                    .noneMatch(BuildTask::copy).extracting(BuildTask::directoryIndex).doesNotHaveDuplicates();
+                assertThat(tasks)
+                        .filteredOn(task -> task.inputs().stream()
+                                .anyMatch(input -> input.source().equals(source)))
+                        .noneMatch(BuildTask::copy)
+                        .extracting(BuildTask::directoryIndex)
+                        .doesNotHaveDuplicates();
             }
         }
     }
@@ -97,14 +104,18 @@ class TaskPlannerTest {
 
     @Test
     void startsTheLogsOfASlicedTableFirstAndReservesSpaceToSortThem() {
-        List<ReplicaEntry> entries = IntStream.range(0, 3).boxed()
-                .flatMap(node -> Stream.of(createEntry(node, node, 8 * GIBIBYTE), createLog(node, GIBIBYTE, TokenRanges.WHOLE_RING)))
+        List<ReplicaEntry> entries = IntStream.range(0, 3)
+                .boxed()
+                .flatMap(node -> Stream.of(
+                        createEntry(node, node, 8 * GIBIBYTE), createLog(node, GIBIBYTE, TokenRanges.WHOLE_RING)))
                 .toList();
 
         List<BuildTask> tasks = planTasks(entries, false);
 
         assertThat(tasks).hasSize(9);
-        assertThat(tasks.get(0).inputs()).hasSize(3).allMatch(input -> input.source().isLog());
+        assertThat(tasks.get(0).inputs())
+                .hasSize(3)
+                .allMatch(input -> input.source().isLog());
         assertThat(tasks.get(0).disk().getOverlapping()).isTrue();
         assertThat(tasks.get(0).computeRequiredBytes()).isEqualTo(4 * GIBIBYTE);
     }
@@ -180,7 +191,8 @@ class TaskPlannerTest {
     }
 
     private static ReplicaEntry createLog(int node, long size, ImmutableRangeSet<Long> owned) {
-        SavedFile data = new SavedFile(StoredFile.newBuilder().setSize(size).build(), new ExtentSpool(Path.of("unused")));
+        SavedFile data =
+                new SavedFile(StoredFile.newBuilder().setSize(size).build(), new ExtentSpool(Path.of("unused")));
         return ReplicaEntry.createForLog(new HostId(new UUID(0, node)), LogInput.getDefaultInstance(), data, owned);
     }
 
