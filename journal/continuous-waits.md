@@ -12,6 +12,7 @@ snapshot, answers every probe, and was waited for until its upload ended.
 | --- | --- | --- |
 | How short | A new setting; a constant; a fraction of `unreachable_node_timeout` | A fifth, so 2 s. Whoever has raised that setting has slow nodes, and keeps the effect |
 | How to tell a slow node from one after a gap | Its pending bytes; its time against the other nodes'; a flag from its agent | The flag. Pending bytes are unknown during the snapshot, which alone can take 20 s, and a comparison would drop a healthy node with a large counter table from every backup |
+| A node that can keep no log, for lack of space or with an older plugin | Catching up; an ordinary slow node | A slow node. At first it had the flag for ever, and every backup on a live cluster omitted it |
 | When most nodes are catching up, as after turning the log on | Stop at a quorum; wait for all | Wait. Coverage needs them anyway, and the last one is then nearly done |
 | A pause of the collector | | Probes go out every 250 ms instead of every second, so a node is left out after a pause of 1.75 s instead of 1 s |
 | The barrier's timeout | From its start; from the request | From the request, less a tenth for the nodes' own schemas and the commit. It keeps at least a quarter, or one failed try after slow snapshots would give `data_only` |

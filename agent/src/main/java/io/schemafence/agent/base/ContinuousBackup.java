@@ -95,10 +95,10 @@ public final class ContinuousBackup {
         return new RefreshTask(kind, context, refresher)::refreshTables;
     }
 
-    /** Returns whether a cut would be slow because of a gap. It makes no call. */
+    /** Returns whether a cut would be slow because of a gap that background work will close. It makes no call. */
     public boolean isCatchingUp() {
         return !refresher.getConfiguration().getSessionId().isEmpty()
-                && (context.log().isBehind()
+                && !context.log().isRefused() && (context.log().isBehind()
                         || refresher.isStoringFirstBases(
                                 context.log().getStatus().getLogId()));
     }

@@ -1,5 +1,8 @@
 package io.schemafence.agent.log;
 
+import io.schemafence.protocol.plugin.PluginException;
+import io.schemafence.protocol.plugin.CallStatus;
+import io.schemafence.agent.source.SnapshotClient;
 import com.google.protobuf.Empty;
 import io.schemafence.protocol.log.ConfigureLogRequest;
 import io.schemafence.protocol.log.LogStatus;
@@ -41,6 +44,7 @@ final class LogFollower {
     private boolean isPluginLogStopped;
     private @Nullable Log currentLog;
     private long lastCompleteReadNanos;
+    private volatile boolean isRefused;
     private long gapCount;
     private String lastGapCause = "";
 
@@ -103,6 +107,10 @@ final class LogFollower {
         return findLog().isEmpty() || context.ticker().read() - lastCompleteReadNanos >= MAX_READ_DELAY.toNanos();
     }
 
+    boolean isRefused() {
+        return isRefused;
+    }
+
     synchronized LogStatus.Builder getStatus() {
         LogStatus.Builder status = LogStatus.newBuilder().setGapCount(gapCount).setLastGapCause(lastGapCause);
         findLog()
@@ -151,7 +159,7 @@ final class LogFollower {
                 .setStoredPosition(log.releasedPosition().get()));
         isPluginLogStopped = false;
         long requestNanos = context.ticker().read();
-        ReadLogResponse response = plugin.call(PluginMethods.READ_LOG, request.build());
+        ReadLogResponse response = callReadLog(request.build(), known);
         known.filter(log -> log.id().equals(response.getLogId()))
                 .or(() -> switchLog(response))
                 .ifPresent(log -> {
@@ -166,6 +174,21 @@ final class LogFollower {
             recordCompleteRead(requestNanos);
         }
         return response.getHasMore() && response.getEnd() > response.getStart();
+    }
+
+    /** A refusal ends the {@code known} log, so that no later cut depends on it. */
+    private ReadLogResponse callReadLog(ReadLogRequest request, Optional<Log> known) {
+        try {
+            ReadLogResponse response = plugin.call(PluginMethods.READ_LOG, request);
+            isRefused = false;
+            return response;
+        } catch (PluginException e) {
+            isRefused = !SnapshotClient.isUnreachable(e) && e.getCode() != CallStatus.Code.CANCELLED;
+            if (isRefused) {
+                known.ifPresent(log -> log.queue().endLog(String.valueOf(e.getMessage())));
+            }
+            throw e;
+        }
     }
 
     private synchronized void recordCompleteRead(long requestNanos) {

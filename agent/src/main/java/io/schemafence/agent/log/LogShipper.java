@@ -78,6 +78,11 @@ public final class LogShipper implements StoredLog {
     }
 
     @Override
+    public boolean isRefused() {
+        return follower.isRefused();
+    }
+
+    @Override
     public void configureLog(ConfigureLogRequest request) {
         context.sessions().setConfiguration(request);
         if (request.getSessionId().isEmpty()) {

@@ -191,6 +191,16 @@ class ContinuousBackupTest {
     }
 
     @Test
+    void nodeThatCanKeepNoLogIsNotCatchingUp() {
+        fixture.log.startNewLog();
+        assertThat(fixture.agent.isCatchingUp()).isTrue();
+
+        fixture.log.refused = true;
+
+        assertThat(fixture.agent.isCatchingUp()).isFalse();
+    }
+
+    @Test
     void baseOfAnEndedLogIsNotSaved() throws Exception {
         node.afterSnapshot.set(() -> {
             node.first.writeRow();

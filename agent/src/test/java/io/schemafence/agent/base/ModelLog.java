@@ -38,6 +38,7 @@ final class ModelLog implements StoredLog {
     private long storedEnd;
 
     long bytesPerRecord = 1;
+    boolean refused;
 
     ModelLog(ObjectStore store) {
         this.store = store;
@@ -119,6 +120,11 @@ final class ModelLog implements StoredLog {
     @Override
     public Set<String> listWritingSessions() {
         return Set.of();
+    }
+
+    @Override
+    public boolean isRefused() {
+        return refused;
     }
 
     @Override

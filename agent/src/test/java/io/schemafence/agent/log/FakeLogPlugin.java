@@ -1,5 +1,7 @@
 package io.schemafence.agent.log;
 
+import io.schemafence.protocol.plugin.PluginException;
+import io.schemafence.protocol.plugin.CallStatus;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Ints;
@@ -31,6 +33,8 @@ import java.util.concurrent.Executors;
 /** Serves a log from memory on a plugin socket, with the plugin's rules for continuing one. Thread-safe. */
 final class FakeLogPlugin implements AutoCloseable {
     static final int MESSAGING_VERSION = 14;
+
+    volatile boolean lacksFreeSpace;
 
     private final PluginServer server;
     private final NavigableMap<Long, TableRecord> records = new TreeMap<>();
@@ -109,6 +113,10 @@ final class FakeLogPlugin implements AutoCloseable {
 
     private synchronized ReadLogResponse readLog(ReadLogRequest request) throws IOException {
         checkArgument(request.getStoredPosition() <= request.getAfter(), "stored_position exceeds after");
+        if (lacksFreeSpace) {
+            endLog();
+            throw new PluginException(CallStatus.Code.RESOURCE_EXHAUSTED, "too little free space");
+        }
         ReadLogResponse.Builder response = ReadLogResponse.newBuilder().setMessagingVersion(MESSAGING_VERSION);
         if (!logId.isEmpty() && logId.equals(request.getLogId()) && request.getAfter() >= storedPosition) {
             storedPosition = Math.max(storedPosition, request.getStoredPosition());
