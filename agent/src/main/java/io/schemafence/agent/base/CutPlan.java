@@ -90,10 +90,12 @@ final class CutPlan implements SnapshotPlan {
                     .submit(() -> lease.findRuns().orElseThrow().awaitRuns(result.getCut()));
         }
         LOG.info(
-                "Backup {}: uses bases and the log for {} of {} tables",
+                "Backup {}: uses bases and the log for {} of {} tables; the others fall back for {}",
                 scope.writerId(),
                 reusedIds.size(),
-                snapshot.getTableIdsCount());
+                snapshot.getTableIdsCount(),
+                Lists.transform(
+                        result.getFallbacksList(), summary -> summary.getCause() + "=" + summary.getTableCount()));
 
         Set<TableId> lostIds = Sets.difference(
                 reusedIds,
