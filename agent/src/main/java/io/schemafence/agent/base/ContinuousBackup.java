@@ -98,7 +98,8 @@ public final class ContinuousBackup {
     /** Returns whether a cut would be slow because of a gap that background work will close. It makes no call. */
     public boolean isCatchingUp() {
         return !refresher.getConfiguration().getSessionId().isEmpty()
-                && !context.log().isRefused() && (context.log().isBehind()
+                && !context.log().isRefused()
+                && (context.log().isBehind()
                         || refresher.isStoringFirstBases(
                                 context.log().getStatus().getLogId()));
     }

@@ -1,14 +1,14 @@
 package io.schemafence.agent.log;
 
-import io.schemafence.protocol.plugin.PluginException;
-import io.schemafence.protocol.plugin.CallStatus;
-import io.schemafence.agent.source.SnapshotClient;
 import com.google.protobuf.Empty;
+import io.schemafence.agent.source.SnapshotClient;
 import io.schemafence.protocol.log.ConfigureLogRequest;
 import io.schemafence.protocol.log.LogStatus;
 import io.schemafence.protocol.log.ReadLogRequest;
 import io.schemafence.protocol.log.ReadLogResponse;
+import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.PluginClient;
+import io.schemafence.protocol.plugin.PluginException;
 import io.schemafence.protocol.plugin.PluginMethods;
 import java.io.IOException;
 import java.time.Duration;

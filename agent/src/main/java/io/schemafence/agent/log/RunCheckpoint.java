@@ -1,17 +1,13 @@
 package io.schemafence.agent.log;
 
-import com.google.protobuf.ByteString;
+import io.schemafence.agent.reuse.ChecksummedFiles;
 import io.schemafence.protocol.log.RetainedRuns;
-import io.schemafence.repository.pack.Blobs;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,25 +18,17 @@ import org.slf4j.LoggerFactory;
  */
 final class RunCheckpoint {
     private static final Logger LOG = LoggerFactory.getLogger(RunCheckpoint.class);
-    private static final int CHECKSUM_BYTES = 32;
 
-    private final Path directory;
     private final Path file;
 
     RunCheckpoint(Path directory) {
-        this.directory = directory;
         this.file = directory.resolve("runs");
     }
 
     /** Returns empty if the file is absent, unreadable or corrupt. */
     Optional<RunList> readRuns() {
-        try (InputStream input = Files.newInputStream(file)) {
-            ByteString checksum = ByteString.copyFrom(input.readNBytes(CHECKSUM_BYTES));
-            byte[] bytes = input.readAllBytes();
-            if (!checksum.equals(Blobs.computeSha256(bytes, 0, bytes.length))) {
-                throw new IOException("its checksum does not match");
-            }
-            RetainedRuns runs = RetainedRuns.parseFrom(bytes);
+        try {
+            RetainedRuns runs = RetainedRuns.parseFrom(ChecksummedFiles.readFile(file));
             return Optional.of(new RunList(runs.getLogId(), runs.getStart(), runs.getRunsList()));
         } catch (NoSuchFileException e) {
             return Optional.empty();
@@ -58,16 +46,11 @@ final class RunCheckpoint {
                 .addAllRuns(runs.runs())
                 .build()
                 .toByteArray();
-        Path temporaryFile = directory.resolve("runs.tmp");
+        Path temporaryFile = file.resolveSibling("runs.tmp");
         try {
-            Files.createDirectories(
-                    directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-            try (OutputStream output = Files.newOutputStream(temporaryFile)) {
-                Blobs.computeSha256(bytes, 0, bytes.length).writeTo(output);
-                output.write(bytes);
-            }
+            ChecksummedFiles.writeFile(temporaryFile, bytes);
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-            return CHECKSUM_BYTES + bytes.length;
+            return bytes.length;
         } catch (IOException e) {
             throw new UncheckedIOException(
                     "Cannot write " + file + ", so a restart of the agent would start a new log: " + e, e);

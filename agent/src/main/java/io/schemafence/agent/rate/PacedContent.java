@@ -1,30 +1,18 @@
 package io.schemafence.agent.rate;
 
+import io.schemafence.repository.store.ForwardingContent;
 import io.schemafence.repository.store.ObjectContent;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
-import java.nio.ByteBuffer;
-import java.util.List;
-import java.util.Optional;
 
 /** Content whose streams return small blocks at the rate of {@code bucket}. */
-record PacedContent(ObjectContent content, TokenBucket bucket) implements ObjectContent {
+record PacedContent(ObjectContent content, TokenBucket bucket) implements ForwardingContent {
     /** A client's packet waits behind one socket write. Smaller writes than these cost more CPU time than they save. */
     private static final int MIN_SEND_BYTES = 32 << 10;
 
     private static final int SENDS_PER_SECOND = 500;
-
-    @Override
-    public long getLength() {
-        return content.getLength();
-    }
-
-    @Override
-    public Optional<List<ByteBuffer>> findBuffers() {
-        return content.findBuffers();
-    }
 
     @Override
     public InputStream openStream() {

@@ -1,20 +1,14 @@
 package io.schemafence.agent.reuse;
 
-import com.google.common.primitives.Longs;
 import io.schemafence.repository.store.ObjectKeys;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,14 +36,7 @@ public final class LocalCache {
 
     public void putValue(String key, byte[] value) {
         try {
-            if (!Files.isDirectory(directory)) {
-                Files.createDirectories(
-                        directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-            }
-            try (OutputStream output = Files.newOutputStream(getPath(key))) {
-                output.write(computeChecksum(value));
-                output.write(value);
-            }
+            ChecksummedFiles.writeFile(getPath(key), value);
         } catch (IOException e) {
             LOG.warn("Cannot write to the cache {}: {}", directory, e.toString());
         }
@@ -73,10 +60,8 @@ public final class LocalCache {
     }
 
     public Optional<byte[]> findValue(String key) {
-        try (InputStream input = Files.newInputStream(getPath(key))) {
-            byte[] checksum = input.readNBytes(Long.BYTES);
-            byte[] value = input.readAllBytes();
-            return Arrays.equals(checksum, computeChecksum(value)) ? Optional.of(value) : Optional.empty();
+        try {
+            return Optional.of(ChecksummedFiles.readFile(getPath(key)));
         } catch (IOException e) {
             return Optional.empty();
         }
@@ -84,11 +69,5 @@ public final class LocalCache {
 
     private Path getPath(String key) {
         return directory.resolve(ObjectKeys.checkKey(key).replace('/', '+'));
-    }
-
-    private static byte[] computeChecksum(byte[] value) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(value);
-        return Longs.toByteArray((value.length + 1L) << Integer.SIZE | checksum.getValue());
     }
 }

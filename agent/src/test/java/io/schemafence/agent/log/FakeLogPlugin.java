@@ -1,7 +1,5 @@
 package io.schemafence.agent.log;
 
-import io.schemafence.protocol.plugin.PluginException;
-import io.schemafence.protocol.plugin.CallStatus;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Ints;
@@ -15,7 +13,9 @@ import io.schemafence.protocol.log.LogRecords.LogRecord;
 import io.schemafence.protocol.log.ReadLogRequest;
 import io.schemafence.protocol.log.ReadLogResponse;
 import io.schemafence.protocol.log.TableRecords;
+import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.MethodTable;
+import io.schemafence.protocol.plugin.PluginException;
 import io.schemafence.protocol.plugin.PluginMethods;
 import io.schemafence.protocol.plugin.PluginServer;
 import java.io.ByteArrayOutputStream;

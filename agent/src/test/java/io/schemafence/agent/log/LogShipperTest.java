@@ -299,7 +299,9 @@ class LogShipperTest {
         fixture.readLog();
 
         assertThat(fixture.shipper.isRefused()).isFalse();
-        assertThat(fixture.shipper.getStatus()).returns("log-2", LogStatus::getLogId).returns("too little free space", LogStatus::getLastGapCause);
+        assertThat(fixture.shipper.getStatus())
+                .returns("log-2", LogStatus::getLogId)
+                .returns("too little free space", LogStatus::getLastGapCause);
     }
 
     @Test

@@ -129,7 +129,8 @@ public final class CommitLogArchive implements MutationLog, AutoCloseable {
                 .start());
         return log.readRange(log.getStoredPosition(), 0).orElseThrow(() -> {
             stopLog("The log could not start");
-            return new PluginException(CallStatus.Code.RESOURCE_EXHAUSTED, "Cannot retain the commit log: " + lastEndCause);
+            return new PluginException(
+                    CallStatus.Code.RESOURCE_EXHAUSTED, "Cannot retain the commit log: " + lastEndCause);
         });
     }
 

@@ -2,22 +2,10 @@ package io.schemafence.repository.store;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
-import java.util.List;
-import java.util.Optional;
 import java.util.function.IntConsumer;
 
 /** Content that passes the size of each read of its streams to {@code listener}, and 0 when a stream is opened. */
-public record ObservedContent(ObjectContent content, IntConsumer listener) implements ObjectContent {
-    @Override
-    public long getLength() {
-        return content.getLength();
-    }
-
-    @Override
-    public Optional<List<ByteBuffer>> findBuffers() {
-        return content.findBuffers();
-    }
+public record ObservedContent(ObjectContent content, IntConsumer listener) implements ForwardingContent {
 
     @Override
     public InputStream openStream() {

@@ -3,12 +3,9 @@ package io.schemafence.repository.store;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
-import java.util.List;
-import java.util.Optional;
 
 /** Content whose streams fail once it is closed, so that an abandoned request cannot send a reused buffer. */
-final class RevocableContent implements ObjectContent, AutoCloseable {
+final class RevocableContent implements ForwardingContent, AutoCloseable {
     private final ObjectContent content;
     private volatile boolean closed;
 
@@ -17,13 +14,8 @@ final class RevocableContent implements ObjectContent, AutoCloseable {
     }
 
     @Override
-    public long getLength() {
-        return content.getLength();
-    }
-
-    @Override
-    public Optional<List<ByteBuffer>> findBuffers() {
-        return content.findBuffers();
+    public ObjectContent content() {
+        return content;
     }
 
     @Override
