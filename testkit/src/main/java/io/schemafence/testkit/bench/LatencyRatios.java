@@ -19,6 +19,9 @@ public final class LatencyRatios {
 
     private static final int RESAMPLE_COUNT = 400;
 
+    /** Resampling fewer pairs gives an interval that is much too narrow. */
+    private static final int MIN_INTERVAL_PAIR_COUNT = 4;
+
     private record WindowPair(Histogram control, Histogram treatment) {}
 
     private LatencyRatios() {}
@@ -38,6 +41,7 @@ public final class LatencyRatios {
             reportRatio(kind + " pooled", backups, report);
             if (windows.stream().anyMatch(window -> window.getTag().equals(backgroundTag))) {
                 reportRatio(kind + " overall", pairWindows(windows, kind, Set.of(backupTag, backgroundTag)), report);
+                reportRatio(kind + " background", pairWindows(windows, kind, Set.of(backgroundTag)), report);
                 reportRatio(kind + " catch-up", pairWindows(windows, kind, Set.of(formatTag(kind, CATCH_UP))), report);
             }
             List<WindowPair> controls = IntStream.range(0, backups.size() / 2)
@@ -67,6 +71,14 @@ public final class LatencyRatios {
         if (Double.isNaN(ratio)) {
             return;
         }
+        report.addSample(name + " p99 ms", getP99Millis(poolWindows(pairs).treatment()));
+        report.addSample(name + " p99 ratio", ratio);
+        if (pairs.size() >= MIN_INTERVAL_PAIR_COUNT) {
+            reportInterval(name, pairs, report);
+        }
+    }
+
+    private static void reportInterval(String name, List<WindowPair> pairs, Report report) {
         SplittableRandom random = new SplittableRandom(0);
         double[] resampledRatios = DoubleStream.generate(() -> computeRatio(random.ints(pairs.size(), 0, pairs.size())
                         .mapToObj(pairs::get)
@@ -74,8 +86,6 @@ public final class LatencyRatios {
                 .filter(value -> !Double.isNaN(value))
                 .limit(RESAMPLE_COUNT)
                 .toArray();
-        report.addSample(name + " p99 ms", getP99Millis(poolWindows(pairs).treatment()));
-        report.addSample(name + " p99 ratio", ratio);
         report.addSample(
                 name + " p99 ratio lower bound",
                 Quantiles.percentiles().index(5).compute(resampledRatios));
