@@ -28,38 +28,45 @@ class FaultCampaignIT {
 
     @Test
     void keepsEveryPromiseUnderFaults() throws IOException {
+        checkCampaign(FIXTURE, ClusterSettings.isContinuousByDefault());
+    }
+
+    static void checkCampaign(AcceptanceFixture fixture, boolean isContinuous) throws IOException {
         CampaignSettings campaign = new CampaignSettings(
                 Long.getLong("campaign.seed", 1),
                 Integer.getInteger("campaign.faults", 8),
                 Duration.ofSeconds(Long.getLong("campaign.fault.seconds", 8)),
                 Integer.getInteger("campaign.writes.per.second", 100));
         Optional<S3Server> store =
-                Boolean.getBoolean("campaign.directory") ? Optional.empty() : Optional.of(FIXTURE.startS3Proxy());
-        URI directoryRepository = FIXTURE.createDirectory().toUri();
+                Boolean.getBoolean("campaign.directory") ? Optional.empty() : Optional.of(fixture.startS3Proxy());
+        URI directoryRepository = fixture.createDirectory().toUri();
         Consumer<ClusterSettings.Builder> sharedSettings = settings -> {
             settings.repository(directoryRepository).configureNodes(node -> node.putYaml("auto_snapshot", false));
             if (Boolean.getBoolean("campaign.trie")) {
                 settings.configureNodes(FaultCampaignIT::useTrieFormats);
             }
+            LogUsage.configureCluster(settings, isContinuous);
             store.ifPresent(server -> server.configureCluster(settings, "campaign"));
         };
-        CompletableFuture<TestCluster> target = FIXTURE.startClusterAsync(sharedSettings.andThen(
+        CompletableFuture<TestCluster> target = fixture.startClusterAsync(sharedSettings.andThen(
                 settings -> settings.nodeCount(1).configureNodes(NodeSettings.Builder::skipSchemaFlushes)));
         // Without hints a replica never receives the writes that it missed, so each restore must reconcile replicas.
-        TestCluster source = FIXTURE.createCluster(sharedSettings.andThen(
+        TestCluster source = fixture.createCluster(sharedSettings.andThen(
                 settings -> settings.nodeCount(Integer.getInteger("campaign.nodes", 3))
                         .managerCount(2)
                         .putConfig("backup.barrier_timeout", Long.getLong("campaign.barrier.seconds", 60) + "s")
                         .configureNodes(node -> node.putYaml("hinted_handoff_enabled", false))));
-        FaultInjector injector = FIXTURE.registerResource(new FaultInjector(source, store));
+        FaultInjector injector = fixture.registerResource(new FaultInjector(source, store));
         source.start();
+        LogUsage logUsage = new LogUsage(source);
 
-        CampaignLog log = FaultCampaign.runCampaign(source, injector, target.join(), campaign);
+        CampaignLog log = FaultCampaign.runCampaign(source, injector, target.join(), campaign, logUsage::addBackup);
 
         log.getCounts().forEach((name, count) -> System.out.println(name + ": " + count));
         assertThat(log.getViolations()).isEmpty();
         assertThat(log.getCounts().get("faults")).isEqualTo(campaign.faultCount());
         assertThat(log.getCounts().get("rows checked")).isPositive();
+        logUsage.assertUsage(isContinuous);
     }
 
     private static void useTrieFormats(NodeSettings.Builder node) {

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.acceptance.continuous.ContinuousBackups;
 import io.schemafence.testkit.cluster.CassandraNode;
+import io.schemafence.testkit.cluster.ClusterSettings;
 import io.schemafence.testkit.fault.CampaignSettings;
 import io.schemafence.testkit.fault.FaultInjector;
 import io.schemafence.testkit.fault.RestoreAuditor;
@@ -43,6 +45,8 @@ class RestoreCampaignIT {
             Duration.ofSeconds(Long.getLong("campaign.fault.seconds", 8)),
             Integer.getInteger("campaign.writes.per.second", 100));
 
+    private static final boolean IS_CONTINUOUS = ClusterSettings.isContinuousByDefault();
+
     private static TestCluster cluster;
     private static RestoreCampaign campaign;
 
@@ -56,11 +60,20 @@ class RestoreCampaignIT {
                             .putYaml("auto_snapshot", false)
                             .putYaml("hinted_handoff_enabled", false)
                             .putYaml("dynamic_snitch", false));
+            LogUsage.configureCluster(settings, IS_CONTINUOUS);
             store.configureCluster(settings, "campaign");
         });
         FaultInjector injector = FIXTURE.registerResource(new FaultInjector(cluster, Optional.of(store)));
         cluster.start();
-        campaign = FIXTURE.registerResource(new RestoreCampaign(cluster, injector, SETTINGS));
+        campaign = FIXTURE.registerResource(new RestoreCampaign(cluster, injector, SETTINGS, () -> {
+            if (IS_CONTINUOUS) {
+                ContinuousBackups.takeBackup(cluster);
+                ContinuousBackups.awaitBases(cluster);
+            }
+        }));
+        LogUsage logUsage = new LogUsage(cluster);
+        logUsage.addBackup(campaign.getSavedKeyspace().backupId());
+        logUsage.assertUsage(IS_CONTINUOUS);
     }
 
     @Test

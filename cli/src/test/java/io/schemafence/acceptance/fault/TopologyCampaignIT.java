@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.cluster.CassandraNode;
+import io.schemafence.testkit.cluster.ClusterSettings;
 import io.schemafence.testkit.cluster.NodeSettings;
 import io.schemafence.testkit.fault.CampaignLog;
 import io.schemafence.testkit.fault.TopologyCampaign;
@@ -34,11 +35,14 @@ class TopologyCampaignIT {
 
     @Test
     void everyRestorableBackupHoldsEveryRow() {
-        // Cassandra moves only nodes that have one token, and can fail a decommission while it transfers hints.
-        source = FIXTURE.startCluster(settings -> settings.rackCount(1)
-                .configureNodes(node -> node.putYaml("num_tokens", 1)
-                        .putYaml("transfer_hints_on_decommission", false)
-                        .putYaml("auto_snapshot", false)));
+        source = FIXTURE.startCluster(settings -> {
+            LogUsage.configureCluster(settings, ClusterSettings.isContinuousByDefault());
+            // Cassandra moves only nodes that have one token, and can fail a decommission while it transfers hints.
+            settings.rackCount(1)
+                    .configureNodes(node -> node.putYaml("num_tokens", 1)
+                            .putYaml("transfer_hints_on_decommission", false)
+                            .putYaml("auto_snapshot", false));
+        });
         TestCluster target = FIXTURE.startCluster(settings -> settings.nodeCount(1)
                 .repository(source.getRepositoryDirectory().toUri())
                 .configureNodes(node -> node.skipSchemaFlushes().putYaml("auto_snapshot", false)));
@@ -69,6 +73,9 @@ class TopologyCampaignIT {
         log.getCounts().forEach((name, count) -> System.out.println(name + ": " + count));
         assertThat(log.getViolations()).isEmpty();
         assertThat(log.getCounts().get("restores checked")).isGreaterThan(changes.size());
+        LogUsage logUsage = new LogUsage(source);
+        logUsage.addRestorableBackups();
+        logUsage.assertUsage(ClusterSettings.isContinuousByDefault());
     }
 
     private void runNodetool(int number, String... arguments) {

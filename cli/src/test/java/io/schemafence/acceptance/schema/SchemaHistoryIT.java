@@ -3,6 +3,7 @@ package io.schemafence.acceptance.schema;
 import static io.schemafence.acceptance.schema.KeyspaceContents.readContents;
 import static io.schemafence.acceptance.schema.Refusals.assertRefused;
 import static java.util.function.Predicate.not;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
@@ -11,11 +12,18 @@ import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.acceptance.continuous.ContinuousBackups;
+import io.schemafence.acceptance.continuous.LogReplay;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.testkit.cluster.ClusterSettings;
 import io.schemafence.testkit.process.Polling;
 import java.net.URI;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.assertj.core.api.SoftAssertions;
@@ -29,18 +37,21 @@ import org.junit.jupiter.api.extension.RegisterExtension;
  * the snapshot of node 3, which holds none.
  *
  * <p>The system properties {@code schemafence.history.count} and {@code schemafence.history.firstSeed} select the
- * random histories.
+ * random histories. The next {@code schemafence.history.continuousCount} seeds run with continuous backup on.
  */
 class SchemaHistoryIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
 
     private static final int HISTORY_COUNT = Integer.getInteger("schemafence.history.count", 4);
+    private static final int CONTINUOUS_COUNT = Integer.getInteger("schemafence.history.continuousCount", 3);
     private static final int FIRST_SEED = Integer.getInteger("schemafence.history.firstSeed", 1);
-    private static final String HEAP = (512 + 5 * HISTORY_COUNT) + "m";
+    private static final String HEAP = (512 + 5 * (HISTORY_COUNT + CONTINUOUS_COUNT)) + "m";
     private static final String REPLICATION = "{'class': 'NetworkTopologyStrategy', 'datacenter1': 2}";
     /** What the source answered at the barrier. */
     private static final Map<SchemaHistory, KeyspaceContents> RECORDS = new LinkedHashMap<>();
+    /** For each continuous history's keyspace, the log records that follow bases from before its schema changes. */
+    private static final Map<String, Long> LOG_RECORD_COUNTS = new LinkedHashMap<>();
 
     private static TestCluster target;
     private static String backupWithDropsId;
@@ -51,6 +62,8 @@ class SchemaHistoryIT {
         URI repository = FIXTURE.createDirectory().toUri();
         CompletableFuture<TestCluster> targetStart = FIXTURE.startClusterAsync(
                 settings -> settings.nodeCount(1).repository(repository).configureNodes(node -> node.heap(HEAP)));
+        String backupId;
+        String continuousBackupId;
         try (TestCluster source = FIXTURE.startCluster(settings -> settings.nodeCount(3)
                 .cmsCount(1)
                 .repository(repository)
@@ -64,10 +77,15 @@ class SchemaHistoryIT {
             createFixedTables(source);
             backupWithDropsId = backUpWhileDropping(source);
             backupWithTruncationId = backUpWhileTruncating(source);
-            runHistories(source);
+            backupId = runHistories(source, createHistories(source, FIRST_SEED, HISTORY_COUNT));
+            continuousBackupId = runContinuousHistories(source);
         }
         target = targetStart.join();
-        target.runJson("restore", "latest", "--replication", "datacenter1=1");
+        target.runJson("restore", backupId, "--replication", "datacenter1=1");
+        List<String> arguments =
+                new ArrayList<>(List.of("restore", continuousBackupId, "--replication", "datacenter1=1"));
+        LOG_RECORD_COUNTS.keySet().forEach(keyspace -> arguments.addAll(List.of("--include", keyspace + ".*")));
+        target.runJson(arguments.toArray(String[]::new));
     }
 
     @Test
@@ -81,6 +99,17 @@ class SchemaHistoryIT {
         RECORDS.keySet().forEach(history -> target.getNode(1).compactTables(history.getKeyspace()));
 
         assertHistoriesMatchRecords();
+    }
+
+    @Test
+    void mostContinuousHistoriesRestoreFromTheLog() {
+        long historyCount =
+                LOG_RECORD_COUNTS.values().stream().filter(count -> count > 0).count();
+
+        System.out.println("histories that use the log: " + historyCount + " of " + CONTINUOUS_COUNT);
+        assertThat(2 * historyCount)
+                .as("records by keyspace: %s", LOG_RECORD_COUNTS)
+                .isGreaterThan(CONTINUOUS_COUNT);
     }
 
     @Test
@@ -141,10 +170,39 @@ class SchemaHistoryIT {
                 .containsExactly(2);
     }
 
-    private static void runHistories(TestCluster source) {
-        List<SchemaHistory> histories = IntStream.range(FIRST_SEED, FIRST_SEED + HISTORY_COUNT)
+    private static List<SchemaHistory> createHistories(TestCluster source, int firstSeed, int count) {
+        return IntStream.range(firstSeed, firstSeed + count)
                 .mapToObj(seed -> new SchemaHistory(source, seed, REPLICATION))
                 .toList();
+    }
+
+    /** All but the first change of each history, with their writes, follow the bases of its tables. */
+    private static String runContinuousHistories(TestCluster source) {
+        List<SchemaHistory> histories = createHistories(source, FIRST_SEED + HISTORY_COUNT, CONTINUOUS_COUNT);
+        histories.forEach(history -> history.advanceHistory(1, false));
+        source.getManager(1).putConfig(ClusterSettings.CONTINUOUS_KEY, true);
+        source.getManager(1).kill();
+        source.start();
+        ContinuousBackups.awaitBases(source);
+        Set<?> initialGenerations = LogReplay.readReplays(source, ContinuousBackups.takeBackup(source)).stream()
+                .map(replay -> replay.base().getGeneration())
+                .collect(toSet());
+        Map<TableId, String> keyspacesByTableId = new HashMap<>();
+        source.executeCql("SELECT id, keyspace_name FROM system_schema.tables")
+                .forEach(row -> keyspacesByTableId.put(new TableId(row.getUuid(0)), row.getString(1)));
+
+        String backupId = runHistories(source, histories);
+
+        histories.forEach(history -> LOG_RECORD_COUNTS.put(history.getKeyspace(), 0L));
+        LogReplay.readReplays(source, backupId).stream()
+                .filter(replay -> initialGenerations.contains(replay.base().getGeneration()))
+                .forEach(replay -> LOG_RECORD_COUNTS.computeIfPresent(
+                        keyspacesByTableId.get(replay.tableId()), (keyspace, count) -> count + replay.recordCount()));
+        return backupId;
+    }
+
+    /** Returns the ID of the backup. */
+    private static String runHistories(TestCluster source, List<SchemaHistory> histories) {
         histories.forEach(history -> history.advanceHistory(5, false));
         source.getAgent(2).kill();
         source.getAgent(3).kill();
@@ -163,6 +221,7 @@ class SchemaHistoryIT {
         finishBackup(source, backupId);
 
         histories.forEach(history -> history.advanceHistory(1, false));
+        return backupId;
     }
 
     private static String backUpWhileTruncating(TestCluster source) {

@@ -51,7 +51,11 @@ public record ClusterSettings(
     }
 
     public static Builder builder() {
-        return new Builder().continuous(Boolean.parseBoolean(System.getenv("SCHEMAFENCE_TEST_CONTINUOUS")));
+        return new Builder().continuous(isContinuousByDefault());
+    }
+
+    public static boolean isContinuousByDefault() {
+        return Boolean.parseBoolean(System.getenv("SCHEMAFENCE_TEST_CONTINUOUS"));
     }
 
     ClusterSettings withNode(NodeSettings node) {

@@ -23,6 +23,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** The client that lists a campaign's backups, has each audited in the background, and then expires it. */
@@ -37,12 +38,14 @@ final class BackupOperator implements AutoCloseable {
     private final CampaignLog log;
     private final BackupAuditor auditor;
     private final Random random;
+    private final Consumer<String> auditListener;
 
-    BackupOperator(Cli cli, CampaignLog log, BackupAuditor auditor, Random random) {
+    BackupOperator(Cli cli, CampaignLog log, BackupAuditor auditor, Random random, Consumer<String> auditListener) {
         this.cli = cli;
         this.log = log;
         this.auditor = auditor;
         this.random = random;
+        this.auditListener = auditListener;
     }
 
     @Override
@@ -146,6 +149,9 @@ final class BackupOperator implements AutoCloseable {
     private void submitAudit(Backup backup) {
         audits.add(auditExecutor.submit(() -> {
             auditor.auditBackup(backup);
+            if (backup.restorable()) {
+                auditListener.accept(backup.id());
+            }
             auditedBackups.add(backup);
         }));
     }

@@ -20,6 +20,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -50,7 +51,8 @@ public final class FaultCampaign {
             FaultInjector injector,
             LocalCluster target,
             CqlSession targetSession,
-            CampaignSettings settings) {
+            CampaignSettings settings,
+            Consumer<String> auditListener) {
         this.source = source;
         this.session = session;
         this.injector = injector;
@@ -60,7 +62,7 @@ public final class FaultCampaign {
         this.log = new CampaignLog(source.getDirectory().resolve("campaign.jsonl"));
         this.auditor = new BackupAuditor(target, targetSession, workload.getHistory(), log);
         this.random = new Random(settings.seed());
-        this.operator = new BackupOperator(source.getCli(), log, auditor, random);
+        this.operator = new BackupOperator(source.getCli(), log, auditor, random, auditListener);
     }
 
     /**
@@ -68,13 +70,19 @@ public final class FaultCampaign {
      *
      * @param source a running cluster of three or more nodes, created with {@code injector}
      * @param target a running, empty one-node cluster with the same repository
+     * @param auditListener receives the ID of each restorable backup after its audit, before it can expire
      */
     public static CampaignLog runCampaign(
-            LocalCluster source, FaultInjector injector, LocalCluster target, CampaignSettings settings)
+            LocalCluster source,
+            FaultInjector injector,
+            LocalCluster target,
+            CampaignSettings settings,
+            Consumer<String> auditListener)
             throws IOException {
         try (CqlSession session = source.openSession();
                 CqlSession targetSession = target.openSession()) {
-            FaultCampaign campaign = new FaultCampaign(source, session, injector, target, targetSession, settings);
+            FaultCampaign campaign =
+                    new FaultCampaign(source, session, injector, target, targetSession, settings, auditListener);
             campaign.runRounds(Round.planRounds(
                     settings,
                     injector.getSupportedKinds(),

@@ -87,8 +87,10 @@ public final class RestoreCampaign implements AutoCloseable {
      * Writes and backs up the keyspace to restore.
      *
      * @param cluster a running cluster without hints and the dynamic snitch, created with {@code injector} and an S3 server
+     * @param afterFirstWrites runs once, between the writes that the backup saves
      */
-    public RestoreCampaign(LocalCluster cluster, FaultInjector injector, CampaignSettings settings) {
+    public RestoreCampaign(
+            LocalCluster cluster, FaultInjector injector, CampaignSettings settings, Runnable afterFirstWrites) {
         this.cluster = cluster;
         this.injector = injector;
         this.settings = settings;
@@ -97,7 +99,7 @@ public final class RestoreCampaign implements AutoCloseable {
                 .build();
         log = new CampaignLog(cluster.getDirectory().resolve("campaign.jsonl"));
         auditor = new RestoreAuditor(cluster, session);
-        saved = SavedKeyspace.createAndBackUp(cluster, session, settings.seed());
+        saved = SavedKeyspace.createAndBackUp(cluster, session, settings.seed(), afterFirstWrites);
         liveOperations = saved.itemOperations();
         // The download then lasts several seconds, so that many faults precede the import and hit a busy worker.
         cluster.getCli().runJson("rate-limit", "1MiB/s");

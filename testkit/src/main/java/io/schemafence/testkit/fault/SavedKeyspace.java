@@ -28,7 +28,8 @@ public record SavedKeyspace(String backupId, List<Operation> itemOperations, Map
     private static final int VALUE_COUNT = 200;
 
     /** Each node misses a part of the mutations of {@code items}, so a restore must reconcile the saved replicas. */
-    static SavedKeyspace createAndBackUp(LocalCluster cluster, CqlSession session, long seed) {
+    static SavedKeyspace createAndBackUp(
+            LocalCluster cluster, CqlSession session, long seed, Runnable afterFirstWrites) {
         // A read at ONE must neither reach nor repair a second replica.
         String options = " WITH read_repair = 'NONE' AND speculative_retry = 'NONE'";
         for (String statement : List.of(
@@ -66,6 +67,9 @@ public record SavedKeyspace(String backupId, List<Operation> itemOperations, Map
             }
             writer.awaitOperations();
             node.clearMessageFilters();
+            if (node.equals(cluster.getNode(1))) {
+                afterFirstWrites.run();
+            }
         }
         String backupId = cluster.getCli()
                 .runJson("backup", "--include", "saved.*")
