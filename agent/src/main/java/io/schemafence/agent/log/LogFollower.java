@@ -144,7 +144,14 @@ final class LogFollower {
 
     private void stopPluginLog() {
         if (!isPluginLogStopped) {
-            plugin.call(PluginMethods.STOP_LOG, Empty.getDefaultInstance());
+            try {
+                plugin.call(PluginMethods.STOP_LOG, Empty.getDefaultInstance());
+            } catch (PluginException e) {
+                // An older plugin has no log to stop.
+                if (e.getCode() != CallStatus.Code.UNIMPLEMENTED) {
+                    throw e;
+                }
+            }
             isPluginLogStopped = true;
         }
     }

@@ -35,6 +35,7 @@ final class FakeLogPlugin implements AutoCloseable {
     static final int MESSAGING_VERSION = 14;
 
     volatile boolean lacksFreeSpace;
+    volatile boolean lacksStopLog;
 
     private final PluginServer server;
     private final NavigableMap<Long, TableRecord> records = new TreeMap<>();
@@ -53,6 +54,9 @@ final class FakeLogPlugin implements AutoCloseable {
         MethodTable methods = new MethodTable();
         methods.register(PluginMethods.READ_LOG, this::readLog);
         methods.register(PluginMethods.STOP_LOG, request -> {
+            if (lacksStopLog) {
+                throw MethodTable.createUnimplementedError(PluginMethods.STOP_LOG.name());
+            }
             endLog();
             return request;
         });

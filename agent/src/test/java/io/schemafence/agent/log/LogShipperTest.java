@@ -1,6 +1,7 @@
 package io.schemafence.agent.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
@@ -284,6 +285,15 @@ class LogShipperTest {
                 .returns(60_000L, LogStatus::getLagMillis);
         assertThat(fixture.shipper.isBehind()).isTrue();
         assertThat(fixture.shipper.isRefused()).isFalse();
+    }
+
+    @Test
+    void stopsWithoutAFailureIfThePluginIsOlder() {
+        fixture.plugin.lacksStopLog = true;
+
+        fixture.shipper.configureLog(ConfigureLogRequest.getDefaultInstance());
+
+        assertThatCode(fixture::readLog).doesNotThrowAnyException();
     }
 
     @Test

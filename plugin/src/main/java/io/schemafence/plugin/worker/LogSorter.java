@@ -86,7 +86,8 @@ final class LogSorter implements Closeable {
     /** Deletes the files. */
     @Override
     public void close() throws IOException {
-        buffer.clear(); // A spill is pending only after another failure, which the caller reports.
+        buffer.clear();
+        // A spill is pending only after another failure, which the caller reports.
         var unused = Futures.getUnchecked(Futures.successfulAsList(pendingSpills));
         while (!files.isEmpty()) {
             files.remove().close();
