@@ -114,7 +114,7 @@ final class TargetNetwork {
             case "removeGrantGuard" -> target.table.removeGuard(((GrantGuard) request).getTimestampMicros());
             case "storeFillRecord" -> storeFillRecord(node, (FillRecord) request);
             case "deleteFillRecord" -> node.fillRecord = null;
-            case "reserveTableCapacity" -> {}
+            case "reserveTableCapacity", "stopViewBuilds" -> {}
             default -> throw new AssertionError("Unexpected call " + method);
         }
         return Empty.getDefaultInstance();
