@@ -228,7 +228,10 @@ final class NodeDriver {
                 loop.onCompletion(
                         readState(),
                         state -> {
-                            liveness.recordAnswer();
+                            // A late answer must not erase the failure that has ended the phase.
+                            if (phase == longPhase) {
+                                liveness.recordAnswer();
+                            }
                             probeDuringPhase(longPhase);
                         },
                         failure -> probeDuringPhase(longPhase));
