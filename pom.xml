@@ -241,6 +241,36 @@
         </plugin>
       </plugins>
     </pluginManagement>
+    <plugins>
+      <!-- The jars of another version would stay on the class path. -->
+      <plugin>
+        <artifactId>maven-clean-plugin</artifactId>
+        <version>3.5.0</version>
+        <inherited>false</inherited>
+        <executions>
+          <execution>
+            <phase>initialize</phase>
+            <goals>
+              <goal>clean</goal>
+            </goals>
+            <configuration>
+              <excludeDefaultDirectories>true</excludeDefaultDirectories>
+              <filesets>
+                <fileset>
+                  <directory>${schemafence.home}</directory>
+                  <includes>
+                    <include>*/schemafence-*-*.*.*.jar</include>
+                  </includes>
+                  <excludes>
+                    <exclude>*/*-${project.version}.jar</exclude>
+                  </excludes>
+                </fileset>
+              </filesets>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
   </build>
 
   <profiles>
