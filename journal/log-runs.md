@@ -8,7 +8,7 @@ without raising client latency. An idle node may make five store requests a minu
 | Question | Choice | Rejected, and why |
 | --- | --- | --- |
 | What does a retry store? | An `EncodedRun`: range and bytes, fixed before the first request. Keys are a random series for each process and session | Reading the end position at the retry, and keys from a manager or a clock. Other archivers lost rows through each |
-| How does a cut avoid the run in flight? | Uploads overlap, and are appended in order. A cut ends their pacing and their retry delay | One upload at a time: a paced run is in flight half of the time |
+| How does a cut avoid the run in flight? | Uploads overlap, and are appended in order. A cut raises their rate to [20 MiB/s](continuous-measurements.md), and ends their retry delay | One upload at a time: a paced run is in flight half of the time |
 | And the packs of bases? | A cut's packs are under 1 MiB, so `UploadLimiter` lets them pass, in parallel, and they are hedged after 300 ms | A priority in the limiter, which would cross every store wrapper. An earlier run can still wait there |
 | Pack, then segment? | Both at once, with the planned keys. If a retry stores a pack under another key, another segment is written | A second round trip in every cut |
 | Memory in an outage | Three pending runs, five with cuts. Reading then stops, and the log stays in the node's segments | A spool: the segments are one already |

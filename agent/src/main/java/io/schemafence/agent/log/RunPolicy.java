@@ -1,5 +1,7 @@
 package io.schemafence.agent.log;
 
+import io.schemafence.agent.rate.RunPacer;
+
 import java.time.Duration;
 
 /** Decides when the part of the log that has been read becomes a run. See journal/log-runs.md. */
@@ -15,9 +17,6 @@ final class RunPolicy {
 
     private static final double MAX_TAIL_SECONDS = 0.3;
 
-    /** A third of a link of 500 Mbit/s. */
-    private static final double CUT_BYTES_PER_SECOND = 20 << 20;
-
     private RunPolicy() {}
 
     /**
@@ -28,8 +27,8 @@ final class RunPolicy {
      */
     static long computeMaxBytes(double compressionRatio, long capBytesPerSecond) {
         double rate = capBytesPerSecond == 0
-                ? CUT_BYTES_PER_SECOND
-                : Math.min(CUT_BYTES_PER_SECOND, (double) capBytesPerSecond);
+                ? RunPacer.CUT_BYTES_PER_SECOND
+                : Math.min(RunPacer.CUT_BYTES_PER_SECOND, (double) capBytesPerSecond);
         return Math.min(MAX_RUN_BYTES, (long) Math.ceil(MAX_TAIL_SECONDS * rate / compressionRatio));
     }
 

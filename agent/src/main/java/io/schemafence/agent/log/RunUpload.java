@@ -44,7 +44,7 @@ final class RunUpload {
         context.executor().execute(task);
     }
 
-    /** Ends the pacing, and the delay before a retry, because a cut waits for this run. */
+    /** Raises the rate, and ends the delay before a retry, because a cut waits for this run. */
     void expediteUpload() {
         expedited.complete(true);
         retrySignal.release();
@@ -64,7 +64,7 @@ final class RunUpload {
             EncodedRun run = buffer.encodeRun(expedited.isDone() ? MAX_CUT_PACK_BYTES : Extents.MAX_LENGTH);
             queue.recordCompression(run.getPackBytes(), buffer.getByteCount());
             RunPacer pacer = context.governor().createRunPacer(run.getPackBytes(), readDuration);
-            var unused = expedited.thenRun(pacer::stopPacing);
+            var unused = expedited.thenRun(pacer::expediteWrites);
             Duration delay = FIRST_RETRY_DELAY;
             while (!tryStoreRun(run, pacer)) {
                 if (retrySignal.tryAcquire(delay.toMillis(), TimeUnit.MILLISECONDS)) {

@@ -5,6 +5,9 @@ import io.schemafence.repository.store.UploadLimiter;
 
 /** Paces the writes of one run of the log. Thread-safe. See journal/log-runs.md. */
 public final class RunPacer {
+    /** The rate of a run that a cut waits for: a third of a link of 500 Mbit/s. */
+    public static final double CUT_BYTES_PER_SECOND = 20 << 20;
+
     /** {@link UploadLimiter} takes a much slower request for a sign of an overloaded store. */
     static final double MIN_BYTES_PER_SECOND = 4 << 20;
 
@@ -35,9 +38,9 @@ public final class RunPacer {
                 content, content.getLength() < UploadLimiter.LARGE_WRITE_BYTES ? smallWrites : largeWrites);
     }
 
-    /** Leaves only the operator's cap, also for the requests that are being sent. */
-    public void stopPacing() {
-        setRate(Double.POSITIVE_INFINITY);
+    /** Raises the rate to at least {@link #CUT_BYTES_PER_SECOND}, also for the requests that are being sent. */
+    public void expediteWrites() {
+        setRate(Math.max(CUT_BYTES_PER_SECOND, getRate()));
     }
 
     double getRate() {

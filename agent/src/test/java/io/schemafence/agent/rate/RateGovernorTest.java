@@ -144,7 +144,9 @@ class RateGovernorTest {
     void pacesARunAtTwiceItsRateWithinBoundsUntilACutNeedsIt() {
         Duration second = Duration.ofSeconds(1);
         sampleRateAfterWrites(0);
-        assertThat(governor.createRunPacer(1000, second).getRate()).isInfinite();
+        RunPacer idlePacer = governor.createRunPacer(1000, second);
+        idlePacer.expediteWrites();
+        assertThat(idlePacer.getRate()).isInfinite();
         sampleRateAfterWrites(100);
         assertThat(governor.createRunPacer(1000, second).getRate()).isEqualTo(RunPacer.MIN_BYTES_PER_SECOND);
         assertThat(governor.createRunPacer(4_000_000, Duration.ZERO).getRate())
@@ -153,8 +155,8 @@ class RateGovernorTest {
 
         RunPacer pacer = governor.createRunPacer(4_000_000, second);
         assertThat(pacer.getRate()).isEqualTo(8_000_000);
-        pacer.stopPacing();
-        assertThat(pacer.getRate()).isInfinite();
+        pacer.expediteWrites();
+        assertThat(pacer.getRate()).isEqualTo(RunPacer.CUT_BYTES_PER_SECOND);
     }
 
     @Test
@@ -175,7 +177,7 @@ class RateGovernorTest {
     void appliesTheCapToTheSumOfAllTransfers() throws InterruptedException {
         governor.setCap(1_000_000);
         RunPacer pacer = governor.createRunPacer(0, Duration.ofSeconds(1));
-        pacer.stopPacing();
+        pacer.expediteWrites();
         Stopwatch stopwatch = Stopwatch.createStarted();
 
         pacer.acquireBytes(50_000);
