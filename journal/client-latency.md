@@ -8,7 +8,7 @@ With capped disks and networks, client p99 during a backup was 3.7 to 5.3 times 
 ## The setup
 
 Each ring has three nodes on 4-core machines, a client machine, and two machines for MinIO and the manager.
-[Performance](../docs/performance.md#under-traffic) gives the load and the caps. Four to twelve rings ran at once, because one
+[The figures of that time](earlier-figures.md#under-traffic) give the load and the caps. Four to twelve rings ran at once, because one
 ring's p99 ratio varies by about 25% over six backups.
 
 For the profile, the client logged its histograms every 200 ms. Each node logged, at the same interval, its CPU time by

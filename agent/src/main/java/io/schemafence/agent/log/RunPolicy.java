@@ -1,7 +1,6 @@
 package io.schemafence.agent.log;
 
 import io.schemafence.agent.rate.RunPacer;
-
 import java.time.Duration;
 
 /** Decides when the part of the log that has been read becomes a run. See journal/log-runs.md. */
