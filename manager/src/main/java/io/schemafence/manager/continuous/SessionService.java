@@ -46,6 +46,14 @@ public final class SessionService {
 
     /** Opens and closes what is due. {@code nodes} has the log of every member, or is empty if the members are unknown. */
     public void rotateSessions(Collection<NodeLog> nodes) {
+        // Closing comes first: it frees space, and a full store refuses the opening.
+        for (SessionId id : selectClosable(catalog.getCachedState(), nodes)) {
+            catalog.appendIfPresent(
+                    managerId,
+                    state -> Optional.of(id)
+                            .filter(selectClosable(state, nodes)::contains)
+                            .map(SessionEvents.SessionClosed::new));
+        }
         if (isOpeningDue(catalog.getCachedState())) {
             catalog.appendIfPresent(
                     managerId,
@@ -53,13 +61,6 @@ public final class SessionService {
                             .filter(this::isOpeningDue)
                             .map(due -> new SessionEvents.SessionOpened(
                                     SessionRotation.generateSessionId(due, clock.instant(), random), Pins.NONE)));
-        }
-        for (SessionId id : selectClosable(catalog.getCachedState(), nodes)) {
-            catalog.appendIfPresent(
-                    managerId,
-                    state -> Optional.of(id)
-                            .filter(selectClosable(state, nodes)::contains)
-                            .map(SessionEvents.SessionClosed::new));
         }
     }
 

@@ -233,10 +233,12 @@ public final class Catalog {
     private boolean createRecord(CatalogCodec.EncodedRecord encoded) {
         String key = RecordLog.getKey(encoded.record().header().position());
         byte[] bytes = encoded.bytes().toByteArray();
-        // A backup that cannot store its start would only use up the reserve.
-        boolean hasPrimary = encoded.record().event() instanceof BackupEvents.BackupStarted
-                ? store.createIfAbsent(key, bytes)
-                : new SpaceReserve(store).createIfAbsent(key, bytes);
+        // A backup or a session that cannot store its start would only use up the reserve.
+        CatalogEvent event = encoded.record().event();
+        boolean hasPrimary =
+                (event instanceof BackupEvents.BackupStarted || event instanceof SessionEvents.SessionOpened)
+                        ? store.createIfAbsent(key, bytes)
+                        : new SpaceReserve(store).createIfAbsent(key, bytes);
         try {
             return hasPrimary && createMirror(encoded.record(), encoded.bytes());
         } catch (StoreException e) {
