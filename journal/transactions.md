@@ -56,3 +56,11 @@ replica is not saved.
 
 Cassandra's `PaxosCleanupLocalCoordinator` is not used. For each table it copies that table's keys from the `system.paxos`
 memtables to the heap, committed or not. We scan the memtables once, and keep only proposals that write rows.
+
+## A repair of one key that does not end
+
+One run of `PaxosCommitIT` on an overloaded machine (f6c71db) gave `incomplete`: one node had 13 of 30 proposals left after
+20 s, while the other node, which repaired the same keys at the same time, had finished all. No node logged an error. The
+other node's commits would have ended each remaining wait at once, so we infer that one repair never completed. We did not
+find out why, and could not reproduce it. A repair that takes over 5 s is now cancelled. The proposal is then checked
+again, and repaired again unless it has been committed.

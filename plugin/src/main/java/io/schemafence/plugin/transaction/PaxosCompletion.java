@@ -40,6 +40,9 @@ final class PaxosCompletion implements TableCompletion {
     private static final int OVERHEAD_BYTES_PER_KEY = 200;
     private static final Duration MAX_COORDINATOR_WAIT = Duration.ofSeconds(10);
 
+    /** Cassandra's repair of one key has no timeout, and the table's other proposals wait for it. */
+    private static final Duration REPAIR_TIMEOUT = Duration.ofSeconds(5);
+
     private record Proposal(DecoratedKey key, Ballot ballot) {}
 
     private final TableMetadata table;
@@ -124,6 +127,12 @@ final class PaxosCompletion implements TableCompletion {
     }
 
     private boolean pollProposal(Proposal proposal) {
+        if (repair != null
+                && !repair.isComplete()
+                && System.nanoTime() - repair.startedNanos() > REPAIR_TIMEOUT.toNanos()) {
+            repair.cancelUnexceptionally();
+            repair = null;
+        }
         if (repair != null) {
             if (!(repair.state() instanceof AbstractPaxosRepair.Result result)) {
                 return false;
