@@ -18,6 +18,7 @@ import io.schemafence.protocol.agent.NodeBackupGrpc;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.protocol.format.SavedNode;
 import io.schemafence.protocol.format.SegmentReference;
 import io.schemafence.protocol.format.TableBase;
 import io.schemafence.protocol.id.BackupId;
@@ -160,16 +161,20 @@ public final class ContinuousBackups {
 
     public static List<StoredTable> readTable(TestCluster cluster, String backupId, TableId tableId) {
         try (Repository repository = openRepository(cluster)) {
-            BlobReference root = repository
-                    .getCatalog()
-                    .read()
-                    .getBackup(BackupId.parse(backupId))
-                    .requireResult()
-                    .rootManifest();
-            return RootManifests.read(repository.getStore(), root).getNodesList().stream()
+            return readNodes(repository, backupId).stream()
                     .map(node -> readTable(repository.getStore(), node.getManifest(), tableId))
                     .toList();
         }
+    }
+
+    static List<SavedNode> readNodes(Repository repository, String backupId) {
+        BlobReference root = repository
+                .getCatalog()
+                .read()
+                .getBackup(BackupId.parse(backupId))
+                .requireResult()
+                .rootManifest();
+        return RootManifests.read(repository.getStore(), root).getNodesList();
     }
 
     /** Opens the cluster's repository for reading, with the cluster's endpoint and encryption key. */

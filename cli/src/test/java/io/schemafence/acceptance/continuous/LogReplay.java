@@ -2,17 +2,14 @@ package io.schemafence.acceptance.continuous;
 
 import com.google.protobuf.CodedInputStream;
 import io.schemafence.acceptance.TestCluster;
-import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.LogRun;
 import io.schemafence.protocol.format.SavedNode;
 import io.schemafence.protocol.format.StoredFile;
 import io.schemafence.protocol.format.TableBase;
-import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.log.LogRecords;
 import io.schemafence.repository.Repository;
-import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.manifest.NodeManifestReader;
 import io.schemafence.repository.pack.PackReader;
 import io.schemafence.repository.store.ObjectStore;
@@ -27,13 +24,7 @@ public record LogReplay(SavedNode node, TableId tableId, TableBase base, long re
     /** Returns an element for each base that the backup uses. */
     public static List<LogReplay> readReplays(TestCluster cluster, String backupId) {
         try (Repository repository = ContinuousBackups.openRepository(cluster)) {
-            BlobReference root = repository
-                    .getCatalog()
-                    .read()
-                    .getBackup(BackupId.parse(backupId))
-                    .requireResult()
-                    .rootManifest();
-            return RootManifests.read(repository.getStore(), root).getNodesList().stream()
+            return ContinuousBackups.readNodes(repository, backupId).stream()
                     .flatMap(node -> readReplays(repository.getStore(), node))
                     .toList();
         }
