@@ -28,6 +28,14 @@ class BenchmarkIT {
                 .contains("cleanup API s: median", "download CLI s: median", "checked rows: median 4000.000");
     }
 
+    @Test
+    void checksTheMixedWorkloadAndComparesWithPausedServices(@TempDir Path directory) {
+        assertThat(runBenchmark("loaded --nodes 1 --write-rate 200 --window-seconds 4", directory)
+                        .stdout())
+                .containsPattern("checked rows: median .*, n=2\\)")
+                .contains("WRITE background p99 ratio: median", "WRITE control-to-control p99 ratio: median");
+    }
+
     private static CommandResult runBenchmark(String scenario, Path directory) {
         String options =
                 " --tables 20 --megabytes 2 --changed-tables 5 --changed-megabytes 1 --runs 1 --seed 1 --heap 512m --directory";
