@@ -30,6 +30,10 @@ renewals that crowd into the remaining time. So the `background` ratio overstate
 | `nodetool snapshot` and restic, the slowest node | 4 | 62 s | 29.5 (28.7 to 33.3) | Not measured |
 | The alternative, at 6bc713d: files in the background, no log | 10 | 31 s | 16.5 (15.8 to 19.8) | 2.9 |
 | The first working version, f07d616 | 29 | 13 s | 1.16 (0.88 to 1.47) | Not measured |
+| Final: f6c71db with the change of ed21f9b | 149 | 13 or 26 s | 0.87 (0.62 to 1.75) | 0.42 |
+
+The first and final versions both took 0.44 s in the manager. Their difference is the command, on other client machines.
+The final build is behind every current figure of the manual. Its 149 backups exclude the 23 with a low CPU weight, below.
 
 The alternative is the same code with `gc_grace_seconds = 599`, which makes every table ineligible; it still ships the unused log. Its backups were
 not restored. The background's 5 MB/s cannot follow 15 MB/s of compaction output on each node, so a backup still uploads 1.2 GB, in half of its
@@ -54,8 +58,42 @@ so three rings switched between four variants every 30 s: c76267a, Shenandoah, n
 
 Either change lowers the p99 in a backup by about a third (reads: 84 ms to 61 and 55), though the ratios' intervals overlap, and together they gain no more.
 Pacing costs 0.1 s. The low weight costs 0.3 s and doubles the maximum, and shows no gain between backups, where the prototype had led us to expect one.
-On two rings with the mixed load, alternating with each backup, it raised the median from 0.87 to 1.57 s and from 1.16 to 1.52 s, and the maximum from 1.8 to 2.8 s.
+On two rings with the mixed load, alternating with each backup, it raised the median from 0.85 to 1.53 s and from 1.12 to 1.52 s, and the maximum from 1.8 to 2.8 s.
 So we pace the tail, and removed `CPUWeight`. The weight was set through the agent's autogroup. `IOWeight` was not measured.
+A tail of 6 MiB now takes 300 ms, at which its packs are hedged; one ring's agents logged 3 hedges in 86 backups.
+
+## What is left
+
+**Client latency misses its goal**: write p99 is 1.35 [1.15, 1.64] times the control's between backups, and 2.2 times during one.
+Other rings with a normal CPU weight gave 1.10, 1.11 and 1.17 between backups under Shenandoah, and 1.6 and 2.0 under G1. We did not find the cause.
+
+| Threads of one node at 6bc713d, over 15 s | Cores |
+| --- | --- |
+| Cassandra, without the plugin | 1.44 |
+| Plugin | 0.01 |
+| Agent: encoding and uploads | 0.04 |
+| Agent: collector and compilers | 0.03 |
+
+That is 2% of the machine, so the mean does not explain it. Untested suspects: a run is compressed in one burst of 16 MiB; every uploaded
+byte crosses the same tunnel as the requests; renewals and merges crowd into the unpaused time. During a backup, the command's JVM also starts
+on the client's machine. Our control for that, a command that takes no backup, had a wrong argument and was not repeated.
+
+Half of a backup's time is that command. The manager's 0.44 s are three serial steps of 0.1 to 0.15 s each, on nodes that are two thirds busy.
+
+**883ab03 does not triple the p99 of schema changes**, as one earlier ring had suggested. With inserts and `ALTER` alone, as then, eight backups
+on one ring gave 1.04 [0.93, 1.41] for 218 statements, while the control windows differed by 1.33 [0.86, 2.03]. With so few statements the p99 is nearly the maximum.
+
+**A restore of 1,000 tables may have become slower.** Alternating on two machines, 883ab03 took 10.0 and 10.2 s against the final
+build's 18.5 and 17.2 s on one, but 15.2 and 17.3 s against 16.6 and 15.8 s on the other. We did not profile it.
+
+## Faults
+
+The manual's pairs of figures come from two rings. On one, the agents had the low CPU weight until shortly before their fault, and the manager died
+before the request reached it (1.9 s), which we left out. 6bc713d took 6.8 s with a killed manager, 5.7 s with a paused member and 6.2 s
+with a killed node; its agent was killed too late to matter. 883ab03's faults came 5 s into the backup, and ours after 0.45 to 0.7 s of the command.
+
+The first check of the backup after the lost CMS quorum failed, with 14 retried increments from later than the backup. We had started the
+target on the source's addresses while its client was still retrying. On other machines the same backup restored exactly.
 
 ## Power loss, a store outage and a full disk
 
@@ -71,4 +109,4 @@ One ring at c76267a, with the mixed load and the low CPU weight, met these in tu
 We restored the first backup after the power loss, and the first fast one after the outage. Every row was right, **but the check of the counters failed**:
 the first lacked one acknowledged increment, and the second 76, all from the 9.5 s before the power loss. The loss is Cassandra's. The first backup
 holds 75 of the 76, and in each case the counter has its next increment. `CounterMutation` adds that to the leader's own shard, which
-has lost a write, with a newer clock, which then wins on every replica. Counter tables do not use the log. We did not read the source, which was gone by then.
+has lost a write, with a newer clock, which then wins on every replica. Counter tables do not use the log. We could not query the source ring, which was gone by then.
