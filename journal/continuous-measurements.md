@@ -110,3 +110,9 @@ We restored the first backup after the power loss, and the first fast one after 
 the first lacked one acknowledged increment, and the second 76, all from the 9.5 s before the power loss. The loss is Cassandra's. The first backup
 holds 75 of the 76, and in each case the counter has its next increment. `CounterMutation` adds that to the leader's own shard, which
 has lost a write, with a newer clock, which then wins on every replica. Counter tables do not use the log. We could not query the source ring, which was gone by then.
+
+## The default
+
+f46b4b4 had `init` turn continuous backup on before client latency was measured. The p99 then rose by 33 to 100% between
+backups, which is all the time, against a limit of 10% during a backup. An hourly backup that takes 36 s instead of 1 s
+harms nobody as much, so `init` writes `enabled: false` until the cause is found. `demo` and `local up --continuous` use the log.

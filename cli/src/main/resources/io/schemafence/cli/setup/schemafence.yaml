@@ -49,8 +49,10 @@ backup:
   #require_all_replicas: true
 
 # Stores the commit log of the scheduled tables at all times, so that a backup has little left to upload.
+# Under load, a backup then takes about 1 s instead of 36 s. It is off because it raises the client p99 of a busy node
+# by a third or more (journal/continuous-measurements.md). Turn it on if backup time matters more than that.
 continuous:
-  enabled: true
+  enabled: false
   #base_age: 1h
 
 schedules:
