@@ -140,7 +140,7 @@ unchanged, passed with its fix.
 
 ## The check after the speed work
 
-[Reliability](../docs/reliability.md#results) has the runs. The five on a24f136 shared 20 cores with the schema histories,
+The runs are [below](#the-runs-of-010). The five on a24f136 shared 20 cores with the schema histories,
 at a load average of about 70. Seed 21 had passed on 74268d7, with 36 faults. Since 882ee64, the only change to the
 campaign is the truncated table and its rule: no limit, duration or seed changed.
 
@@ -176,3 +176,94 @@ Pausing the schema changes would have weakened the test. It now resumes the join
 would, up to five times, and only if the error or a log shows such a conflict. With a schema change every 300 ms, about half of
 the runs need that. Restarting a node whose join had failed did not work ("Can't proceed from the state BOOTSTRAPPING");
 `nodetool bootstrap resume` does. The resumption of a decommission has not been seen to run.
+
+## The runs of format 2
+
+| Commit | Seed | Variant | Faults | Backups: restorable, data-only, failed | Restores checked | Rows checked | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 87f2d8b | 11 | S3Proxy | 54 | 23, 0, 1 | 30 | 317,532 | 0 |
+| 87f2d8b | 12 | Trie, 200 writes/s | 54 | 28, 0, 0 | 36 | 714,822 | 0 |
+| 87f2d8b | 13 | Directory | 65 | 32, 2, 2 | 43 | 570,681 | 0 |
+| ff3f716 | 14 | 5 nodes | 36 | 18, 0, 0 | 25 | 325,724 | 0 |
+| 87f2d8b | 15 | S3Proxy | 54 | 28, 0, 2 | 39 | 497,436 | 0 |
+| 058d5e4 | | Topology, three runs | 8 changes each | 229, 0, 0 | 229 | 984,968 | 0 |
+
+`fault.seconds` was 20, or 30 with seed 14. `barrier.seconds` was 10, or 60 with seed 12. On 179bbb0, the
+[random schema histories](schema-histories.md) of seeds 101 to 300 all restored with the source's schema and rows.
+
+## On separate machines
+
+Three nodes, a manager and MinIO ran on separate machines (commit 9a479bd), under 500 writes a second and schema changes.
+The faults were two-way and one-way partitions, a store outage, a manager cut off from a node, a disk limited to 20
+operations a second, a clock 10 minutes ahead, and a node's power loss. All 24 backups were restorable, 5 with coverage
+`quorum`, and each was restored. The first 9 were checked for the rows up to the oldest unacknowledged write. The record of writes ended there, so the others were
+checked only for its 45,089 rows and for rows that were never written.
+
+With a directory repository, five machines lost power during back-to-back backups. All 280 acknowledged backups were
+still listed as restorable. The newest passed `verify --read-data` and restored every row.
+
+## Continuous backup
+
+Any doubt makes a backup fall back to snapshots, so a campaign can pass with the feature on and never read a log.
+
+| Evidence that a backup used the log | Verdict |
+| --- | --- |
+| Its manifest has a cut or a base | Not enough: an idle table has both, and no record |
+| A run that ends after the base has an entry of the table | Not enough: all of its records can precede the base |
+| A decoded record lies in `(replay_from, cut]` | Used |
+
+| Commit | Seed | Variant | Faults | Backups: restorable, data-only, failed | Use the log | Restores checked | Rows checked | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 4a4338f | 21 | S3Proxy | 36 | 16, 0, 1 | 15 | 22 | 185,860 | 0 |
+| 4a4338f | 22 | Trie, 200 writes/s | 36 | 17, 0, 1 | 16 | 24 | 352,759 | 0 |
+| f6c71db | 23 | Directory, bases of 8 s | 39 | 17, 1, 2 | 16 | 21 | 168,056 | 0 |
+| 4a4338f | | Topology | 8 changes | 109, 3, 0 | Not counted | 109 | 921,012 | 0 |
+
+[Reliability](../docs/reliability.md#results) has the final runs. The topology run above failed in the new count, which misread the
+output of `list`. Its data-only backups waited 54 s for reconfigurations of the CMS. The one that we timed took 56 s, so the
+full minute of a backup without the log would have sufficed there.
+
+### Planted bugs in the log
+
+| Planted bug | Check | Result |
+| --- | --- | --- |
+| A truncation's notification keeps the base | 8 faults | Passed. The removal of the table's SSTables invalidates the base too |
+| No notification invalidates a base | 8 faults | Caught: 9 of 10 restores had truncated rows |
+| A restore skips the first 2,000 bytes of log after a base | 8 faults | **Missed** |
+| The same | One node, replication factor 1 | Caught: 2 of 3 restores lacked two rows each |
+
+Replicas take their bases at different moments, so another replica supplies what one loses at that boundary. We therefore also ran the
+[workload and checker](../docs/local-cluster.md#check-a-restore-of-any-cluster) on one node at f300a1f, with 1,000 writes a second, bases of 6 s
+and three kills of the agent. All 12 backups used bases, and restored with no violation in 169,144 rows. No build repeats that run.
+
+### What operating it found
+
+The campaigns found no defect. These came from using a local cluster as the manual describes.
+
+- **A healthy node was left out of every backup.** After an upgrade, a plugin that was loaded with `-javaagent` has no log.
+  The agent reported that it was catching up, for ever, so each backup went on without it after 2 s. A refused read now
+  ends that state, and the same steps gave coverage `all` on f6c71db.
+- **A full repository lost its space reserve.** Opening a session could delete a piece of the reserve, and the log then filled
+  that space. With a session every 4 s, no piece was left after three minutes. Since f300a1f, opening a session takes none: all four
+  pieces remained after 80 s, and after a repository had filled by itself, `expire` and `cleanup` freed 26 of 40 MiB and the next backup verified.
+- An agent that is downgraded to 883ab03 after a continuous backup is left out, because it cannot read its previous manifest. Left as it is.
+- Under a rate limit, a backlog of log delays restores: two of 128 KB took 160 s together at 500 KB/s. Left as it is.
+
+A wrong guess: a `DROP KEYSPACE` hung for two minutes beside a waiting renewal of bases, which looked like a backup that
+blocks a schema change. It was Cassandra's `Unknown CF` defect, and the renewal was waiting for the drop.
+
+These gave the right rows: eight backups across an upgrade from running programs of 883ab03 under writes; range deletions, statics,
+collections, TTLs, client timestamps and batches around `garbagecollect`, `upgradesstables` and `drain`; and a backup after
+the deletion of all runs, after that of all bases, and after the repair of a rolled-back repository.
+
+### The other acceptance tests with the log on
+
+`BucketPolicyIT`, `CloneIT`, `CrashIT`, `DiskLossIT`, `EncryptedS3IT`, `RecoveryIT` and `SchemaBarrierIT` pass. These assume plain snapshots, and were not changed:
+
+| Test | Failed | Assumption |
+| --- | --- | --- |
+| `DamageIT`, `CatalogIntegrityIT` | 4 of 6, 1 of 6 | A backup of new rows writes packs and segments under its own prefix |
+| `BackupDuringRestoreIT` | 1 of 4 | Rows that were written before a rate limit make the backup slow. It passes if the limit precedes them |
+| `OwnershipIT` | 1 of 2 | Cleanup at once deletes everything of a decommissioned node. An open session keeps its part |
+| `FullRepositoryIT` | 1 of 3 | A backup fails in a full repository. This one succeeded, which led to the reserve's defect |
+| `RacingRestoreIT` | None of the 10 that ended in 500 s | Three took two minutes each, probably for the backlog under their rate limit |
