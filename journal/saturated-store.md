@@ -37,3 +37,9 @@ Eight store clients in one JVM, each with 16 threads that write one 16 MiB objec
 | Time until the first pack is stored | 113.5 s | 26.2 s |
 
 The run does not separate the changes. The 132 MB saved are eight packs, one hedge for each client.
+
+## A hedge while the socket buffers drain
+
+`SaturatedStoreIT` failed in one of three full builds (106cd5e): at 2 MiB/s, a pack was hedged after 29.5 s, and the slowest
+took 36 s. The hedger had seen no write send a byte for its delay. We infer that all remaining bytes were in socket buffers.
+The time that a write has spent sending now extends its delay. A write that stalls early is hedged as before.

@@ -70,7 +70,7 @@ final class RequestHedger {
             while ((first = completions.poll(minDelayNanos / 4, TimeUnit.NANOSECONDS)) == null) {
                 // The average may have risen during the wait, in which case this request is no outlier.
                 if (attempts.size() == 1
-                        && System.nanoTime() - lastProgressNanos.getAsLong() >= getDelayNanos()
+                        && isStalled(startNanos, lastProgressNanos.getAsLong())
                         && hedgePermits.tryAcquire()) {
                     LOGGER.info(
                             "Hedging the request for {} after {} ms",
@@ -86,6 +86,11 @@ final class RequestHedger {
             attempts.forEach(attempt -> attempt.cancel(true));
             hedgePermits.release(attempts.size() - 1);
         }
+    }
+
+    /** The time spent sending extends the delay, because the socket buffers of a slow link take long to drain. */
+    private boolean isStalled(long startNanos, long lastProgressNanos) {
+        return System.nanoTime() - lastProgressNanos >= getDelayNanos() + Math.max(0, lastProgressNanos - startNanos);
     }
 
     private long getDelayNanos() {
