@@ -66,6 +66,21 @@ A cut that falls back cancels the refreshes of the same tables. It first did so 
 gap the backup goes on without the node within 2 s and ends that upload. Backups more frequent than a refresh's duration
 thus kept the node without bases, and out of every backup. The cut now cancels them after its upload, and until then both upload.
 
+## A table that fails
+
+A refresh is one snapshot and one upload, so one unreadable table failed its batch of up to 1,024. The next try chose the same
+batch, and no table of the node got a base again.
+
+| Option | Verdict |
+| --- | --- |
+| Skip the table inside the snapshot and the upload | Not built: every failure in the plugin and the uploader would have to name its table, and packs mix tables |
+| Retry each table of a failed batch alone | A store outage fails every batch, and would then cost one listing for each table |
+| Bisect the last failed batch, and retry a table that fails alone after all others (chosen) | At most 12 refreshes isolate one table of 1,024. An outage isolates one healthy table for each 11 failures |
+
+The three tasks and `ConfigureLog` each sent every base to the plugin, which takes 46 ms at 9,000 tables. Now only the task for missing
+bases polls. The others use its answer for two poll intervals while the saved state is the same, and ask for themselves when that task is busy.
+An old answer is safe, because a cut compares the generations again.
+
 ## Directories within a session
 
 A listing is serial within a prefix, at 1,000 keys a request. A run every 2 s makes at least 5,400 objects an hour, and a

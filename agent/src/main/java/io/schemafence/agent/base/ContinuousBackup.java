@@ -40,6 +40,7 @@ public final class ContinuousBackup {
 
     private final BaseContext context;
     private final BaseRefresher refresher;
+    private final TableSurveyCache surveys;
     private final Stopwatch sinceConfiguration;
 
     /** {@code directory} holds the checkpoint, and may be old or empty. */
@@ -55,6 +56,7 @@ public final class ContinuousBackup {
         StoredBases bases = new StoredBases(log, new BaseCheckpoint(directory, uploader.getSegmentCache()));
         context = new BaseContext(log, bases, snapshots, uploader, governor, executor, ticker);
         refresher = new BaseRefresher(context);
+        surveys = new TableSurveyCache(context);
     }
 
     /** Calls {@link #applyConfiguration}, and returns the current status. */
@@ -69,7 +71,8 @@ public final class ContinuousBackup {
             neededSessions.addAll(listReferencedSessions(lease, configuration));
             LogStatus.Builder status =
                     context.log().getStatus().toBuilder().setUploadedBaseBytes(refresher.getUploadedBytes());
-            TableSurvey.read(lease, context.snapshots())
+            // A call that only reads the status is not periodic.
+            (request.getCatalogPosition() < 0 ? surveys.readSurvey(lease) : surveys.getRecentSurvey(lease))
                     .ifPresent(survey -> status.setBaseCount(
                                     survey.listValidBases().size())
                             .addAllFallbacks(survey.fallbacks().getSummariesList()));
@@ -92,7 +95,7 @@ public final class ContinuousBackup {
 
     /** Returns the task that stores what is due of {@code kind}. Each kind needs exactly one. */
     public BackgroundTasks.Iteration createRefreshTask(RefreshKind kind) {
-        return new RefreshTask(kind, context, refresher)::refreshTables;
+        return new RefreshTask(kind, context, refresher, surveys)::refreshTables;
     }
 
     /** Returns whether a cut would be slow because of a gap that background work will close. It makes no call. */

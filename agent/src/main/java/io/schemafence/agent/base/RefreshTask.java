@@ -5,16 +5,13 @@ import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.log.ConfigureLogRequest;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Selects the tables for the refreshes of one {@link RefreshKind}, and runs these one at a time. For one thread. */
 final class RefreshTask {
-    private static final Duration MIN_POLL_INTERVAL = Duration.ofSeconds(1);
-
-    /** A poll sends every base to the plugin. */
-    private static final Duration POLL_INTERVAL_PER_TABLE = Duration.ofMillis(1);
-
     private static final Duration MIN_INELIGIBLE_INTERVAL = Duration.ofSeconds(5);
 
     /** Listings for ineligible tables take at most 1% of the time. */
@@ -26,13 +23,23 @@ final class RefreshTask {
     private final RefreshKind kind;
     private final BaseContext context;
     private final BaseRefresher refresher;
+    private final TableSurveyCache surveys;
+    private final RefreshBatches batches;
     private final RefreshBackoff backoff = new RefreshBackoff();
     private PinnedSnapshot storedSnapshot = PinnedSnapshot.getDefaultInstance();
 
-    RefreshTask(RefreshKind kind, BaseContext context, BaseRefresher refresher) {
+    /** The ineligible tables that the current pass over all of them has not stored. */
+    private List<TableId> passIds = List.of();
+
+    private long nextPassNanos;
+
+    RefreshTask(RefreshKind kind, BaseContext context, BaseRefresher refresher, TableSurveyCache surveys) {
         this.kind = kind;
         this.context = context;
         this.refresher = refresher;
+        this.surveys = surveys;
+        // One snapshot of all ineligible tables shows whether any has a new SSTable.
+        batches = new RefreshBatches(kind == RefreshKind.INELIGIBLE_TABLES ? Integer.MAX_VALUE : MAX_BATCH_TABLE_COUNT);
     }
 
     /** Runs a refresh if one is due, and returns the delay before the next call. */
@@ -41,7 +48,7 @@ final class RefreshTask {
         Duration maxAge = Duration.ofMillis(configuration.getMaxBaseAgeMillis());
         Optional<TableSurvey> found = configuration.getSessionId().isEmpty() ? Optional.empty() : surveyTables(maxAge);
         if (found.isEmpty()) {
-            return MIN_POLL_INTERVAL;
+            return TableSurveyCache.computePollInterval(SavedState.EMPTY);
         }
         TableSurvey survey = found.get();
         Duration delay = switch (kind) {
@@ -54,41 +61,63 @@ final class RefreshTask {
                         maxAge);
             case INELIGIBLE_TABLES -> storeSstables(survey.listIneligibleTables());
         };
-        return delay.plus(
-                POLL_INTERVAL_PER_TABLE.multipliedBy(survey.state().tables().size()));
+        return Comparators.max(delay, TableSurveyCache.computePollInterval(survey.state()));
     }
 
     private Optional<TableSurvey> surveyTables(Duration maxAge) {
         try (StoredBases.Lease lease = context.bases().leaseBases()) {
-            Optional<TableSurvey> survey = TableSurvey.read(lease, context.snapshots());
+            Optional<TableSurvey> survey =
+                    kind == RefreshKind.MISSING_BASES ? surveys.readSurvey(lease) : surveys.getRecentSurvey(lease);
             survey.ifPresent(found -> lease.saveState(found.pruneState(maxAge)));
             return survey;
         }
     }
 
     private Duration storeBases(TableSurvey survey, List<TableId> dueIds, Duration maxAge) throws InterruptedException {
-        List<TableId> readyIds =
-                backoff.selectReadyTables(dueIds, context.ticker().read());
-        List<TableId> batch = readyIds.subList(0, Math.min(readyIds.size(), MAX_BATCH_TABLE_COUNT));
-        if (batch.isEmpty()
-                || refresher
-                        .runRefresh(batch, PinnedSnapshot.getDefaultInstance())
-                        .isPresent()) {
-            backoff.recordRenewals(batch, context.ticker().read(), maxAge.dividedBy(RefreshPolicy.SLOT_COUNT));
-            if (kind == RefreshKind.MISSING_BASES && batch.size() == readyIds.size()) {
+        List<TableId> readyIds = new ArrayList<>(
+                backoff.selectReadyTables(dueIds, context.ticker().read()));
+        List<TableId> batch = batches.selectBatch(readyIds);
+        try {
+            if (storeBatch(batch, PinnedSnapshot.getDefaultInstance()).isPresent()) {
+                backoff.recordRenewals(batch, context.ticker().read(), maxAge.dividedBy(RefreshPolicy.SLOT_COUNT));
+                readyIds.removeAll(Set.copyOf(batch));
+            }
+        } finally {
+            if (kind == RefreshKind.MISSING_BASES && batches.areAllFailing(readyIds)) {
                 refresher.recordFirstBases(survey.state().logId());
             }
         }
-        return MIN_POLL_INTERVAL;
+        return Duration.ZERO;
     }
 
     private Duration storeSstables(List<TableId> tableIds) throws InterruptedException {
-        Optional<Refresh.Result> result = refresher.runRefresh(tableIds, storedSnapshot);
-        if (result.isEmpty()) {
-            return MIN_POLL_INTERVAL;
+        if (passIds.isEmpty()
+                || (batches.areAllFailing(passIds) && context.ticker().read() - nextPassNanos >= 0)) {
+            passIds = new ArrayList<>(tableIds);
         }
+        passIds.retainAll(Set.copyOf(tableIds));
+        List<TableId> batch = batches.selectBatch(passIds);
+        Optional<Refresh.Result> result = storeBatch(batch, storedSnapshot);
+        if (result.isEmpty()) {
+            return Duration.ZERO;
+        }
+        passIds.removeAll(Set.copyOf(batch));
         storedSnapshot = result.get().snapshot();
-        return Comparators.max(
+        Duration interval = Comparators.max(
                 MIN_INELIGIBLE_INTERVAL, result.get().listingTime().multipliedBy(LISTING_INTERVAL_FACTOR));
+        nextPassNanos = context.ticker().read() + interval.toNanos();
+        return passIds.isEmpty() ? interval : Duration.ZERO;
+    }
+
+    private Optional<Refresh.Result> storeBatch(List<TableId> batch, PinnedSnapshot previous)
+            throws InterruptedException {
+        try {
+            Optional<Refresh.Result> result = refresher.runRefresh(batch, previous);
+            result.ifPresent(unused -> batches.recordSuccess(batch));
+            return result;
+        } catch (RuntimeException e) {
+            batches.recordFailure(batch);
+            throw e;
+        }
     }
 }

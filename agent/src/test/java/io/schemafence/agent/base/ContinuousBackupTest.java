@@ -3,6 +3,7 @@ package io.schemafence.agent.base;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
@@ -11,12 +12,14 @@ import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.PackCopy;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.log.ConfigureLogRequest;
+import io.schemafence.protocol.task.BackgroundTasks;
 import io.schemafence.repository.manifest.DataEntries;
 import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.store.MetadataCopies;
 import io.schemafence.repository.store.ObjectKeys;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -234,6 +237,36 @@ class ContinuousBackupTest {
         fixture.refreshAfter(SHORT_INTERVAL);
 
         assertThat(fixture.configureAgent().getStatus().getBaseCount()).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void failingTableDoesNotBlockTheBaseOfAnother(int failingIndex) throws Exception {
+        fixture.log.startNewLog();
+        node.failingTables.add(node.tables.get(failingIndex));
+        BackgroundTasks.Iteration task = fixture.agent.createRefreshTask(RefreshKind.MISSING_BASES);
+
+        List<Throwable> failures = new ArrayList<>();
+        for (int index = 0; index < 4; index++) {
+            failures.add(catchThrowable(task::runOnce));
+        }
+
+        assertThat(failures.get(3)).hasMessageContaining("cannot snapshot table");
+        assertThat(fixture.configureAgent().getStatus().getBaseCount()).isOne();
+        assertThat(fixture.agent.isCatchingUp()).isFalse();
+        node.failingTables.clear();
+        assertThatCode(task::runOnce).doesNotThrowAnyException();
+        assertNextBackupUsesBothBases();
+    }
+
+    @Test
+    void tasksAndStatusShareOneSurvey() {
+        node.surveyCount.set(0);
+
+        fixture.refreshAfter(SHORT_INTERVAL);
+        fixture.configureAgent();
+
+        assertThat(node.surveyCount).hasValue(1);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.schemafence.agent.base;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.base.Joiner;
 import com.google.common.base.Ticker;
 import com.google.common.hash.Hashing;
@@ -31,7 +33,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** Serves the plugin's snapshot calls for tables whose rows are numbers. An SSTable is a text file, and a pin flushes. */
@@ -45,6 +49,11 @@ final class ModelNode {
 
     /** Runs once, between the next snapshot and its response. */
     final AtomicReference<Runnable> afterSnapshot = new AtomicReference<>(() -> {});
+
+    /** A snapshot that pins one of these tables fails. */
+    final Set<Table> failingTables = ConcurrentHashMap.newKeySet();
+
+    final AtomicInteger surveyCount = new AtomicInteger();
 
     private final Path directory;
     private final ModelLog log;
@@ -101,6 +110,7 @@ final class ModelNode {
         }
 
         private List<Long> pinSstables() {
+            checkState(!failingTables.contains(this), "cannot snapshot table %s", id);
             if (!memtable.isEmpty()) {
                 writeSstable(memtable);
                 memtable.clear();
@@ -177,6 +187,7 @@ final class ModelNode {
     }
 
     private FallbackTables listFallbackTables(CutRequest request) {
+        surveyCount.incrementAndGet();
         FallbackTables.Builder fallbacks =
                 FallbackTables.newBuilder().setEnd(log.getEnd().toBuilder().setMonotonicNanos(ticker.read()));
         for (Table table : tables) {
