@@ -12,10 +12,12 @@ import io.schemafence.testkit.cluster.LocalCluster;
 import io.schemafence.testkit.cluster.NodeSettings;
 import io.schemafence.testkit.process.CommandResult;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 
 /** A cluster of an {@link AcceptanceFixture}, with a shared CQL session and shortcuts for the command line. */
 public final class TestCluster extends LocalCluster {
     private final ClusterSettings.Builder settings;
+    private final ImplicitLog implicitLog = new ImplicitLog(this);
     private CqlSession session;
 
     TestCluster(Path directory, ClusterSettings.Builder settings) {
@@ -62,6 +64,10 @@ public final class TestCluster extends LocalCluster {
             getSession().execute(SimpleStatement.newInstance(statement).setNode(coordinator));
         }
         awaitSchemaAgreement();
+        if (settings.isImplicitlyContinuous()
+                && Stream.of(statements).anyMatch(statement -> statement.contains("CREATE TABLE"))) {
+            implicitLog.awaitBases();
+        }
     }
 
     /** After a node's restart, waits until the nodes see each other and the shared session reaches each of them. */
@@ -81,5 +87,6 @@ public final class TestCluster extends LocalCluster {
             session.close();
         }
         super.close();
+        implicitLog.printUsage();
     }
 }

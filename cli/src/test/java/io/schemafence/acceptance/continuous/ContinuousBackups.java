@@ -86,14 +86,16 @@ public final class ContinuousBackups {
 
     /** Waits until each running node with a running agent has a valid base of every eligible table. */
     public static void awaitBases(TestCluster cluster) {
-        for (ServiceProcess agent : cluster.getAgents()) {
-            if (agent.isRunning() && cluster.getRunningAddresses().contains(agent.getAddress())) {
-                await(agent + " has its bases")
+        streamAgentsOfRunningNodes(cluster)
+                .forEach(agent -> await(agent + " has its bases")
                         .atMost(BASE_TIMEOUT)
                         .pollInterval(Duration.ofMillis(250))
-                        .until(() -> readLogStatus(cluster, agent), ContinuousBackups::hasAllBases);
-            }
-        }
+                        .until(() -> readLogStatus(cluster, agent), ContinuousBackups::reportsAllBases));
+    }
+
+    /** Returns whether the condition of {@link #awaitBases} holds. */
+    public static boolean hasAllBases(TestCluster cluster) {
+        return streamAgentsOfRunningNodes(cluster).allMatch(agent -> reportsAllBases(readLogStatus(cluster, agent)));
     }
 
     /** Runs {@code backup arguments}, requires a restorable result, and returns its ID. */
@@ -222,7 +224,13 @@ public final class ContinuousBackups {
         return entries;
     }
 
-    private static boolean hasAllBases(LogStatus status) {
+    private static Stream<ServiceProcess> streamAgentsOfRunningNodes(TestCluster cluster) {
+        return cluster.getAgents().stream()
+                .filter(agent ->
+                        agent.isRunning() && cluster.getRunningAddresses().contains(agent.getAddress()));
+    }
+
+    private static boolean reportsAllBases(LogStatus status) {
         return status.getBaseCount() + status.getFallbacksCount() > 0
                 && status.getFallbacksList().stream()
                         .noneMatch(summary -> RENEWABLE_CAUSES.contains(summary.getCause()));

@@ -51,7 +51,9 @@ public record ClusterSettings(
     }
 
     public static Builder builder() {
-        return new Builder().continuous(isContinuousByDefault());
+        Builder builder = new Builder().continuous(isContinuousByDefault());
+        builder.implicitlyContinuous = isContinuousByDefault();
+        return builder;
     }
 
     public static boolean isContinuousByDefault() {
@@ -82,6 +84,7 @@ public record ClusterSettings(
         private @Nullable Integer cmsCount;
         private int managerCount = 1;
         private boolean agentsEnabled = true;
+        private boolean implicitlyContinuous;
         private JvmProfile profile = JvmProfile.LIGHT;
         private final Map<String, Object> config = new LinkedHashMap<>();
         private final Map<String, String> environment = new HashMap<>();
@@ -139,7 +142,13 @@ public record ClusterSettings(
         public Builder continuous(boolean enabled) {
             // Released versions reject the key, so off is its absence.
             config.compute(CONTINUOUS_KEY, (key, value) -> enabled ? true : null);
+            implicitlyContinuous = false;
             return this;
+        }
+
+        /** Returns whether only {@code SCHEMAFENCE_TEST_CONTINUOUS} has turned continuous backup on. */
+        public boolean isImplicitlyContinuous() {
+            return implicitlyContinuous;
         }
 
         public Builder putConfig(String key, Object value) {
