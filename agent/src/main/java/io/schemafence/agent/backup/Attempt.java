@@ -33,6 +33,7 @@ import java.util.function.DoubleSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** One snapshot of the node and its upload. It runs to its end without further calls from a manager. Thread-safe. */
 final class Attempt {
@@ -61,7 +62,7 @@ final class Attempt {
         this.backupId = BackupId.parse(request.getBackupId());
         this.scope = new ReuseScope(
                 HostId.fromBytes(request.getHostId()),
-                backupId,
+                backupId.isPoint() ? new SessionId(request.getLogConfiguration().getSessionId()) : backupId,
                 request.getBaseManifestsList(),
                 Stream.<WriterId>concat(
                                 request.getResumableBackupIdsList().stream().map(BackupId::parse),
@@ -69,7 +70,8 @@ final class Attempt {
                         .toList(),
                 Set.copyOf(request.getDamagedKeysList()),
                 Duration.ofMillis(request.getRetentionMillis()),
-                request.getAllowPackCopies());
+                request.getAllowPackCopies(),
+                backupId.isPoint());
     }
 
     void start() {
@@ -82,6 +84,11 @@ final class Attempt {
 
     BackupId getBackupId() {
         return backupId;
+    }
+
+    /** Returns empty unless the attempt is that of a recovery point. */
+    Optional<SessionId> findPointSeries() {
+        return backupId.isPoint() ? Optional.of(new SessionId(request.getPointSeriesId())) : Optional.empty();
     }
 
     ReuseScope getScope() {
@@ -133,14 +140,15 @@ final class Attempt {
 
     /** The bytes read and the requests include those of any concurrent attempt. */
     void logCost() {
-        LOG.info(
-                "Backup {}: found {} new bytes, read {}, uploaded {} and repacked {}, with {} store requests",
-                backupId,
-                counters.newBytes(),
-                context.governor().getThrottle().getReadBytes() - initialReadBytes,
-                counters.uploadedBytes(),
-                counters.repackedBytes(),
-                context.storeRequestCount().getAsLong() - initialRequestCount);
+        LOG.atLevel(backupId.isPoint() ? Level.DEBUG : Level.INFO)
+                .log(
+                        "Backup {}: found {} new bytes, read {}, uploaded {} and repacked {}, with {} store requests",
+                        backupId,
+                        counters.newBytes(),
+                        context.governor().getThrottle().getReadBytes() - initialReadBytes,
+                        counters.uploadedBytes(),
+                        counters.repackedBytes(),
+                        context.storeRequestCount().getAsLong() - initialRequestCount);
     }
 
     /** Renews the snapshot's lease. Fails a running upload whose snapshot has ended. */
@@ -201,18 +209,19 @@ final class Attempt {
             UploadResult result = uploadSnapshot(snapshot.pinned(), plan);
 
             uploaded.complete(result);
-            LOG.info(
-                    "Backup {}: pinned {} entries after {} ms, listed the repository after {} ms, uploaded {} and repacked {} bytes after {} ms"
-                            + " (workers waited {} ms for the rate limit, the slowest pack took {} ms)",
-                    backupId,
-                    snapshot.pinned().getHandlesCount(),
-                    pinnedMillis,
-                    listedMillis,
-                    counters.uploadedBytes(),
-                    counters.repackedBytes(),
-                    age.elapsed().toMillis(),
-                    throttle.getWaitTime().minus(initialWaitTime).toMillis(),
-                    counters.slowestPutMillis());
+            LOG.atLevel(backupId.isPoint() ? Level.DEBUG : Level.INFO)
+                    .log(
+                            "Backup {}: pinned {} entries after {} ms, listed the repository after {} ms, uploaded {} and repacked {} bytes after {} ms"
+                                    + " (workers waited {} ms for the rate limit, the slowest pack took {} ms)",
+                            backupId,
+                            snapshot.pinned().getHandlesCount(),
+                            pinnedMillis,
+                            listedMillis,
+                            counters.uploadedBytes(),
+                            counters.repackedBytes(),
+                            age.elapsed().toMillis(),
+                            throttle.getWaitTime().minus(initialWaitTime).toMillis(),
+                            counters.slowestPutMillis());
         } catch (Throwable e) {
             end(e);
         }

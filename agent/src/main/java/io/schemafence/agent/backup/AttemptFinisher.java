@@ -17,6 +17,7 @@ import io.schemafence.protocol.format.TableFinding;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
 import io.schemafence.protocol.plugin.RawSchema;
+import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.store.ObjectStore;
 import java.io.IOException;
 import java.lang.ref.SoftReference;
@@ -73,9 +74,12 @@ final class AttemptFinisher {
                 .collect(Collectors.toSet()));
         manifest.addAllHeaderMismatches(cache.findMismatches(result.listDistinctHeaders(), tables));
         long uploadedBytes = manifest.getUploadedBytes() + result.uploadedBytes();
-        return uploader.writeManifest(manifest.mergeFrom(result.toManifest())
+        NodeManifest finished = manifest.mergeFrom(result.toManifest())
                 .setUploadedBytes(uploadedBytes)
-                .build());
+                .build();
+        return attempt.findPointSeries()
+                .map(seriesId -> NodeManifests.writeForPoint(store, seriesId, finished))
+                .orElseGet(() -> uploader.writeManifest(finished));
     }
 
     private static NodeManifest.Builder describeSnapshot(Attempt attempt, NodeSnapshot snapshot) {
@@ -87,6 +91,7 @@ final class AttemptFinisher {
                 .setCassandraVersion(snapshot.cassandraVersion())
                 .setStartEpoch(pinned.getStartEpoch())
                 .setSnapshotEpoch(pinned.getEpoch())
+                .addAllUnsavedTableIds(pinned.getCutResult().getUnsavedTableIdsList())
                 .setNodeReady(pinned.getReady());
         pinned.getFillingTablesList()
                 .forEach(table -> manifest.addFillingTables(

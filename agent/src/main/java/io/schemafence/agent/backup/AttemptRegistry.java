@@ -19,7 +19,7 @@ import java.util.Queue;
  * is committed, so losing this state at a restart is safe. Thread-safe.
  */
 final class AttemptRegistry {
-    /** Each running attempt holds one partly filled pack and one index of the stored entries. */
+    /** Each running attempt holds one partly filled pack and one index of the stored entries. Recovery points are counted separately. */
     private static final int MAX_RUNNING_ATTEMPTS = 3;
 
     /** An attempt that no manager has named for this long is ended, which releases its pins. */
@@ -58,8 +58,9 @@ final class AttemptRegistry {
                     .asRuntimeException();
         }
         if (attempts.values().stream()
-                        .filter(other ->
-                                !other.equals(current) && other.attempt().isRunning())
+                        .filter(other -> !other.equals(current)
+                                && other.attempt().getBackupId().isPoint() == backupId.isPoint()
+                                && other.attempt().isRunning())
                         .count()
                 >= MAX_RUNNING_ATTEMPTS) {
             throw new AgentException(
@@ -95,7 +96,10 @@ final class AttemptRegistry {
         if (current != null) {
             current.attempt()
                     .end(Status.ABORTED.withDescription("the backup has ended").asRuntimeException());
-            if (listAttempts().stream().noneMatch(Attempt::isRunning)) {
+            if (listAttempts().stream()
+                            .noneMatch(other ->
+                                    other.isRunning() && !other.getBackupId().isPoint())
+                    && !backupId.isPoint()) {
                 current.attempt().startRepacking();
             }
         }

@@ -11,6 +11,7 @@ import io.schemafence.agent.reuse.ReuseScope;
 import io.schemafence.agent.reuse.UsableObjects;
 import io.schemafence.agent.source.SnapshotClient;
 import io.schemafence.agent.upload.Uploader;
+import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.SessionId;
 import io.schemafence.protocol.id.WriterId;
@@ -90,6 +91,10 @@ public final class ContinuousBackup {
         }
         boolean isLogPinned = Lists.transform(scope.resumableWriters(), WriterId::value)
                 .contains(refresher.getConfiguration().getSessionId());
+        if (scope.isPoint() && !isLogPinned) {
+            throw new AgentException(
+                    AgentException.Kind.REFUSED, "the recovery point has not pinned the session of the node's log");
+        }
         return new CutPlan(context, refresher, scope, isLogPinned);
     }
 

@@ -36,6 +36,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * A snapshot that uses a base and the log for each table that has them, and yields a base for each other one.
@@ -75,7 +76,13 @@ final class CutPlan implements SnapshotPlan {
 
     @Override
     public Optional<CutRequest> findCutRequest() {
-        return lease.findRuns().map(unused -> offered.createCutRequest());
+        if (scope.isPoint() && lease.findRuns().isEmpty()) {
+            throw new AgentException(AgentException.Kind.REFUSED, "the node stores no log");
+        }
+        return lease.findRuns()
+                .map(unused -> offered.createCutRequest().toBuilder()
+                        .setPoint(scope.isPoint())
+                        .build());
     }
 
     @Override
@@ -89,14 +96,20 @@ final class CutPlan implements SnapshotPlan {
             runs = context.executor()
                     .submit(() -> lease.findRuns().orElseThrow().awaitRuns(result.getCut()));
         }
-        LOG.info(
-                "Backup {}: uses bases and the log for {} of {} tables; the others fall back for {}",
-                scope.writerId(),
-                reusedIds.size(),
-                snapshot.getTableIdsCount(),
-                Lists.transform(
-                        result.getFallbacksList(), summary -> summary.getCause() + "=" + summary.getTableCount()));
+        LOG.atLevel(scope.isPoint() ? Level.DEBUG : Level.INFO)
+                .log(
+                        "Backup {}: uses bases and the log for {} of {} tables; the others fall back for {}",
+                        scope.writerId(),
+                        reusedIds.size(),
+                        snapshot.getTableIdsCount(),
+                        Lists.transform(
+                                result.getFallbacksList(),
+                                summary -> summary.getCause() + "=" + summary.getTableCount()));
 
+        if (scope.isPoint()) {
+            // Only backups list the repository, and they record the damage that later points avoid.
+            return;
+        }
         Set<TableId> lostIds = Sets.difference(
                 reusedIds,
                 lease.selectUsableBases(
@@ -165,6 +178,10 @@ final class CutPlan implements SnapshotPlan {
     }
 
     private AgentException discardBases(Set<TableId> tableIds, String reason) {
+        if (scope.isPoint()) {
+            // A session can open during a point, and the bases then still serve the next one.
+            return new AgentException(AgentException.Kind.REFUSED, reason);
+        }
         lease.saveState(lease.getState().discardBases(tableIds::contains));
         return new AgentException(
                 AgentException.Kind.FAILED,

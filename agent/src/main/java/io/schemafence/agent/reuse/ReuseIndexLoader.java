@@ -8,12 +8,15 @@ import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.manifest.NumberedKey;
 import io.schemafence.repository.manifest.ObjectListing;
 import io.schemafence.repository.manifest.ReferencedObjects;
+import io.schemafence.repository.pack.Extents;
 import io.schemafence.repository.pack.PackIndexes;
 import io.schemafence.repository.store.CorruptObjectException;
 import io.schemafence.repository.store.ObjectNotFoundException;
 import io.schemafence.repository.store.ObjectStore;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +56,28 @@ public final class ReuseIndexLoader {
                 manifestCache.confirmManifests(scope.baseManifests(), executor);
         ReuseIndex index = buildIndex(scope, savedObjects);
         return confirmations.stream().allMatch(CompletableFuture::join) ? index : loadIndex(scope, savedObjects);
+    }
+
+    /** Returns the index of a recovery point, which trusts the acknowledged writes of {@code savedEntries} and lists nothing. */
+    public ReuseIndex createPointIndex(ReuseScope scope, List<StoredEntry> savedEntries) {
+        UsableObjects pinned = readPinnedObjects(scope);
+        List<StoredEntry> entries =
+                savedEntries.stream().filter(pinned::containsPacks).toList();
+        Map<NumberedKey, Long> sizes = new HashMap<>();
+        entries.forEach(entry -> entry.getSummary()
+                .packs()
+                .forEach(usage -> sizes.merge(usage.getPack(), (long) usage.endOffset(), Math::max)));
+        StoredEntry.groupBySegment(entries).keySet().stream()
+                .map(Segment::getIndex)
+                .forEach(index -> sizes.put(NumberedKey.parse(index.getKey()), Extents.getEndOffset(index)));
+        sizes.entrySet().removeIf(object -> !pinned.containsObject(object.getKey(), object.getValue()));
+        return new ReuseIndex(
+                List.of(),
+                entries,
+                ObjectListing.ofSizes(sizes),
+                new ResumableExtents(acknowledgedPacks, List.of(), executor),
+                List.of(),
+                List.of());
     }
 
     /** Returns the undamaged objects that the pins of {@code scope} protect from cleanup, whether or not they exist. */

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  * @param damagedKeys objects that must not be referenced although they may exist
  * @param retention about how long a backup is retained
  * @param allowsPackCopies whether the manifest may reserve keys for repacking
+ * @param isPoint whether the upload is that of a recovery point, whose {@code writerId} is one of its pinned sessions
  */
 public record ReuseScope(
         HostId hostId,
@@ -27,8 +28,21 @@ public record ReuseScope(
         List<WriterId> resumableWriters,
         Set<String> damagedKeys,
         Duration retention,
-        boolean allowsPackCopies) {
-    /** Returns whether the upload belongs to no backup. It writes no manifest, so a later cut checks what it references. */
+        boolean allowsPackCopies,
+        boolean isPoint) {
+    /** Creates the scope of a backup or of a session's own upload. */
+    public ReuseScope(
+            HostId hostId,
+            WriterId writerId,
+            List<BlobReference> baseManifests,
+            List<WriterId> resumableWriters,
+            Set<String> damagedKeys,
+            Duration retention,
+            boolean allowsPackCopies) {
+        this(hostId, writerId, baseManifests, resumableWriters, damagedKeys, retention, allowsPackCopies, false);
+    }
+
+    /** Returns whether the upload belongs to no backup. A later cut checks what it references. */
     public boolean isBackground() {
         return writerId instanceof SessionId;
     }

@@ -101,6 +101,9 @@ public final class Uploader {
      * one is taken.
      */
     public ReuseIndex loadReuseIndex(ReuseScope scope, SavedObjects savedObjects) {
+        if (scope.isPoint()) {
+            return resources.reuseIndexLoader().createPointIndex(scope, savedObjects.entries());
+        }
         if (!scope.isBackground()) {
             repacker.cancelCopies();
         }
@@ -149,7 +152,7 @@ public final class Uploader {
             Throttle throttle,
             UploadCounters counters)
             throws IOException, InterruptedException {
-        UploadResources buffers = scope.isBackground() ? backgroundResources.get() : resources;
+        UploadResources buffers = scope.isBackground() && !scope.isPoint() ? backgroundResources.get() : resources;
         buffers.pagePool()
                 .adaptToEntryCount(
                         snapshot.listHandles().size() + baseEntries.reused().size());

@@ -214,6 +214,27 @@ final class BaseFixture implements AutoCloseable {
         return new Backup(manifest, attemptCount);
     }
 
+    /** Takes a recovery point of the eligible tables, runs a cleanup, and checks its restore. */
+    @CanIgnoreReturnValue
+    NodeManifest takePoint() throws Exception {
+        ReuseScope scope = new ReuseScope(
+                ModelNode.HOST_ID,
+                new SessionId(configuration.getSessionId()),
+                List.copyOf(configuration.getBaseManifestsList()),
+                configuration.getOpenSessionIdsList().stream()
+                        .map(WriterId::parse)
+                        .toList(),
+                Set.copyOf(configuration.getDamagedKeysList()),
+                Duration.ZERO,
+                false,
+                true);
+        List<ModelNode.Table> tables = List.of(node.first, node.second);
+        NodeManifest manifest = runAttempt(scope, tables).toManifest();
+        cleanUp();
+        tables.forEach(table -> assertThat(restoreRows(manifest, table)).isEqualTo(table.rows));
+        return manifest;
+    }
+
     /** Takes a cut and ends it before its upload, as a backup does that goes on without the node. */
     void abandonCut() throws Exception {
         try (SnapshotPlan plan = agent.planSnapshot(createScope(BackupId.generate(Instant.EPOCH, random)))) {

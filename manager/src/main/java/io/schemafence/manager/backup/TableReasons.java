@@ -103,6 +103,7 @@ final class TableReasons {
             case TRUNCATED_DURING_SNAPSHOT -> ReasonCode.TRUNCATED_DURING_SNAPSHOT;
             case CORRUPT_SOURCE_FILE -> ReasonCode.CORRUPT_SOURCE_FILE;
             case RESTORE_IN_PROGRESS -> ReasonCode.RESTORE_UNFINISHED;
+            case OMITTED_FROM_POINT -> ReasonCode.OMITTED_FROM_POINT;
             case ACCORD_TABLE -> ReasonCode.ACCORD_TABLE;
             case UNFINISHED_TRANSACTIONS -> ReasonCode.UNFINISHED_TRANSACTIONS;
             // A dropped table never decides the status.

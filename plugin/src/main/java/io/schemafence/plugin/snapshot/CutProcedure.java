@@ -41,12 +41,15 @@ final class CutProcedure {
         if (!snapshot.getRequest().hasCut()) {
             return Optional.empty();
         }
-        return planner.planSnapshot(snapshot.getRequest().getCut(), tables).map(plan -> {
-            for (BasePlan.ReusedTable reused : plan.reusedTables()) {
-                snapshot.addTable(new Snapshot.PinnedDefinition(reused.keyspace(), reused.table()), new ArrayList<>());
-            }
-            return !plan.hasNewBases() || awaitLoggedWrites(snapshot) ? plan : plan.discardNewBases();
-        });
+        return planner.planSnapshot(snapshot.getRequest().getCut(), tables)
+                .map(plan -> snapshot.getRequest().getCut().getPoint() ? PointTables.limitPlan(plan) : plan)
+                .map(plan -> {
+                    for (BasePlan.ReusedTable reused : plan.reusedTables()) {
+                        snapshot.addTable(
+                                new Snapshot.PinnedDefinition(reused.keyspace(), reused.table()), new ArrayList<>());
+                    }
+                    return !plan.hasNewBases() || awaitLoggedWrites(snapshot) ? plan : plan.discardNewBases();
+                });
     }
 
     /** A renewal has no use for the memtables of a table that gets no base. */

@@ -51,6 +51,7 @@ public final class SnapshotHandlers implements AutoCloseable {
             TableSelection selection = new TableSelection(request.getIncludesList(), request.getExcludesList());
             return TransactionFinisher.finishTransactions(
                     metadata -> SnapshotProcedure.selectTables(metadata, selection),
+                    request.getSkipAccord(),
                     Duration.ofMillis(request.getTimeoutMillis()));
         });
         methods.register(PluginMethods.CREATE_SNAPSHOT, this::createSnapshot);

@@ -7,8 +7,10 @@ import io.schemafence.plugin.metadata.DecidedMetadata;
 import io.schemafence.plugin.node.NodeStateReader;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.CreateSnapshotRequest;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
+import io.schemafence.protocol.plugin.PluginException;
 import io.schemafence.protocol.selection.TableSelection;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,14 +33,16 @@ final class SnapshotProcedure implements AutoCloseable {
 
     private final CaptureWorkers backupWorkers;
     private final CaptureWorkers renewalWorkers;
+    private final CaptureWorkers pointWorkers;
     private final CutProcedure cuts;
     private final SchemaConverter converter;
 
-    /** Backups use at most a quarter of the node's processors. Renewals have their own thread, so none delays a backup. */
+    /** Backups use at most a quarter of the node's processors. Renewals and points have their own threads, so none delays a backup. */
     SnapshotProcedure(MemtableCapture memtables, SstablePinner sstables, CutProcedure cuts, SchemaConverter converter) {
         int threadCount = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
         backupWorkers = new CaptureWorkers("capture", threadCount, memtables, sstables);
         renewalWorkers = new CaptureWorkers("renewal", 1, memtables, sstables);
+        pointWorkers = new CaptureWorkers("point", 1, memtables, sstables);
         this.cuts = cuts;
         this.converter = converter;
     }
@@ -68,6 +72,9 @@ final class SnapshotProcedure implements AutoCloseable {
             }
         }
         plan.ifPresent(value -> result.setCutResult(cuts.describeCut(snapshot, value, droppedIds)));
+        if (snapshot.getRequest().getCut().getPoint()) {
+            result.getCutResultBuilder().addAllUnsavedTableIds(PointTables.listUnsavedIds(tables, plan.orElseThrow()));
+        }
         return result;
     }
 
@@ -76,6 +83,15 @@ final class SnapshotProcedure implements AutoCloseable {
         Optional<List<TablePinner.Task>> tasks = plan.map(value -> CutProcedure.listTasks(snapshot, value));
         if (snapshot.isRenewal()) {
             return renewalWorkers.pinTables(snapshot, tasks.orElse(List.of()), Duration.ZERO);
+        }
+        if (snapshot.getRequest().getCut().getPoint()) {
+            return pointWorkers.pinTables(
+                    snapshot,
+                    tasks.orElseThrow(() -> new PluginException(
+                            CallStatus.Code.FAILED_PRECONDITION,
+                            "A recovery point needs log "
+                                    + snapshot.getRequest().getCut().getLogId() + ", which has ended")),
+                    CUT_PACING_DELAY);
         }
         if (tasks.isPresent()) {
             return backupWorkers.pinTables(snapshot, tasks.get(), CUT_PACING_DELAY);
@@ -132,5 +148,6 @@ final class SnapshotProcedure implements AutoCloseable {
     public void close() {
         backupWorkers.close();
         renewalWorkers.close();
+        pointWorkers.close();
     }
 }

@@ -44,11 +44,13 @@ public final class TransactionFinisher {
 
     /** Finishes the transactions of the tables that {@code selector} returns. One table's failure affects no other. */
     public static FinishTransactionsResponse finishTransactions(
-            Function<ClusterMetadata, List<TableMetadata>> selector, Duration timeout) throws InterruptedException {
+            Function<ClusterMetadata, List<TableMetadata>> selector, boolean skipAccord, Duration timeout)
+            throws InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         FinishTransactionsResponse.Builder response =
                 FinishTransactionsResponse.newBuilder().setProcessStartMillis(getProcessStartMillis());
-        Optional<String> accordFailure = prepareAccord();
+        Optional<String> accordFailure =
+                skipAccord ? Optional.of("a recovery point runs no sync point") : prepareAccord();
         accordFailure.ifPresent(response::setAccordFailure);
         ClusterMetadata metadata = ClusterMetadata.current();
         List<TableMetadata> tables = selector.apply(metadata);

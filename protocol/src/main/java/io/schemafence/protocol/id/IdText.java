@@ -20,7 +20,11 @@ final class IdText {
     private IdText() {}
 
     static String generateTimestamped(Instant time, RandomGenerator random) {
-        return TIMESTAMP.format(time) + "-" + HexFormat.of().toHexDigits(random.nextLong(), 6);
+        return formatTimestamped(time, HexFormat.of().toHexDigits(random.nextLong(), 6));
+    }
+
+    static String formatTimestamped(Instant time, String token) {
+        return TIMESTAMP.format(time) + "-" + token;
     }
 
     static Instant parseTime(String timestampedId) {

@@ -4,7 +4,7 @@ import java.time.Instant;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 
-/** Identifies an upload session: a writer that is not a backup. Of two open sessions, the later one has the higher ID. */
+/** Identifies an upload session or a series of recovery points: a writer that is not a backup. Of two open sessions, the later one has the higher ID. */
 public record SessionId(String value) implements WriterId {
     static final String PREFIX = "session-";
     private static final Pattern PATTERN = Pattern.compile(PREFIX + IdText.TIMESTAMPED_PATTERN);
@@ -15,6 +15,11 @@ public record SessionId(String value) implements WriterId {
 
     public static SessionId generate(Instant time, RandomGenerator random) {
         return new SessionId(PREFIX + IdText.generateTimestamped(time, random));
+    }
+
+    /** Returns the random part. */
+    public String getToken() {
+        return value.substring(value.lastIndexOf('-') + 1);
     }
 
     public Instant getTime() {

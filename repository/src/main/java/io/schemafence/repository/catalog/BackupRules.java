@@ -16,6 +16,10 @@ final class BackupRules {
     private BackupRules() {}
 
     static void validateStart(CatalogState state, BackupEvents.BackupStarted event) {
+        if (event.id().isPoint()) {
+            throw new CatalogRefusalException(
+                    Refusal.INVALID_REFERENCE, "A backup cannot have the ID of a recovery point, " + event.id());
+        }
         if (state.getKnownWriters().contains(event.id())) {
             throw new CatalogRefusalException(Refusal.DUPLICATE_ID, "Backup " + event.id() + " already exists");
         }

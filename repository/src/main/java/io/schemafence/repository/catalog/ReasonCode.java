@@ -22,6 +22,7 @@ public enum ReasonCode {
     ACCORD_TABLE("accord_table", Persistence.PERMANENT),
     RESTORE_UNFINISHED("restore_unfinished", Persistence.PERMANENT),
     NO_MATCHING_TABLES("no_matching_tables", Persistence.PERMANENT),
+    OMITTED_FROM_POINT("omitted_from_point", Persistence.PERMANENT),
     CANCELLED("cancelled", Persistence.PERMANENT),
     BACKUP_EXPIRED("backup_expired", Persistence.PERMANENT);
 

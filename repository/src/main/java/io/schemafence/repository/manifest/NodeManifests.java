@@ -4,11 +4,13 @@ import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.SessionId;
 import io.schemafence.repository.pack.Blobs;
+import io.schemafence.repository.store.ObjectContent;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.ObjectWrites;
 import io.schemafence.repository.store.StoreException;
-import java.util.function.Supplier;
 
 /** Writes and reads the top level of node manifests. {@link NodeManifestReader} reads their entries. */
 public final class NodeManifests {
@@ -21,6 +23,24 @@ public final class NodeManifests {
 
     /** Stores {@code manifest} under a new key. Everything that it references must already be stored. */
     public static BlobReference write(ObjectStore store, NodeManifest manifest) {
+        return Blobs.write(
+                store,
+                () -> ObjectKeys.createNodeKey(
+                        HostId.fromBytes(manifest.getHostId()), BackupId.parse(manifest.getBackupId()), "manifest"),
+                encodeManifest(manifest));
+    }
+
+    /** Like {@link #write}, but with one request and no copy: its loss costs one replica of one recovery point. */
+    public static BlobReference writeForPoint(ObjectStore store, SessionId seriesId, NodeManifest manifest) {
+        byte[] bytes = encodeManifest(manifest);
+        String key = ObjectWrites.writeObject(
+                store,
+                () -> ObjectKeys.createNodeKey(HostId.fromBytes(manifest.getHostId()), seriesId, "point"),
+                ObjectContent.of(bytes));
+        return Blobs.createReference(key, 0, bytes);
+    }
+
+    private static byte[] encodeManifest(NodeManifest manifest) {
         if (manifest.getLogRunsCount() > 0) {
             LogRuns.findGap(
                             manifest,
@@ -31,14 +51,10 @@ public final class NodeManifests {
                                 "The node manifest of backup " + manifest.getBackupId() + " is invalid: " + gap);
                     });
         }
-        Supplier<String> keyFactory = () -> ObjectKeys.createNodeKey(
-                HostId.fromBytes(manifest.getHostId()), BackupId.parse(manifest.getBackupId()), "manifest");
-        return Blobs.writeMessage(
-                store,
-                keyFactory,
-                manifest.toBuilder()
-                        .setFormatVersion(manifest.hasCut() ? LOG_FORMAT_VERSION : FORMAT_VERSION)
-                        .build());
+        return Blobs.compress(manifest.toBuilder()
+                .setFormatVersion(manifest.hasCut() ? LOG_FORMAT_VERSION : FORMAT_VERSION)
+                .build()
+                .toByteArray());
     }
 
     /**

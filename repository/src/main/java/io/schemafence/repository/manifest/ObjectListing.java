@@ -75,6 +75,18 @@ public final class ObjectListing {
         return listing;
     }
 
+    /** Returns a listing of the objects in {@code sizes} and the copies of its segments, without a request. */
+    public static ObjectListing ofSizes(Map<NumberedKey, Long> sizes) {
+        ObjectListing listing = new ObjectListing();
+        sizes.forEach((key, size) -> {
+            listing.addObject(new StoredObject(key.toString(), size, Instant.EPOCH, false));
+            if (MetadataCopies.isCopiedKind(key.prefix())) {
+                listing.copiedKeys.add(key.toString());
+            }
+        });
+        return listing;
+    }
+
     private static Set<String> selectPrefixes(HostId hostId, List<NodeManifest> manifests, Set<String> otherPrefixes) {
         Set<String> prefixes = new HashSet<>(otherPrefixes);
         long objectCount = 0;
