@@ -45,10 +45,11 @@ final class BaseRefresher {
         suspensionCount--;
     }
 
-    /** Cancels each running refresh of only such tables as a backup has uploaded. */
-    synchronized void cancelRedundantRefreshes(Set<TableId> pinnedIds) {
+    /** Cancels each running refresh of only such tables as a backup has uploaded. Those of {@code completedIds} lack no added SSTable. */
+    synchronized void cancelRedundantRefreshes(Set<TableId> pinnedIds, Set<TableId> completedIds) {
         running.stream()
-                .filter(refresh -> pinnedIds.containsAll(refresh.getTableIds()))
+                .filter(refresh ->
+                        (refresh.extendsBases() ? completedIds : pinnedIds).containsAll(refresh.getTableIds()))
                 .forEach(Refresh::cancelUpload);
     }
 
@@ -71,13 +72,14 @@ final class BaseRefresher {
     }
 
     /** Returns empty if the refresh is not permitted or is cancelled. See {@link Refresh} for {@code previous}. */
-    Optional<Refresh.Result> runRefresh(List<TableId> tableIds, PinnedSnapshot previous) throws InterruptedException {
+    Optional<Refresh.Result> runRefresh(RefreshKind kind, List<TableId> tableIds, PinnedSnapshot previous)
+            throws InterruptedException {
         Refresh refresh;
         synchronized (this) {
             if (tableIds.isEmpty() || !isEnabled() || suspensionCount > 0) {
                 return Optional.empty();
             }
-            refresh = new Refresh(context, configuration, tableIds, previous);
+            refresh = new Refresh(context, configuration, kind, tableIds, previous);
             running.add(refresh);
         }
         try {

@@ -76,6 +76,7 @@ public final class ContinuousBackup {
             (request.getCatalogPosition() < 0 ? surveys.readSurvey(lease) : surveys.getRecentSurvey(lease))
                     .ifPresent(survey -> status.setBaseCount(
                                     survey.listValidBases().size())
+                            .setExtendedTableCount(survey.listExtendedTables().size())
                             .addAllFallbacks(survey.fallbacks().getSummariesList()));
             return ConfigureLogResponse.newBuilder()
                     .addAllNeededSessionIds(neededSessions)

@@ -125,16 +125,16 @@ final class CutPlan implements SnapshotPlan {
     public UploadResult uploadSnapshot(
             PinnedSnapshot snapshot, SnapshotSource source, Throttle throttle, UploadCounters counters)
             throws IOException, ExecutionException, InterruptedException {
-        List<DataEntry> created = snapshot.getCutResult().getBaseEntriesList();
-        Set<TableId> createdIds = parseTableIds(Lists.transform(created, DataEntry::getTableId));
-        BaseEntries entries =
-                new BaseEntries(reused.discardBases(createdIds::contains).listEntries(), created);
+        BaseEntries entries = reused.createBaseEntries(snapshot.getCutResult());
         UploadResult upload = context.uploadSnapshot(scope, reuseIndex.get(), source, entries, throttle, counters);
         if (snapshot.hasCutResult()) {
             finalState = () -> lease.getState().addUpload(snapshot, upload);
             // Only now, because the backup may go on without this node and end the upload.
-            refresher.cancelRedundantRefreshes(Sets.difference(
-                    parseTableIds(snapshot.getTableIdsList()), reused.tables().keySet()));
+            refresher.cancelRedundantRefreshes(
+                    Sets.difference(
+                            parseTableIds(snapshot.getTableIdsList()),
+                            reused.tables().keySet()),
+                    parseTableIds(Lists.transform(entries.created(), DataEntry::getTableId)));
         }
         // A new base needs no log, so the manifest describes it as a plain snapshot.
         UploadResult result = upload.retainBaseEntries(reused.tables().keySet());

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Collections2;
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.UncheckedExecutionException;
 import io.schemafence.agent.rate.RequiredRate;
 import io.schemafence.agent.reuse.ReuseIndex;
@@ -19,7 +21,6 @@ import io.schemafence.protocol.id.SessionId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.id.WriterId;
 import io.schemafence.protocol.log.ConfigureLogRequest;
-import io.schemafence.protocol.log.CutRequest;
 import io.schemafence.protocol.plugin.CreateSnapshotRequest;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
 import java.io.IOException;
@@ -43,7 +44,11 @@ final class Refresh {
     /** The upload is paced to end within this fraction of the maximum age of a base. */
     private static final int DEADLINE_DIVISOR = 4;
 
+    /** Until added SSTables are stored, each cut must upload them. */
+    private static final Duration MAX_ADDITION_TIMEOUT = Duration.ofMinutes(15);
+
     private final BaseContext context;
+    private final RefreshKind kind;
     private final ReuseScope scope;
     private final Set<TableId> tableIds;
     private final Duration timeout;
@@ -58,11 +63,19 @@ final class Refresh {
     record Result(PinnedSnapshot snapshot, Duration listingTime) {}
 
     /** Nothing is stored if the snapshot yields no base and has only handles of the stored snapshot {@code previous}. */
-    Refresh(BaseContext context, ConfigureLogRequest configuration, List<TableId> tableIds, PinnedSnapshot previous) {
+    Refresh(
+            BaseContext context,
+            ConfigureLogRequest configuration,
+            RefreshKind kind,
+            List<TableId> tableIds,
+            PinnedSnapshot previous) {
         this.context = context;
+        this.kind = kind;
         this.tableIds = Set.copyOf(tableIds);
         this.previous = previous;
-        this.timeout = Duration.ofMillis(configuration.getMaxBaseAgeMillis()).dividedBy(DEADLINE_DIVISOR);
+        Duration baseTimeout =
+                Duration.ofMillis(configuration.getMaxBaseAgeMillis()).dividedBy(DEADLINE_DIVISOR);
+        this.timeout = extendsBases() ? Comparators.min(baseTimeout, MAX_ADDITION_TIMEOUT) : baseTimeout;
         this.scope = new ReuseScope(
                 HostId.fromBytes(configuration.getHostId()),
                 new SessionId(configuration.getSessionId()),
@@ -81,6 +94,11 @@ final class Refresh {
 
     Set<TableId> getTableIds() {
         return tableIds;
+    }
+
+    /** Returns whether the snapshot keeps the tables' valid bases, and has only their added SSTables. */
+    boolean extendsBases() {
+        return kind == RefreshKind.ADDED_SSTABLES;
     }
 
     long getUploadedBytes() {
@@ -123,13 +141,13 @@ final class Refresh {
     private Result storeTables() throws IOException, InterruptedException {
         try (StoredBases.Lease lease = context.bases().leaseBases()) {
             SavedState state = lease.getState();
+            SavedState offered = state.retainTables(tableId -> extendsBases() && tableIds.contains(tableId));
             PinnedSnapshot snapshot = context.snapshots()
                     .createSnapshot(
                             scope.hostId(),
                             CreateSnapshotRequest.newBuilder()
                                     .setAttemptId(id.value())
-                                    .setCut(CutRequest.newBuilder()
-                                            .setLogId(state.logId())
+                                    .setCut(offered.createCutRequest().toBuilder()
                                             .addAllRefreshTableIds(Collections2.transform(tableIds, TableId::toBytes))))
                     .pinned();
             pinned = true;
@@ -142,17 +160,18 @@ final class Refresh {
             Duration pinnedTime = age.elapsed();
             ReuseIndex reuseIndex = context.uploader().loadReuseIndex(scope, lease.listObjects());
             Duration listingTime = age.elapsed().minus(pinnedTime);
+            Set<TableId> reusedIds =
+                    Set.copyOf(Lists.transform(snapshot.getCutResult().getReusedTableIdsList(), TableId::fromBytes));
             // The other tables' entries take part, so that their segments are merged here and not at a cut.
-            SavedState others = state.retainTables(tableId -> !tableIds.contains(tableId));
-            UploadResult upload = uploadSnapshot(
-                    snapshot,
-                    reuseIndex,
-                    new BaseEntries(
-                            others.listEntries(), snapshot.getCutResult().getBaseEntriesList()));
-            lease.saveState(others.addUpload(snapshot, upload));
+            SavedState retained =
+                    state.retainTables(tableId -> !tableIds.contains(tableId) || reusedIds.contains(tableId));
+            UploadResult upload =
+                    uploadSnapshot(snapshot, reuseIndex, retained.createBaseEntries(snapshot.getCutResult()));
+            lease.saveState(retained.addUpload(snapshot, upload));
             LOG.info(
-                    "Session {}: stored {} bases of {} tables, pinned after {} ms, with {} bytes after {} ms",
+                    "Session {}: {} {} bases of {} tables, pinned after {} ms, with {} bytes after {} ms",
                     scope.writerId(),
+                    extendsBases() ? "extended" : "stored",
                     snapshot.getCutResult().getBaseEntriesCount(),
                     snapshot.getTableIdsCount(),
                     pinnedTime.toMillis(),

@@ -8,6 +8,9 @@ public enum RefreshKind {
     MISSING_BASES,
     /** Replacements for valid bases that are old or have much log. */
     BASE_RENEWAL,
+
+    /** The SSTables that streams and imports have added to tables with valid bases. */
+    ADDED_SSTABLES,
     /** The new SSTables of the tables that can have no base. */
     INELIGIBLE_TABLES;
 

@@ -1,9 +1,18 @@
 package io.schemafence.agent.base;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
 import io.schemafence.protocol.format.TableBase;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.log.FallbackCause;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ToLongFunction;
 
 /** Decides when a valid base is renewed. Times are those of the node's monotonic clock. */
 final class RefreshPolicy {
@@ -15,6 +24,9 @@ final class RefreshPolicy {
     /** A base that could not be renewed, as during a pause, is discarded at this multiple of the maximum age. */
     private static final int EXPIRY_FACTOR = 24;
 
+    /** The agent's heap and the time of a cut grow with the entries. This is about the SSTable count of a large node. */
+    static final int MAX_ADDED_SSTABLE_COUNT = 50_000;
+
     private RefreshPolicy() {}
 
     /**
@@ -23,9 +35,10 @@ final class RefreshPolicy {
      */
     static boolean isOld(TableId tableId, TableBase base, long nowNanos, Duration maxAge) {
         long periodNanos = maxAge.toNanos();
-        // The generation is random, so the replicas of a table have different slots.
-        long phaseNanos =
-                periodNanos / SLOT_COUNT * Math.floorMod(tableId.hashCode() + base.getGeneration(), SLOT_COUNT);
+        // The generation is random, so the replicas of a table have different slots. Additions change its low bits.
+        long phaseNanos = periodNanos
+                / SLOT_COUNT
+                * Math.floorMod(tableId.hashCode() + (base.getGeneration() >> Integer.SIZE), SLOT_COUNT);
         long untilSlotNanos = periodNanos - Math.floorMod(base.getPinnedAtNanos() - phaseNanos, periodNanos);
         return nowNanos - base.getPinnedAtNanos() >= Math.max(untilSlotNanos, periodNanos / 2);
     }
@@ -37,6 +50,33 @@ final class RefreshPolicy {
     /** Returns whether applying the log would be a large part of a restore. */
     static boolean isLogLarge(long logBytes, long baseBytes) {
         return logBytes > Math.max(MIN_LARGE_LOG_BYTES, baseBytes / 4);
+    }
+
+    /**
+     * If {@code bases} have more than {@link #MAX_ADDED_SSTABLE_COUNT} added SSTables, returns the tables whose renewals
+     * leave half of that. Those with the fewest bytes for each added SSTable come first.
+     */
+    static Set<TableId> selectFragmentedTables(Map<TableId, TableBase> bases, ToLongFunction<TableId> baseBytes) {
+        long addedCount = bases.values().stream()
+                .mapToLong(TableBase::getAddedSstableCount)
+                .sum();
+        if (addedCount <= MAX_ADDED_SSTABLE_COUNT) {
+            return Set.of();
+        }
+        Map<TableId, Double> costs = Maps.toMap(
+                bases.keySet(),
+                tableId -> (baseBytes.applyAsLong(tableId) + 1.0)
+                        / requireNonNull(bases.get(tableId)).getAddedSstableCount());
+        Iterator<Map.Entry<TableId, TableBase>> candidates = bases.entrySet().stream()
+                .sorted(Map.Entry.comparingByKey(Comparator.comparing(costs::get)))
+                .iterator();
+        Set<TableId> selected = new HashSet<>();
+        while (addedCount > MAX_ADDED_SSTABLE_COUNT / 2) {
+            Map.Entry<TableId, TableBase> candidate = candidates.next();
+            selected.add(candidate.getKey());
+            addedCount -= candidate.getValue().getAddedSstableCount();
+        }
+        return selected;
     }
 
     /** Returns whether a snapshot of a table that falls back for {@code cause} yields a base. */

@@ -17,6 +17,9 @@ final class RefreshTask {
     /** Listings for ineligible tables take at most 1% of the time. */
     private static final int LISTING_INTERVAL_FACTOR = 100;
 
+    /** During a repair, listings for added SSTables take at most 10% of the time. */
+    private static final int ADDITION_INTERVAL_FACTOR = 10;
+
     /** Bounds the time for which a snapshot pins files, and the work that a failure loses. */
     private static final int MAX_BATCH_TABLE_COUNT = 1024;
 
@@ -59,6 +62,7 @@ final class RefreshTask {
                         survey.listDueTables(
                                 context.log().getTableUsage(survey.state().listReplayPositions()), maxAge),
                         maxAge);
+            case ADDED_SSTABLES -> storeAddedSstables(survey.listExtendedTables());
             case INELIGIBLE_TABLES -> storeSstables(survey.listIneligibleTables());
         };
         return Comparators.max(delay, TableSurveyCache.computePollInterval(survey.state()));
@@ -90,6 +94,12 @@ final class RefreshTask {
         return Duration.ZERO;
     }
 
+    private Duration storeAddedSstables(List<TableId> tableIds) throws InterruptedException {
+        return storeBatch(batches.selectBatch(tableIds), PinnedSnapshot.getDefaultInstance())
+                .map(result -> result.listingTime().multipliedBy(ADDITION_INTERVAL_FACTOR))
+                .orElse(Duration.ZERO);
+    }
+
     private Duration storeSstables(List<TableId> tableIds) throws InterruptedException {
         if (passIds.isEmpty()
                 || (batches.areAllFailing(passIds) && context.ticker().read() - nextPassNanos >= 0)) {
@@ -112,7 +122,7 @@ final class RefreshTask {
     private Optional<Refresh.Result> storeBatch(List<TableId> batch, PinnedSnapshot previous)
             throws InterruptedException {
         try {
-            Optional<Refresh.Result> result = refresher.runRefresh(batch, previous);
+            Optional<Refresh.Result> result = refresher.runRefresh(kind, batch, previous);
             result.ifPresent(unused -> batches.recordSuccess(batch));
             return result;
         } catch (RuntimeException e) {

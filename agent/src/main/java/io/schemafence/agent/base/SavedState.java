@@ -1,16 +1,19 @@
 package io.schemafence.agent.base;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.schemafence.agent.reuse.StoredEntry;
 import io.schemafence.agent.reuse.UsableObjects;
+import io.schemafence.agent.upload.BaseEntries;
 import io.schemafence.agent.upload.UploadResult;
 import io.schemafence.protocol.format.TableBase;
 import io.schemafence.protocol.format.TableFinding;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.log.CutRequest;
+import io.schemafence.protocol.log.CutResult;
 import io.schemafence.protocol.log.KnownBase;
 import io.schemafence.protocol.log.LogPosition;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
@@ -50,6 +53,13 @@ record SavedState(String logId, Map<TableId, SavedTable> tables) {
 
     List<StoredEntry> listEntries() {
         return tables.values().stream().flatMap(SavedTable::streamEntries).toList();
+    }
+
+    /** Returns this state's entries for an upload. The entries of {@code result} replace those of kind {@code TABLE_BASE}. */
+    BaseEntries createBaseEntries(CutResult result) {
+        Set<TableId> createdIds = Set.copyOf(
+                Lists.transform(result.getBaseEntriesList(), entry -> TableId.fromBytes(entry.getTableId())));
+        return new BaseEntries(discardBases(createdIds::contains).listEntries(), result.getBaseEntriesList());
     }
 
     CutRequest createCutRequest() {
@@ -100,7 +110,7 @@ record SavedState(String logId, Map<TableId, SavedTable> tables) {
         for (ByteString id : snapshot.getTableIdsList()) {
             TableId tableId = TableId.fromBytes(id);
             SavedTable table = uploaded.getOrDefault(tableId, SavedTable.EMPTY);
-            boolean isComplete = reusedIds.contains(id) || (snapshot.getReady() && !corruptIds.contains(id));
+            boolean isComplete = (reusedIds.contains(id) || snapshot.getReady()) && !corruptIds.contains(id);
             uploaded.put(tableId, isComplete ? table : table.discardBase());
         }
         tables.forEach(uploaded::putIfAbsent);

@@ -1,10 +1,12 @@
 package io.schemafence.agent.base;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.MoreCollectors;
 import io.schemafence.agent.reuse.StoredEntry;
 import io.schemafence.agent.source.Fingerprint;
 import io.schemafence.protocol.format.TableBase;
 import io.schemafence.protocol.id.TableId;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,9 @@ import java.util.stream.Stream;
  */
 record SavedTable(List<StoredEntry> dataEntries, Optional<StoredEntry> baseEntry) {
     static final SavedTable EMPTY = new SavedTable(List.of(), Optional.empty());
+
+    private static final Comparator<Optional<TableBase>> BASE_ORDER = Comparators.emptiesFirst(
+            Comparator.comparingLong(TableBase::getReplayFrom).thenComparingInt(TableBase::getAddedSstableCount));
 
     static Map<TableId, SavedTable> groupEntries(List<StoredEntry> entries) {
         return entries.stream()
@@ -46,10 +51,9 @@ record SavedTable(List<StoredEntry> dataEntries, Optional<StoredEntry> baseEntry
         return baseEntry.isPresent() ? new SavedTable(dataEntries, Optional.empty()) : this;
     }
 
-    /** Returns whether this has a base that needs less of their common log than {@code other}, which may have none. */
+    /** Returns whether this has a base that needs less of their common log or fewer added SSTables than that of {@code other}. */
     boolean isNewerThan(SavedTable other) {
-        return findBase().map(TableBase::getReplayFrom).orElse(-1L)
-                > other.findBase().map(TableBase::getReplayFrom).orElse(-1L);
+        return BASE_ORDER.compare(findBase(), other.findBase()) > 0;
     }
 
     /** Returns whether {@code other} differs at most in the segments and packs that hold the entries. */

@@ -1,5 +1,6 @@
 package io.schemafence.agent.base;
 
+import com.google.common.collect.Lists;
 import io.schemafence.agent.source.SnapshotClient;
 import io.schemafence.protocol.format.TableBase;
 import io.schemafence.protocol.id.TableId;
@@ -46,14 +47,23 @@ record TableSurvey(SavedState state, FallbackTables fallbacks) {
 
     /** Returns the tables whose valid base is due for renewal, oldest first. */
     List<TableId> listDueTables(Map<TableId, Long> logBytes, Duration maxAge) {
-        return listValidBases().entrySet().stream()
-                .filter(base -> RefreshPolicy.isOld(base.getKey(), base.getValue(), getNanos(), maxAge)
+        Map<TableId, TableBase> bases = listValidBases();
+        Set<TableId> fragmentedIds = RefreshPolicy.selectFragmentedTables(
+                bases, tableId -> state.getTable(tableId).getSize());
+        return bases.entrySet().stream()
+                .filter(base -> fragmentedIds.contains(base.getKey())
+                        || RefreshPolicy.isOld(base.getKey(), base.getValue(), getNanos(), maxAge)
                         || RefreshPolicy.isLogLarge(
                                 logBytes.getOrDefault(base.getKey(), 0L),
                                 state.getTable(base.getKey()).getSize()))
                 .sorted(Comparator.comparingLong(base -> base.getValue().getReplayFrom()))
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    /** Returns the tables whose valid bases lack SSTables that a stream or an import has added. */
+    List<TableId> listExtendedTables() {
+        return Lists.transform(fallbacks.getExtendedTableIdsList(), TableId::fromBytes);
     }
 
     /** Returns the tables that the log selects, and that can have no base. */

@@ -209,6 +209,7 @@ final class BaseFixture implements AutoCloseable {
         }
         for (ModelNode.Table table : node.tables) {
             assertThat(restoreRows(manifest, table))
+                    .as("restored rows")
                     .isEqualTo(tables.contains(table) && !omittedIds.contains(table.id) ? table.rows : Set.of());
         }
         return new Backup(manifest, attemptCount);

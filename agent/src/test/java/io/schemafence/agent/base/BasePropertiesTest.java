@@ -1,6 +1,7 @@
 package io.schemafence.agent.base;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemafence.protocol.format.TableBase;
 import io.schemafence.protocol.id.TableId;
@@ -21,13 +22,28 @@ class BasePropertiesTest {
 
     @Property(tries = 8, seed = "1", shrinking = ShrinkingMode.OFF)
     void everyBackupOfARandomHistoryRestoresTheNode(@ForAll long seed) throws Exception {
+        runHistory(seed, false);
+    }
+
+    @Property(tries = 3, seed = "1", shrinking = ShrinkingMode.OFF)
+    void historyDetectsAnOmittedAddedSstable(@ForAll long seed) {
+        assertThatThrownBy(() -> runHistory(seed, true))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("restored rows");
+    }
+
+    private static void runHistory(long seed, boolean omitsAddedSstable) throws Exception {
         Random random = new Random(seed);
         List<byte[]> checkpoints = new ArrayList<>();
         int logBackupCount = 0;
         try (BaseFixture fixture = new BaseFixture()) {
+            fixture.node.omitsAddedSstable = omitsAddedSstable;
             for (int step = 0; step < STEP_COUNT; step++) {
                 ModelNode.Table table = fixture.node.tables.get(random.nextInt(3));
                 table.writeRow();
+                if (step % 3 == 0) {
+                    table.streamRow();
+                }
                 switch (random.nextInt(10)) {
                     case 0 -> fixture.log.storeRun();
                     case 1, 2 -> fixture.refreshAfter(Duration.ofMinutes(random.nextInt(30)));

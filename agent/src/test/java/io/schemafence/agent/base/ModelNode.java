@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Joiner;
 import com.google.common.base.Ticker;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.Empty;
 import io.schemafence.protocol.format.DataEntry;
@@ -14,6 +16,7 @@ import io.schemafence.protocol.log.CutRequest;
 import io.schemafence.protocol.log.CutResult;
 import io.schemafence.protocol.log.FallbackCause;
 import io.schemafence.protocol.log.FallbackTables;
+import io.schemafence.protocol.log.KnownBase;
 import io.schemafence.protocol.plugin.CreateSnapshotRequest;
 import io.schemafence.protocol.plugin.MethodTable;
 import io.schemafence.protocol.plugin.NodeState;
@@ -30,6 +33,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -55,6 +59,9 @@ final class ModelNode {
 
     final AtomicInteger surveyCount = new AtomicInteger();
 
+    /** A planted fault: each extension of a base lacks its newest SSTable. */
+    volatile boolean omitsAddedSstable;
+
     private final Path directory;
     private final ModelLog log;
     private final Ticker ticker;
@@ -72,6 +79,7 @@ final class ModelNode {
         private final boolean eligible;
         private final List<Long> memtable = new ArrayList<>();
         private final List<Long> handles = new ArrayList<>();
+        private final List<Long> addedHandles = new ArrayList<>();
         private long generation;
 
         private Table(TableId id, boolean eligible) {
@@ -85,11 +93,22 @@ final class ModelNode {
             memtable.add(row);
         }
 
-        /** Adds a row that is not in the log. */
-        void importRow() {
+        /** Adds a row that is not in the log, in an SSTable that can join a base. */
+        void streamRow() {
             generation++;
             rows.add(-generation);
             writeSstable(List.of(-generation));
+            addedHandles.add(Iterables.getLast(handles));
+        }
+
+        /** Adds a row that only a new base can have. */
+        void importRow() {
+            streamRow();
+            releaseAddedSstables();
+        }
+
+        void releaseAddedSstables() {
+            addedHandles.clear();
         }
 
         void compactRows() {
@@ -100,6 +119,7 @@ final class ModelNode {
 
         void truncateRows() {
             generation++;
+            releaseAddedSstables();
             rows.clear();
             memtable.clear();
             handles.clear();
@@ -132,10 +152,23 @@ final class ModelNode {
                             .padToLong()));
         }
 
-        private boolean hasValidBase(CutRequest request) {
+        private Optional<TableBase> findValidBase(CutRequest request) {
             return request.getKnownBasesList().stream()
-                    .anyMatch(known -> known.getTableId().equals(id.toBytes())
-                            && known.getBase().getGeneration() == generation);
+                    .filter(known -> known.getTableId().equals(id.toBytes()))
+                    .map(KnownBase::getBase)
+                    .filter(base -> generation - base.getGeneration() <= addedHandles.size())
+                    .findAny();
+        }
+
+        private void extendBase(TableBase base, PinnedSnapshot.Builder snapshot, CutResult.Builder result) {
+            int count = (int) (generation - base.getGeneration());
+            if (count > 0) {
+                snapshot.addAllHandles(Lists.reverse(addedHandles).subList(omitsAddedSstable ? 1 : 0, count));
+                result.addBaseEntries(describeBase(this).toBuilder()
+                        .setBase(base.toBuilder()
+                                .setGeneration(generation)
+                                .setAddedSstableCount(base.getAddedSstableCount() + count)));
+            }
         }
     }
 
@@ -163,7 +196,9 @@ final class ModelNode {
             if (request.getIncludesList().contains(table.id.toString())
                     || request.getCut().getRefreshTableIdsList().contains(table.id.toBytes())) {
                 snapshot.addTableIds(table.id.toBytes());
-                if (isCut && table.hasValidBase(request.getCut())) {
+                Optional<TableBase> base = table.findValidBase(request.getCut());
+                if (isCut && base.isPresent()) {
+                    table.extendBase(base.get(), snapshot, result);
                     result.addReusedTableIds(table.id.toBytes());
                 } else {
                     snapshot.addAllHandles(table.pinSstables());
@@ -191,7 +226,10 @@ final class ModelNode {
         FallbackTables.Builder fallbacks =
                 FallbackTables.newBuilder().setEnd(log.getEnd().toBuilder().setMonotonicNanos(ticker.read()));
         for (Table table : tables) {
-            if (!table.hasValidBase(request)) {
+            Optional<TableBase> base = table.findValidBase(request);
+            if (base.isPresent() && base.get().getGeneration() != table.generation) {
+                fallbacks.addExtendedTableIds(table.id.toBytes());
+            } else if (base.isEmpty()) {
                 fallbacks
                         .addTablesBuilder()
                         .setTableId(table.id.toBytes())

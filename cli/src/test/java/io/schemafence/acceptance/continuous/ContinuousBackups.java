@@ -232,6 +232,7 @@ public final class ContinuousBackups {
 
     private static boolean reportsAllBases(LogStatus status) {
         return status.getBaseCount() + status.getFallbacksCount() > 0
+                && status.getExtendedTableCount() == 0
                 && status.getFallbacksList().stream()
                         .noneMatch(summary -> RENEWABLE_CAUSES.contains(summary.getCause()));
     }

@@ -1,34 +1,45 @@
 package io.schemafence.acceptance.continuous;
 
-import static io.schemafence.acceptance.continuous.ContinuousBackups.assertFellBack;
 import static io.schemafence.acceptance.continuous.ContinuousBackups.assertRestoresTable;
 import static io.schemafence.acceptance.continuous.ContinuousBackups.assertUsedLog;
+import static io.schemafence.acceptance.continuous.ContinuousBackups.readRows;
 import static io.schemafence.acceptance.continuous.ContinuousBackups.takeBackup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import com.google.common.collect.Iterables;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.acceptance.continuous.ContinuousBackups.StoredTable;
+import io.schemafence.protocol.format.TableBase;
+import io.schemafence.repository.manifest.DataEntries;
 import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.process.Polling;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Streamed rows are not in the commit log. Renewals are paused, so only a backup's fallback yields a base. */
+/** Streamed rows are not in the commit log. While renewals are paused, only backups store bases and added SSTables. */
 class ContinuousStreamingIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
 
+    private static final int BASE_BYTES = 1 << 20;
+
     private TestCluster cluster;
+    private int downloadCount;
 
     @Test
-    void bootstrapCleanupAndRepairEachCauseOneFallback() {
+    void bootstrapAndCleanupCauseNewBasesButRepairAndDecommissionDoNot() {
         cluster = FIXTURE.startCluster(settings -> settings.nodeCount(1)
                 .cmsCount(1)
                 .continuous(true)
-                .configureNodes(node -> node.putYaml("hinted_handoff_enabled", false)));
+                .configureNodes(node -> node.putYaml("hinted_handoff_enabled", false)
+                        .putYaml("transfer_hints_on_decommission", false)));
         createTable("moved", 1);
         insertRows("moved.items", 0, 100, 1, ConsistencyLevel.ALL);
         takeBackup(cluster);
@@ -52,19 +63,89 @@ class ContinuousStreamingIT {
         assertOneNodeFallsBack("moved.items");
         assertRestoresFromLog("moved.items", 100);
 
-        createTable("repaired", 2);
-        takeBackup(cluster);
-        cluster.getNodes().forEach(node -> node.blockVerbs("MUTATION_REQ"));
-        insertRows("repaired.items", 0, 10, 1, ConsistencyLevel.ONE);
-        insertRows("repaired.items", 10, 20, 2, ConsistencyLevel.ONE);
-        cluster.clearMessageFilters();
-        cluster.getNode(1).runNodetool("repair", "repaired").requireSuccess();
-        assertFellBack(cluster, takeBackup(cluster), "repaired.items");
-        assertRestoresFromLog("repaired.items", 20);
+        assertRepairsKeepBases();
+        assertDecommissionKeepsBase();
+    }
 
-        // The replicas agree, so this repair anticompacts and streams nothing.
-        cluster.getNode(1).runNodetool("repair", "repaired").requireSuccess();
-        assertRestoresFromLog("repaired.items", 40);
+    private void assertRepairsKeepBases() {
+        createTable("repaired", 2);
+        cluster.executeDdl("ALTER TABLE repaired.items ADD payload blob");
+        byte[] payload = new byte[BASE_BYTES];
+        new Random(1).nextBytes(payload);
+        cluster.executeCql("INSERT INTO repaired.items (id, payload) VALUES (-1, ?)", ByteBuffer.wrap(payload));
+        takeBackup(cluster);
+        List<StoredTable> initial = ContinuousBackups.readTable(cluster, takeBackup(cluster), "repaired.items");
+
+        repairDivergedRows(0, "repair", "--full", "repaired");
+        assertExtended(initial, takeBackup(cluster));
+
+        cluster.runJson("schedule", "resume");
+        repairDivergedRows(20, "repair", "repaired");
+        ContinuousBackups.awaitBases(cluster);
+        String backupId = takeBackup(cluster);
+        assertExtended(initial, backupId);
+        assertThat(ContinuousBackups.readTable(cluster, backupId, "repaired.items"))
+                .flatExtracting(StoredTable::dataEntries)
+                .flatExtracting(DataEntries::listExtents)
+                .noneMatch(extent -> extent.getBlob().getKey().contains(backupId));
+    }
+
+    /** The streamed rows are older than a compacted tombstone, and compaction replaces their files. */
+    private void repairDivergedRows(int firstId, String... repairCommand) {
+        cluster.getNodes().forEach(node -> node.blockVerbs("MUTATION_REQ"));
+        insertRows("repaired.items", firstId, firstId + 10, 1, ConsistencyLevel.ONE);
+        insertRows("repaired.items", firstId + 10, firstId + 20, 2, ConsistencyLevel.ONE);
+        cluster.clearMessageFilters();
+        cluster.executeCql("DELETE FROM repaired.items WHERE id = ?", firstId);
+        for (CassandraNode node : cluster.getNodes()) {
+            node.flushTables("repaired", "items");
+            node.compactTables("repaired", "items");
+        }
+        cluster.getNode(1).runNodetool(repairCommand).requireSuccess();
+        cluster.getNodes().forEach(node -> node.compactTables("repaired", "items"));
+    }
+
+    /** Requires that each node has kept its {@code initial} base, has added little to it, and alone restores every row. */
+    private void assertExtended(List<StoredTable> initial, String backupId) {
+        List<StoredTable> extended = ContinuousBackups.readTable(cluster, backupId, "repaired.items");
+        for (int index = 0; index < initial.size(); index++) {
+            TableBase base = extended.get(index).base().orElseThrow();
+            assertThat(base.getReplayFrom())
+                    .isEqualTo(initial.get(index).base().orElseThrow().getReplayFrom());
+            assertThat(base.getAddedSstableCount()).isPositive();
+            assertThat(extended.get(index).manifest().getUploadedBytes()).isLessThan(BASE_BYTES / 10);
+            assertThat(sumBytes(extended.get(index)) - sumBytes(initial.get(index)))
+                    .isBetween(1L, BASE_BYTES / 10L);
+        }
+        Path output = FIXTURE.createDirectory();
+        cluster.runJson("download", backupId, "--output-directory", output.toString(), "--include", "repaired.items");
+        for (CassandraNode node : cluster.getNodes()) {
+            String copy = "downloaded" + downloadCount++;
+            cluster.executeDdl("CREATE TABLE repaired." + copy + " (id int PRIMARY KEY, amount int, payload blob)");
+            Path files = output.resolve(Path.of(node.getHostId(), "repaired", "items"));
+            node.runNodetool("import", "repaired", copy, files.toString()).requireSuccess();
+            assertThat(readRows(cluster, "repaired." + copy)).isEqualTo(readRows(cluster, "repaired.items"));
+        }
+    }
+
+    /** The ranges that node 1 has cleaned up return to it, as entire SSTables. */
+    private void assertDecommissionKeepsBase() {
+        cluster.executeDdl("DROP KEYSPACE repaired");
+        cluster.getNode(2).runNodetool("decommission", "--force").requireSuccess();
+        cluster.getAgent(2).stop();
+        cluster.getNode(2).kill();
+
+        String backupId = takeBackup(cluster);
+
+        StoredTable stored = Iterables.getOnlyElement(ContinuousBackups.readTable(cluster, backupId, "moved.items"));
+        assertThat(stored.base().orElseThrow().getAddedSstableCount()).isPositive();
+        assertThat(ContinuousBackups.restoreRows(cluster, backupId, "moved.items"))
+                .hasSize(70)
+                .isEqualTo(readRows(cluster, "moved.items"));
+    }
+
+    private static long sumBytes(StoredTable stored) {
+        return stored.dataEntries().stream().mapToLong(DataEntries::getSize).sum();
     }
 
     private void assertOneNodeFallsBack(String table) {

@@ -204,10 +204,10 @@ class ContinuousTablesIT {
 
     @Test
     void replacedContentFallsBackOnce() {
-        String[] tables = createTables("replaced", "truncated", "recreated", "imported", "scrubbed");
-        insertRows(100, 105, createTables("exported", "items"));
-        Path files = TableFiles.exportTable(node, "exported", "items");
+        String[] tables = createTables("replaced", "truncated", "recreated", "undeleted", "scrubbed");
         insertRows(0, 5, tables);
+        Path files = TableFiles.exportTable(node, "replaced", "undeleted");
+        deleteRow("replaced.undeleted", 3);
         node.flushTables("replaced");
         takeBackup(cluster);
 
@@ -221,15 +221,51 @@ class ContinuousTablesIT {
                 "DROP TABLE replaced.recreated",
                 "CREATE TABLE replaced.recreated (id int PRIMARY KEY, line int, amount varint, note text) WITH id = "
                         + tableId);
-        node.runNodetool("import", "replaced", "imported", files.toString()).requireSuccess();
+        node.runNodetool("forcecompact", "replaced", "undeleted", "3").requireSuccess();
+        node.runNodetool("import", "replaced", "undeleted", files.toString()).requireSuccess();
         node.runNodetool("scrub", "--no-snapshot", "replaced", "scrubbed").requireSuccess();
         insertRows(10, 15, tables);
         takeFallbackBackup(tables);
 
         insertRows(15, 20, tables);
         assertThat(Stream.of(tables).map(table -> readRows(cluster, table).size()))
-                .containsExactly(10, 10, 25, 20);
+                .containsExactly(10, 10, 20, 20);
         assertRestores(takeLogBackup(tables), "replaced_copy", tables);
+    }
+
+    @Test
+    void sstableThatIsImportedAndCompactedWhileTheAgentIsDownJoinsTheBase() {
+        String[] tables = createTables("joined", "items");
+        cluster.executeDdl(
+                "CREATE INDEX ON joined.items (amount) USING 'legacy_local_table'",
+                "CREATE INDEX ON joined.items (line) USING 'sai'");
+        insertRows(100, 105, createTables("exported", "items"));
+        deleteRow("exported.items", 1);
+        Path files = TableFiles.exportTable(node, "exported", "items");
+        cluster.executeCql(renderInsert("joined.items", 1) + " USING TIMESTAMP 1");
+        insertRows(2, 5, tables);
+        takeBackup(cluster);
+        cluster.executeDdl("ALTER TABLE joined.items DROP note");
+        deleteRow("joined.items", 100);
+        takeLogBackup(tables);
+
+        cluster.getAgent(1).stop();
+        node.runNodetool("import", "joined", "items", files.toString()).requireSuccess();
+        node.flushTables("joined");
+        node.compactTables("joined");
+        cluster.getAgent(1).start();
+        Polling.waitUntil(
+                "the agent has resumed its bases",
+                () -> ContinuousBackups.readLogStatus(cluster, cluster.getAgent(1))
+                                .getBaseCount()
+                        > 0);
+
+        String backupId = takeLogBackup(tables);
+        cluster.runJson("verify", backupId, "--read-data");
+        assertRestores(backupId, "joined_copy", tables);
+        assertThat(readRows(cluster, "joined_copy.items")).hasSize(7);
+        assertThat(readRows(cluster, "joined_copy.items WHERE line = 1")).hasSize(7);
+        assertThat(readRows(cluster, "joined_copy.items WHERE amount = 101")).hasSize(1);
     }
 
     @Test

@@ -283,10 +283,7 @@ class CutIT {
         tables.createTable("shop.unchanged", 2);
         node.flushTables("shop", "changed");
         cuts.takeCut("shop.*changed");
-        Path files = TableFiles.exportTable(node, "shop", "changed");
         Map<String, Runnable> changes = new LinkedHashMap<>();
-        changes.put("stream", () -> node.getJmx().invoke(JmxClient.STORAGE_SERVICE, "bulkLoad", files.toString()));
-        changes.put("import", () -> runNodetool("import", "shop", "changed", files.toString()));
         changes.put("scrub", () -> runNodetool("scrub", "--no-snapshot", "shop", "changed"));
         changes.put("garbagecollect", () -> runNodetool("garbagecollect", "shop", "changed"));
         changes.put("truncation", () -> cluster.executeDdl("TRUNCATE shop.changed"));

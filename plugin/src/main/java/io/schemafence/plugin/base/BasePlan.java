@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.schema.KeyspaceMetadata;
 import org.apache.cassandra.schema.TableMetadata;
 
@@ -15,11 +16,16 @@ import org.apache.cassandra.schema.TableMetadata;
 public record BasePlan(LogCut cut, List<ReusedTable> reusedTables, List<Fallback> fallbacks) {
     private static final int MAX_NAME_COUNT = 10;
 
-    /** The definition has every column of the records up to the cut. If it has no restore mark, {@code base} has every import. */
-    public record ReusedTable(KeyspaceMetadata keyspace, TableMetadata table, TableBase base) {}
+    /**
+     * The definition has every column of the records up to the cut. If it has no restore mark, {@code base} has every import.
+     *
+     * @param base the known base together with {@code addedSstables}
+     */
+    public record ReusedTable(
+            KeyspaceMetadata keyspace, TableMetadata table, TableBase base, List<SSTableReader> addedSstables) {}
 
     /** A snapshot of {@code table} is {@code newBase}, if it starts after every write up to the cut is in its memtable. */
-    public record Fallback(TableMetadata table, FallbackCause cause, Optional<TableBase> newBase) {}
+    public record Fallback(TableMetadata table, FallbackCause cause, Optional<NewBase> newBase) {}
 
     public boolean hasNewBases() {
         return fallbacks.stream().anyMatch(fallback -> fallback.newBase().isPresent());

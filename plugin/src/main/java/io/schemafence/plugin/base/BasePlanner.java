@@ -17,6 +17,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.apache.cassandra.schema.DistributedSchema;
 import org.apache.cassandra.schema.KeyspaceMetadata;
@@ -39,24 +41,41 @@ public final class BasePlanner implements AutoCloseable {
 
     /** Plans a cut or a renewal of {@code tables}. Returns empty unless the node's log is that of {@code request}. */
     public Optional<BasePlan> planSnapshot(CutRequest request, List<TableMetadata> tables) {
-        return createPlan(request, tables, request.getRefreshTableIdsCount() == 0 ? log::cutLog : log::findEnd)
+        return createPlan(
+                        request,
+                        tables,
+                        request.getRefreshTableIdsCount() == 0 ? log::cutLog : log::findEnd,
+                        (additions, baseCount) -> {})
                 .filter(plan -> plan.cut().getLogId().equals(request.getLogId()));
     }
 
-    /** Returns those of {@code tables} for which a cut would not use a base, or an empty message without a log. */
+    /** Must be called about once a second. Without {@code minimumFreeBytes}, the default applies. */
+    public void enforceLimits(OptionalLong minimumFreeBytes) {
+        generations.getAdditionPins().enforceLimits(minimumFreeBytes);
+    }
+
+    /**
+     * Returns those of {@code tables} for which a cut would not use a base, or an empty message without a log. The request has
+     * all of the agent's bases, so the added SSTables that none of them lacks are released.
+     */
     public FallbackTables listFallbackTables(CutRequest request, List<TableMetadata> tables) {
         FallbackTables.Builder result = FallbackTables.newBuilder();
-        createPlan(request, tables, log::findEnd).ifPresent(plan -> {
-            Map<TableId, TableBase> absentBases = indexBases(request);
-            tables.forEach(table -> absentBases.remove(new TableId(table.id.asUUID())));
-            result.setEnd(plan.cut())
-                    .addAllSummaries(plan.summarizeFallbacks())
-                    .addAllAbsentTableIds(Collections2.transform(absentBases.keySet(), TableId::toBytes));
-            plan.fallbacks()
-                    .forEach(fallback -> result.addTablesBuilder()
-                            .setTableId(SchemaConverter.convertId(fallback.table().id))
-                            .setCause(fallback.cause()));
-        });
+        createPlan(request, tables, log::findEnd, AddedSstables::recordStoredBase)
+                .ifPresent(plan -> {
+                    Map<TableId, TableBase> absentBases = indexBases(request);
+                    tables.forEach(table -> absentBases.remove(new TableId(table.id.asUUID())));
+                    result.setEnd(plan.cut())
+                            .addAllSummaries(plan.summarizeFallbacks())
+                            .addAllAbsentTableIds(Collections2.transform(absentBases.keySet(), TableId::toBytes));
+                    plan.fallbacks()
+                            .forEach(fallback -> result.addTablesBuilder()
+                                    .setTableId(SchemaConverter.convertId(fallback.table().id))
+                                    .setCause(fallback.cause()));
+                    plan.reusedTables().stream()
+                            .filter(reused -> !reused.addedSstables().isEmpty())
+                            .forEach(
+                                    reused -> result.addExtendedTableIds(SchemaConverter.convertId(reused.table().id)));
+                });
         return result.build();
     }
 
@@ -71,7 +90,10 @@ public final class BasePlanner implements AutoCloseable {
      * </ul>
      */
     private Optional<BasePlan> createPlan(
-            CutRequest request, List<TableMetadata> tables, Supplier<Optional<LogCut>> positionReader) {
+            CutRequest request,
+            List<TableMetadata> tables,
+            Supplier<Optional<LogCut>> positionReader,
+            BiConsumer<AddedSstables, Optional<Long>> baseCountListener) {
         Map<TableId, TableBase> knownBases = indexBases(request);
         List<Optional<Generation>> earlierGenerations =
                 tables.stream().map(generations::readGeneration).toList();
@@ -91,6 +113,11 @@ public final class BasePlanner implements AutoCloseable {
                         tables.get(index), FallbackCause.FALLBACK_CAUSE_GENERATION_CHANGED, Optional.empty()));
                 continue;
             }
+            AddedSstables additions = generation.get().getAdditions();
+            long initialValue = generation.get().computeValue(cut.getLogId());
+            Optional<TableBase> knownBase = Optional.ofNullable(knownBases.get(new TableId(table.id.asUUID())));
+            Optional<Long> baseCount = knownBase.map(base -> base.getGeneration() - initialValue);
+            baseCountListener.accept(additions, baseCount);
             KeyspaceMetadata keyspace = schema.getKeyspaceMetadata(table.keyspace);
             Optional<FallbackCause> ineligibility = BaseRules.findIneligibility(keyspace, table)
                     .or(() -> log.isSelected(table)
@@ -105,27 +132,46 @@ public final class BasePlanner implements AutoCloseable {
                 continue;
             }
             TableBase newBase = TableBase.newBuilder()
-                    .setGeneration(generation.get().computeValue(cut.getLogId()))
+                    .setGeneration(initialValue)
                     .setReplayFrom(cut.getPosition())
                     .setPinnedAtNanos(cut.getMonotonicNanos())
                     .build();
-            Optional<TableBase> knownBase = Optional.ofNullable(knownBases.get(new TableId(table.id.asUUID())));
-            findInvalidity(table, knownBase, newBase, cut.getLogId().equals(request.getLogId()))
+            Optional<AddedSstables.Extension> extension = baseCount.flatMap(additions::findExtension);
+            findInvalidity(table, knownBase, newBase, cut.getLogId().equals(request.getLogId()), extension.isPresent())
                     .ifPresentOrElse(
-                            cause -> fallbacks.add(new BasePlan.Fallback(table, cause, Optional.of(newBase))),
-                            () -> reusedTables.add(new BasePlan.ReusedTable(keyspace, table, knownBase.orElseThrow())));
+                            cause -> fallbacks.add(
+                                    new BasePlan.Fallback(table, cause, Optional.of(new NewBase(additions, newBase)))),
+                            () -> reusedTables.add(
+                                    extendBase(keyspace, table, knownBase.orElseThrow(), extension.orElseThrow())));
         }
         // Otherwise isSelected may have answered for another log.
         return log.getLogId().filter(cut.getLogId()::equals).map(unused -> new BasePlan(cut, reusedTables, fallbacks));
     }
 
+    private static BasePlan.ReusedTable extendBase(
+            KeyspaceMetadata keyspace, TableMetadata table, TableBase base, AddedSstables.Extension extension) {
+        return new BasePlan.ReusedTable(
+                keyspace,
+                table,
+                base.toBuilder()
+                        .setGeneration(base.getGeneration() + extension.additionCount())
+                        .setAddedSstableCount(base.getAddedSstableCount()
+                                + extension.sstables().size())
+                        .build(),
+                extension.sstables());
+    }
+
     private static Optional<FallbackCause> findInvalidity(
-            TableMetadata table, Optional<TableBase> knownBase, TableBase newBase, boolean isSameLog) {
+            TableMetadata table,
+            Optional<TableBase> knownBase,
+            TableBase newBase,
+            boolean isSameLog,
+            boolean isExtensible) {
         if (knownBase.isEmpty()) {
             return Optional.of(FallbackCause.FALLBACK_CAUSE_NO_BASE);
         } else if (!isSameLog || knownBase.get().getReplayFrom() > newBase.getReplayFrom()) {
             return Optional.of(FallbackCause.FALLBACK_CAUSE_LOG_GAP);
-        } else if (knownBase.get().getGeneration() != newBase.getGeneration()) {
+        } else if (!isExtensible) {
             return Optional.of(FallbackCause.FALLBACK_CAUSE_GENERATION_CHANGED);
         } else if (BaseRules.isExpired(
                 table,

@@ -11,7 +11,6 @@ import org.apache.cassandra.net.MessagingService;
 import org.apache.cassandra.notifications.INotification;
 import org.apache.cassandra.notifications.InitialSSTableAddedNotification;
 import org.apache.cassandra.notifications.MemtableRenewedNotification;
-import org.apache.cassandra.notifications.SSTableAddedNotification;
 import org.apache.cassandra.notifications.SSTableListChangedNotification;
 import org.apache.cassandra.notifications.TruncationNotification;
 import org.apache.cassandra.schema.ColumnMetadata;
@@ -64,11 +63,8 @@ final class BaseRules {
         return baseAge.compareTo(Duration.ofSeconds(table.params.gcGraceSeconds)) > 0;
     }
 
-    /** Returns whether {@code notification} reports a change of the table's rows that the log does not describe. */
+    /** Returns whether {@code notification} reports a change of the table's rows that neither the log nor an added SSTable describes. */
     static boolean invalidatesBase(INotification notification) {
-        if (notification instanceof SSTableAddedNotification added) {
-            return added.memtable().isEmpty();
-        }
         if (notification instanceof SSTableListChangedNotification changed) {
             return !NEUTRAL_OPERATIONS.contains(changed.compactionType);
         }

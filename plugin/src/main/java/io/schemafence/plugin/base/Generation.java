@@ -12,6 +12,7 @@ final class Generation {
     static final Duration ELIGIBILITY_DELAY = Duration.ofSeconds(5);
 
     private final long randomValue = ThreadLocalRandom.current().nextLong();
+    private final AddedSstables additions = AddedSstables.createEmpty();
     private final Optional<Ineligibility> lastIneligibility;
     private volatile boolean mayHaveUnloggedStream;
 
@@ -36,7 +37,11 @@ final class Generation {
         return new Generation(Optional.of(new Ineligibility(cause, nowNanos)), true);
     }
 
-    /** Returns the value of {@code TableBase.generation}, which differs between logs. */
+    AddedSstables getAdditions() {
+        return additions;
+    }
+
+    /** Returns the {@code TableBase.generation} of a base without additions, which differs between logs. Each addition adds 1. */
     long computeValue(String logId) {
         return randomValue + logId.hashCode();
     }

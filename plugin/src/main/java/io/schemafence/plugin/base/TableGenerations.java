@@ -18,6 +18,7 @@ import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.tcm.ClusterMetadataService;
 import org.apache.cassandra.tcm.listeners.ChangeListener;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces a table's generation at each event that invalidates its bases, before the operation that caused it returns.
@@ -29,10 +30,20 @@ final class TableGenerations implements INotificationConsumer, ChangeListener, A
             new MapMaker().weakKeys().makeMap();
 
     private final MutationLog log;
+    private final AdditionPins additionPins;
     private boolean closed;
 
     TableGenerations(MutationLog log) {
         this.log = log;
+        additionPins = new AdditionPins(log, this::findGeneration);
+    }
+
+    AdditionPins getAdditionPins() {
+        return additionPins;
+    }
+
+    private synchronized @Nullable Generation findGeneration(Tracker tracker) {
+        return generations.get(tracker);
     }
 
     /** Returns empty if the table is being dropped. Any event after the call replaces the result. */
@@ -52,6 +63,8 @@ final class TableGenerations implements INotificationConsumer, ChangeListener, A
     public void handleNotification(INotification notification, Object sender) {
         if (sender instanceof Tracker tracker && BaseRules.invalidatesBase(notification)) {
             runListener(() -> replaceGeneration(tracker, Generation::createNext));
+        } else if (sender instanceof Tracker tracker) {
+            runListener(() -> additionPins.handleNotification(notification, tracker));
         }
     }
 
@@ -142,6 +155,7 @@ final class TableGenerations implements INotificationConsumer, ChangeListener, A
     @Override
     public synchronized void close() {
         closed = true;
+        additionPins.close();
         removeGenerations();
         ClusterMetadataService.instance().log().removeListener(this);
     }

@@ -5,6 +5,8 @@ import io.schemafence.plugin.base.BasePlan;
 import io.schemafence.plugin.base.BasePlanner;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.log.CutResult;
+import io.schemafence.protocol.plugin.CallStatus;
+import io.schemafence.protocol.plugin.PluginException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,9 +27,11 @@ final class CutProcedure {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
 
     private final BasePlanner planner;
+    private final SstablePinner sstables;
     private final BaseEntries entries = new BaseEntries();
 
-    CutProcedure(BasePlanner planner) {
+    CutProcedure(BasePlanner planner, SstablePinner sstables) {
+        this.sstables = sstables;
         this.planner = planner;
     }
 
@@ -44,12 +48,23 @@ final class CutProcedure {
         return planner.planSnapshot(snapshot.getRequest().getCut(), tables)
                 .map(plan -> snapshot.getRequest().getCut().getPoint() ? PointTables.limitPlan(plan) : plan)
                 .map(plan -> {
-                    for (BasePlan.ReusedTable reused : plan.reusedTables()) {
-                        snapshot.addTable(
-                                new Snapshot.PinnedDefinition(reused.keyspace(), reused.table()), new ArrayList<>());
-                    }
+                    plan.reusedTables().forEach(reused -> addReusedTable(snapshot, reused));
                     return !plan.hasNewBases() || awaitLoggedWrites(snapshot) ? plan : plan.discardNewBases();
                 });
+    }
+
+    private void addReusedTable(Snapshot snapshot, BasePlan.ReusedTable reused) {
+        List<Pin> pins = new ArrayList<>();
+        try {
+            if (!sstables.tryPinSstables(reused.table().id, "", reused.addedSstables(), pins)) {
+                throw new PluginException(
+                        CallStatus.Code.UNAVAILABLE,
+                        "An SSTable that was added to table " + reused.table() + " was released during the cut");
+            }
+            snapshot.addTable(new Snapshot.PinnedDefinition(reused.keyspace(), reused.table()), pins);
+        } finally {
+            pins.forEach(Pin::release);
+        }
     }
 
     /** A renewal has no use for the memtables of a table that gets no base. */
@@ -57,7 +72,8 @@ final class CutProcedure {
         return plan.fallbacks().stream()
                 .map(fallback -> new TablePinner.Task(
                         fallback.table(),
-                        !snapshot.isRenewal() || fallback.newBase().isPresent()))
+                        !snapshot.isRenewal() || fallback.newBase().isPresent(),
+                        fallback.newBase()))
                 .toList();
     }
 
@@ -68,7 +84,7 @@ final class CutProcedure {
         }
         for (BasePlan.ReusedTable reused : plan.reusedTables()) {
             result.addReusedTableIds(SchemaConverter.convertId(reused.table().id));
-            if (!entries.hasCurrentHeader(reused.table(), reused.base())) {
+            if (!reused.addedSstables().isEmpty() || !entries.hasCurrentHeader(reused.table(), reused.base())) {
                 result.addBaseEntries(entries.createEntry(reused.table(), reused.base()));
             }
         }
@@ -78,7 +94,7 @@ final class CutProcedure {
                         .ifPresent(base -> result.addBaseEntries(entries.createEntry(
                                 snapshot.getDefinition(fallback.table().id.asUUID())
                                         .table(),
-                                base)));
+                                base.describeBase())));
             }
         }
         return result.build();

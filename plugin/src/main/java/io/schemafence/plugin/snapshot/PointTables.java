@@ -24,9 +24,12 @@ final class PointTables {
     private static final long MAX_PINNED_BYTES = 8 << 20;
     private static final int MAX_PINNED_TABLE_COUNT = 64;
 
+    /** About the size of a small SSTable's components other than Data.db. */
+    private static final long SSTABLE_METADATA_BYTES = 8 << 10;
+
     private PointTables() {}
 
-    /** Returns {@code plan} with only the fallbacks that fit the limits: system_auth, then the smallest that yield a base. */
+    /** Returns {@code plan} with only what fits the limits: system_auth, the smallest fallbacks that yield a base, added SSTables. */
     static BasePlan limitPlan(BasePlan plan) {
         List<Map.Entry<BasePlan.Fallback, Long>> candidates = plan.fallbacks().stream()
                 .filter(fallback -> holdsRoles(fallback) || fallback.newBase().isPresent())
@@ -43,7 +46,23 @@ final class PointTables {
                 remainingBytes -= candidate.getValue();
             }
         }
-        return new BasePlan(plan.cut(), plan.reusedTables(), pinned);
+        return new BasePlan(plan.cut(), limitReusedTables(plan.reusedTables(), remainingBytes), pinned);
+    }
+
+    /** A base is never used without its added SSTables: after a repair or a moved range, coverage counts on their rows. */
+    private static List<BasePlan.ReusedTable> limitReusedTables(List<BasePlan.ReusedTable> tables, long maxBytes) {
+        List<BasePlan.ReusedTable> selected = new ArrayList<>();
+        long remainingBytes = maxBytes;
+        for (BasePlan.ReusedTable reused : tables) {
+            long addedBytes = reused.addedSstables().stream()
+                    .mapToLong(sstable -> sstable.onDiskLength() + SSTABLE_METADATA_BYTES)
+                    .sum();
+            if (addedBytes <= remainingBytes) {
+                selected.add(reused);
+                remainingBytes -= addedBytes;
+            }
+        }
+        return selected;
     }
 
     /** Returns the IDs of those of {@code tables} that {@code plan} neither reuses nor pins. */

@@ -41,9 +41,9 @@ public final class SnapshotHandlers implements AutoCloseable {
         SstablePinner sstables = new SstablePinner(handles);
         memtables = new MemtableCapture(new Spool(spoolDirectory), handles);
         planner = new BasePlanner(log);
-        procedure = new SnapshotProcedure(memtables, sstables, new CutProcedure(planner), converter);
+        procedure = new SnapshotProcedure(memtables, sstables, new CutProcedure(planner, sstables), converter);
         rawSchema = new RawSchemaDump(sstables, converter, spoolDirectory);
-        snapshots = Snapshots.start(memtables);
+        snapshots = Snapshots.start(memtables, planner);
     }
 
     public void register(MethodTable methods) {

@@ -98,7 +98,9 @@ final class SnapshotProcedure implements AutoCloseable {
         }
         return backupWorkers.pinTables(
                 snapshot,
-                tables.stream().map(table -> new TablePinner.Task(table, true)).toList(),
+                tables.stream()
+                        .map(table -> new TablePinner.Task(table, true, Optional.empty()))
+                        .toList(),
                 Duration.ZERO);
     }
 

@@ -1,5 +1,6 @@
 package io.schemafence.plugin.snapshot;
 
+import io.schemafence.plugin.base.BasePlanner;
 import io.schemafence.plugin.memtable.MemtableCapture;
 import io.schemafence.plugin.node.PluginDirectory;
 import io.schemafence.plugin.node.PluginThreads;
@@ -8,6 +9,7 @@ import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.PluginException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -19,19 +21,23 @@ final class Snapshots implements AutoCloseable {
     private final ScheduledExecutorService monitor =
             Executors.newSingleThreadScheduledExecutor(PluginThreads.createFactory("lease"));
     private final MemtableCapture memtables;
+    private final BasePlanner planner;
+    private volatile OptionalLong lastMinimumFreeBytes = OptionalLong.empty();
 
-    private Snapshots(MemtableCapture memtables) {
+    private Snapshots(MemtableCapture memtables, BasePlanner planner) {
         this.memtables = memtables;
+        this.planner = planner;
     }
 
-    static Snapshots start(MemtableCapture memtables) {
-        Snapshots snapshots = new Snapshots(memtables);
+    static Snapshots start(MemtableCapture memtables, BasePlanner planner) {
+        Snapshots snapshots = new Snapshots(memtables, planner);
         var unused = snapshots.monitor.scheduleWithFixedDelay(snapshots::enforceLimits, 1, 1, TimeUnit.SECONDS);
         return snapshots;
     }
 
     /** Returns the attempt's snapshot, which is {@code candidate} if the attempt is new. */
     Snapshot addIfAbsent(AttemptId attemptId, Snapshot candidate) {
+        lastMinimumFreeBytes = OptionalLong.of(candidate.getRequest().getMinimumFreeBytes());
         Snapshot snapshot = snapshots.computeIfAbsent(attemptId, key -> candidate);
         if (monitor.isShutdown()) {
             snapshot.end(new PluginException(CallStatus.Code.UNAVAILABLE, "The plugin is being replaced"));
@@ -67,6 +73,7 @@ final class Snapshots implements AutoCloseable {
                 }
             });
             memtables.removeObsoleteImages();
+            planner.enforceLimits(lastMinimumFreeBytes);
         } catch (RuntimeException | Error e) {
             // An exception would cancel the periodic task.
             PluginThreads.logFailure("Cannot check the snapshots' leases", e);

@@ -49,10 +49,11 @@ final class SstablePinner {
     }
 
     private View pinStore(TableId tableId, ColumnFamilyStore store, List<Pin> pins) throws TimeoutException {
+        String indexName = store.isIndex() ? SecondaryIndexManager.getIndexName(store) : "";
         long startNanos = System.nanoTime();
         do {
             View view = store.getTracker().getView();
-            if (tryPinView(tableId, store, view, pins)) {
+            if (tryPinSstables(tableId, indexName, view.select(SSTableSet.CANONICAL), pins)) {
                 return view;
             }
             LockSupport.parkNanos(RETRY_DELAY.toNanos());
@@ -60,11 +61,10 @@ final class SstablePinner {
         throw new TimeoutException("A live SSTable stayed unavailable for " + REFERENCE_TIMEOUT.toSeconds() + " s");
     }
 
-    /** Fails if a compaction has released an SSTable since the view was read. */
-    private boolean tryPinView(TableId tableId, ColumnFamilyStore store, View view, List<Pin> pins) {
-        String indexName = store.isIndex() ? SecondaryIndexManager.getIndexName(store) : "";
+    /** Adds all of {@code sstables} to {@code pins}, or none if the last reference to one has been released. */
+    boolean tryPinSstables(TableId tableId, String indexName, Iterable<SSTableReader> sstables, List<Pin> pins) {
         List<Pin> storePins = pins.subList(pins.size(), pins.size());
-        for (SSTableReader sstable : view.select(SSTableSet.CANONICAL)) {
+        for (SSTableReader sstable : sstables) {
             long handle = getHandle(sstable);
             Ref<SSTableReader> reference = sstable.tryRef();
             if (reference == null) {

@@ -1,5 +1,6 @@
 package io.schemafence.plugin.snapshot;
 
+import io.schemafence.plugin.base.NewBase;
 import io.schemafence.plugin.memtable.CaptureOutput;
 import io.schemafence.plugin.memtable.MemtableCapture;
 import io.schemafence.plugin.node.TableStores;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.lifecycle.View;
@@ -23,7 +25,7 @@ final class TablePinner {
     private final MemtableCapture memtables;
     private final SstablePinner sstables;
 
-    record Task(TableMetadata table, boolean includesMemtables) {}
+    record Task(TableMetadata table, boolean includesMemtables, Optional<NewBase> newBase) {}
 
     TablePinner(MemtableCapture memtables, SstablePinner sstables) {
         this.memtables = memtables;
@@ -40,7 +42,7 @@ final class TablePinner {
                 return false;
             }
             if (task.includesMemtables()) {
-                pinData(store, output, yieldPoint, pins);
+                pinData(snapshot, task, store, output, yieldPoint, pins);
             } else {
                 sstables.pinTable(store, pins);
             }
@@ -84,10 +86,18 @@ final class TablePinner {
     }
 
     /** Memtables come first, because rows move from them to SSTables and never back. */
-    private void pinData(ColumnFamilyStore store, CaptureOutput output, Runnable yieldPoint, List<Pin> pins)
+    private void pinData(
+            Snapshot snapshot,
+            Task task,
+            ColumnFamilyStore store,
+            CaptureOutput output,
+            Runnable yieldPoint,
+            List<Pin> pins)
             throws IOException, TimeoutException {
         memtables.captureTable(store, output, yieldPoint, image -> pins.add(new ImagePin(store.metadata.id, image)));
-        View view = sstables.pinTable(store, pins);
+        View view = task.newBase().isPresent()
+                ? pinBase(snapshot, task.newBase().get(), store, pins)
+                : sstables.pinTable(store, pins);
         // After a flush, a compaction can purge a tombstone that shadows rows of the image.
         for (Iterator<Pin> iterator = pins.iterator(); iterator.hasNext(); ) {
             if (iterator.next() instanceof ImagePin pin && !pin.image().belongsTo(view)) {
@@ -96,5 +106,21 @@ final class TablePinner {
             }
         }
         memtables.captureDictionary(store, output, image -> pins.add(new ImagePin(store.metadata.id, image)));
+    }
+
+    private View pinBase(Snapshot snapshot, NewBase base, ColumnFamilyStore store, List<Pin> pins)
+            throws TimeoutException {
+        List<Pin> viewPins = pins.subList(pins.size(), pins.size());
+        while (true) {
+            base.countAdditions();
+            View view = sstables.pinTable(store, viewPins);
+            if (base.tryStartUpload(view)) {
+                snapshot.runAtEnd(base::endUpload);
+                return view;
+            }
+            viewPins.forEach(Pin::release);
+            viewPins.clear();
+            snapshot.checkActive();
+        }
     }
 }

@@ -1,0 +1,174 @@
+package io.schemafence.acceptance.plugin;
+
+import static io.schemafence.acceptance.plugin.CutTables.toBytes;
+import static io.schemafence.protocol.log.FallbackCause.FALLBACK_CAUSE_GENERATION_CHANGED;
+import static io.schemafence.protocol.log.FallbackCause.FALLBACK_CAUSE_NO_BASE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.Empty;
+import io.schemafence.acceptance.AcceptanceFixture;
+import io.schemafence.acceptance.TestCluster;
+import io.schemafence.acceptance.continuous.TableFiles;
+import io.schemafence.acceptance.plugin.PluginProbe.OpenSnapshot;
+import io.schemafence.protocol.plugin.CreateSnapshotRequest;
+import io.schemafence.protocol.plugin.PinnedEntry;
+import io.schemafence.protocol.plugin.PluginMethods;
+import io.schemafence.testkit.cluster.CassandraNode;
+import io.schemafence.testkit.cluster.JmxClient;
+import io.schemafence.testkit.process.Polling;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** When the plugin lets a streamed or imported SSTable join a base, and when it releases the file. */
+class AddedSstablesIT {
+    @RegisterExtension
+    static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
+
+    private static final String ADDITION_STALL = "io.schemafence.testkit:type=AdditionStall";
+
+    private static TestCluster cluster;
+    private static CassandraNode node;
+    private static PluginProbe plugin;
+    private static CutTables tables;
+    private CutProbe cuts;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = FIXTURE.startCluster(
+                settings -> settings.nodeCount(1).cmsCount(1).disableServices());
+        node = cluster.getNode(1);
+        plugin = new PluginProbe(node);
+        tables = new CutTables(cluster);
+        plugin.awaitReady();
+        node.getJmx().createMBean(ADDITION_STALL, "io.schemafence.testnode.AdditionStall");
+        cluster.executeDdl(
+                "CREATE KEYSPACE shop WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}");
+    }
+
+    @BeforeEach
+    void startLog() {
+        cuts = CutProbe.startLog(plugin, tables);
+    }
+
+    @Test
+    void streamedAndImportedSstablesJoinBaseAfterTheirCompaction() {
+        Path files = createExportedTable("joined");
+        streamFiles(files);
+        importFiles("joined", files);
+        List<Path> liveFiles =
+                listPinnedFiles(PluginProbe.describeSnapshot("shop.joined").build(), "joined");
+        node.compactTables("shop", "joined");
+        assertThat(cuts.listFallbacks().getExtendedTableIdsList())
+                .containsExactly(toBytes(tables.readId("shop.joined")));
+
+        List<Path> addedFiles = listPinnedFiles(cuts.describeCut("shop.joined"), "joined");
+
+        assertThat(addedFiles).hasSize(2).isSubsetOf(liveFiles).allMatch(Files::exists);
+        assertThat(cuts.takeCut("shop.joined").getBaseEntries(0).getBase().getAddedSstableCount())
+                .isEqualTo(2);
+        cuts.assertReused("shop.joined");
+        assertThat(listPinnedFiles(cuts.describeCut("shop.joined"), "joined")).isEmpty();
+    }
+
+    @Test
+    void unstoredSstablesAreReleasedAtDiskLimitTruncationDropAndEndOfLog() {
+        Map<String, Runnable> events = new LinkedHashMap<>();
+        events.put(
+                "full",
+                () -> assertThatThrownBy(() -> plugin.openSnapshot(PluginProbe.describeSnapshot("shop.none")
+                                .setMinimumFreeBytes(Long.MAX_VALUE)
+                                .build()))
+                        .hasMessageContaining("free space"));
+        events.put("truncated", () -> cluster.executeDdl("TRUNCATE shop.added_truncated"));
+        events.put("dropped", () -> cluster.executeDdl("DROP TABLE shop.added_dropped"));
+        events.put("stopped", () -> plugin.client().call(PluginMethods.STOP_LOG, Empty.getDefaultInstance()));
+
+        events.forEach((name, event) -> {
+            String table = "added_" + name;
+            importFiles(table, createExportedTable(table));
+            node.compactTables("shop", table);
+            Path addedFile = Iterables.getOnlyElement(listPinnedFiles(cuts.describeCut("shop." + table), table));
+            assertThat(addedFile).exists();
+
+            event.run();
+
+            Polling.waitUntil(addedFile + " is deleted", () -> Files.notExists(addedFile));
+            assertThat(cuts.takeCut("shop." + table).getReusedTableIdsList())
+                    .as(name)
+                    .isEmpty();
+        });
+    }
+
+    @Test
+    void sstableDoesNotJoinBaseThatWasPinnedBeforeItsNotification() {
+        tables.createTable("shop.visible", 2);
+        Path files = TableFiles.exportTable(node, "shop", "visible");
+        node.getJmx().invoke(ADDITION_STALL, "stallTable", "shop", "visible");
+        cuts.assertRenewed("shop.visible", FALLBACK_CAUSE_NO_BASE);
+
+        for (boolean compacts : List.of(false, true)) {
+            var addition = CompletableFuture.runAsync(() -> streamFiles(files), task -> new Thread(task).start());
+            node.getJmx().invoke(ADDITION_STALL, "awaitAddition");
+            try {
+                if (compacts) {
+                    node.compactTables("shop", "visible");
+                }
+                cuts.bases().clear();
+                cuts.assertRenewed("shop.visible", FALLBACK_CAUSE_NO_BASE);
+            } finally {
+                node.getJmx().invoke(ADDITION_STALL, "resumeAddition");
+            }
+            addition.join();
+
+            cuts.assertRenewed("shop.visible", FALLBACK_CAUSE_GENERATION_CHANGED);
+        }
+    }
+
+    @Test
+    void bulkLoadOfRowsOlderThanCompactedTombstoneInvalidatesBase() {
+        Path files = createExportedTable("undeleted");
+        cluster.executeCql("DELETE FROM shop.undeleted WHERE bucket = 1");
+        node.flushTables("shop", "undeleted");
+        node.compactTables("shop", "undeleted");
+
+        streamFiles(files);
+
+        cuts.assertRenewed("shop.undeleted", FALLBACK_CAUSE_GENERATION_CHANGED);
+    }
+
+    /** Creates a table with one SSTable and a base, and returns a copy of its files. */
+    private Path createExportedTable(String name) {
+        tables.createTable("shop." + name, 2);
+        Path files = TableFiles.exportTable(node, "shop", name);
+        cuts.assertRenewed("shop." + name, FALLBACK_CAUSE_NO_BASE);
+        return files;
+    }
+
+    private static List<Path> listPinnedFiles(CreateSnapshotRequest request, String name) {
+        try (OpenSnapshot snapshot = plugin.openSnapshot(request)) {
+            return snapshot.describeTable(tables.readId("shop." + name)).stream()
+                    .map(PinnedEntry::getSstable)
+                    .map(sstable -> Path.of(sstable.getDirectory(), sstable.getName() + "-Data.db"))
+                    .toList();
+        }
+    }
+
+    private static void streamFiles(Path files) {
+        node.getJmx().invoke(JmxClient.STORAGE_SERVICE, "bulkLoad", files.toString());
+    }
+
+    private static void importFiles(String name, Path files) {
+        node.runNodetool("import", "--copy-data", "shop", name, files.toString())
+                .requireSuccess();
+    }
+}
