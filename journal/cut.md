@@ -43,10 +43,26 @@ A stream into a view's base table applies its rows without the log, and continue
 only once it has been seen eligible with no incoming stream. Counting every open stream was simpler, but a node that sends to a
 bootstrapping peer would have had no base of a new table for hours.
 
-`Mutation.apply` reads `durable_writes` before it enters the write order, so no barrier covers a thread between those two steps. Nothing
-outside the write path can observe it. A table therefore stays ineligible for 5 s after the change is published. This is slack and not a
-proof: a thread that stalls for longer at exactly that point, while the rest of the process runs, leaves one replica's base without one
-write until the next renewal. The alternative was to keep such a table ineligible until a restart.
+`Mutation.apply` reads `durable_writes` before it enters the write order, so that barrier does not cover a write between those two steps.
+At first a table stayed ineligible for 5 s after the change. That was slack and not a proof: a write that stalled for longer missed both the base
+and the log, and a table that the plugin first saw after the change had no delay at all. We had assumed that nothing outside the write path can
+observe such a write. But the flag exists only on a thread's stack, or in a task of the mutation stage, and both can be observed.
+
+| Option | Verdict |
+| --- | --- |
+| A longer delay, for new tables too | Still no proof |
+| Ineligible until the node restarts | Sound, but needs the history from before the plugin was attached, and one team's bulk load would end the log of its keyspace for months |
+| Replace the keyspace's write handler by reflection | Adds code to the write path |
+| Wait until the mutation stage is idle | A busy node with `commitlog_sync: group` may never be |
+| Sample each thread until it is once outside those steps, pass a task through the mutation stage, and sample again (chosen) | Needs no history. Each sample is a safepoint, so it runs only before the plugin's first base and after a keyspace has become durable, not for each new table |
+
+`WriteBarrier` runs between the position and the pins, so such a write is in the base, and the table needs no period of ineligibility.
+Reading `Keyspace.applyInternal` showed a second path. While a view's lock is held, a write returns to the stage's queue with its old flag, and it can
+also update a table without a view. Cassandra stops that at `write_request_timeout`, so if a keyspace that may have been non-durable has a view, the barrier first waits until Cassandra's own
+clock has passed that time. A stall after that check is on a stack or in the queue again. `CutIT` holds a view's lock for both paths.
+
+A memtable that skips the log is the third path. Cassandra includes none, and the decision follows the definition with which the update was
+created, in whichever queue it then waits. So a node that has loaded such a memtable has no eligible table until it restarts.
 
 ## Tombstones
 

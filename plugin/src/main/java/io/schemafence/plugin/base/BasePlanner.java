@@ -124,7 +124,7 @@ public final class BasePlanner implements AutoCloseable {
                             ? generation
                                     .get()
                                     .findIneligibility(
-                                            System.nanoTime(),
+                                            
                                             () -> streamedIds.get().contains(table.id))
                             : Optional.of(FallbackCause.FALLBACK_CAUSE_NOT_SELECTED));
             if (ineligibility.isPresent()) {

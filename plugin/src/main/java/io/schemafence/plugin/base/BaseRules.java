@@ -45,7 +45,7 @@ final class BaseRules {
         } else if (table.requiresAccordSupport()) {
             return Optional.of(FallbackCause.FALLBACK_CAUSE_ACCORD);
         } else if (!keyspace.params.durableWrites
-                || memtables.writesShouldSkipCommitLog()
+                || MemtableConfigurations.hasUnloggedMemtable()
                 || memtables.streamToMemtable()) {
             return Optional.of(FallbackCause.FALLBACK_CAUSE_NOT_DURABLE);
         } else if (table.isCounter()) {

@@ -82,12 +82,6 @@ final class TableGenerations implements INotificationConsumer, ChangeListener, A
         });
     }
 
-    /** Writes follow the previous definition until {@code next} is published, so the eligibility delay starts again. */
-    @Override
-    public void notifyPostCommit(ClusterMetadata previous, ClusterMetadata next, boolean fromSnapshot) {
-        visitChangedTables(previous, next, this::applyEligibilityChange);
-    }
-
     private record TableChange(
             KeyspaceMetadata keyspaceBefore,
             TableMetadata before,
@@ -117,9 +111,7 @@ final class TableGenerations implements INotificationConsumer, ChangeListener, A
         Optional<FallbackCause> before = BaseRules.findIneligibility(change.keyspaceBefore(), change.before());
         Optional<FallbackCause> after = BaseRules.findIneligibility(change.keyspaceAfter(), change.after());
         if (before.isPresent() != after.isPresent()) {
-            FallbackCause cause = before.or(() -> after).orElseThrow();
-            replaceGeneration(
-                    change.before(), unused -> Generation.createAfterEligibilityChange(cause, System.nanoTime()));
+            replaceGeneration(change.before(), unused -> Generation.createFirst());
         }
     }
 

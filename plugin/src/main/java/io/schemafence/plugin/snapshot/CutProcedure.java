@@ -13,22 +13,25 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
-import org.apache.cassandra.db.Keyspace;
+import java.util.function.BooleanSupplier;
 import org.apache.cassandra.schema.TableId;
 import org.apache.cassandra.schema.TableMetadata;
-import org.apache.cassandra.utils.concurrent.OpOrder;
 
 /** The steps by which a cut and a renewal of bases differ from a plain snapshot. See journal/cut.md. */
-final class CutProcedure {
+final class CutProcedure implements AutoCloseable {
     /** Writes can wait for a flush or for the disk. A cut then yields no new base instead of waiting too. */
     private static final Duration CUT_WRITE_TIMEOUT = Duration.ofSeconds(1);
 
     private static final Duration RENEWAL_WRITE_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
 
+    /** A poll can need a safepoint, so the interval grows by this fraction of the elapsed time. */
+    private static final int POLL_BACKOFF_DIVISOR = 4;
+
     private final BasePlanner planner;
     private final SstablePinner sstables;
     private final BaseEntries entries = new BaseEntries();
+    private final WriteBarrier writes = new WriteBarrier();
 
     CutProcedure(BasePlanner planner, SstablePinner sstables) {
         this.sstables = sstables;
@@ -49,7 +52,7 @@ final class CutProcedure {
                 .map(plan -> snapshot.getRequest().getCut().getPoint() ? PointTables.limitPlan(plan) : plan)
                 .map(plan -> {
                     plan.reusedTables().forEach(reused -> addReusedTable(snapshot, reused));
-                    return !plan.hasNewBases() || awaitLoggedWrites(snapshot) ? plan : plan.discardNewBases();
+                    return !plan.hasNewBases() || writes.awaitWrites(condition -> waitUntil(snapshot, condition)) ? plan : plan.discardNewBases();
                 });
     }
 
@@ -100,19 +103,21 @@ final class CutProcedure {
         return result.build();
     }
 
-    /** A write is logged before it reaches its memtable. Returns false if one is still between the two at the timeout. */
-    private static boolean awaitLoggedWrites(Snapshot snapshot) {
+    /** Returns false if {@code condition} does not hold within the write timeout after its first evaluation. */
+    private static boolean waitUntil(Snapshot snapshot, BooleanSupplier condition) {
         Duration timeout = snapshot.isRenewal() ? RENEWAL_WRITE_TIMEOUT : CUT_WRITE_TIMEOUT;
+        boolean isTrue = condition.getAsBoolean();
         long startNanos = System.nanoTime();
-        OpOrder.Barrier barrier = Keyspace.writeOrder.newBarrier();
-        barrier.issue();
-        while (!barrier.getSyncPoint().isFinished()) {
+        while (!isTrue && System.nanoTime() - startNanos <= timeout.toNanos()) {
             snapshot.checkActive();
-            if (System.nanoTime() - startNanos > timeout.toNanos()) {
-                return false;
-            }
-            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos() + (System.nanoTime() - startNanos) / POLL_BACKOFF_DIVISOR);
+            isTrue = condition.getAsBoolean();
         }
-        return true;
+        return isTrue;
+    }
+
+    @Override
+    public void close() {
+        writes.close();
     }
 }

@@ -151,5 +151,6 @@ final class SnapshotProcedure implements AutoCloseable {
         backupWorkers.close();
         renewalWorkers.close();
         pointWorkers.close();
+        cuts.close();
     }
 }
