@@ -25,8 +25,8 @@ garbage collection, they added to its load, so at most four are now pending. Tha
 ## Departure from the design
 
 The first read is no longer a CQL `QUORUM` read, so Cassandra no longer checks that the coordinator's replica set is
-current. The plugin checks it: it applies the log up to the epoch that it read, and requires the same members and no
-reconfiguration there. The next entry is then decided by those members, and a majority of them did not have it.
+current. The plugin checks it: it applies the log up to the epoch that it read, and requires the same members
+there. The next entry is then decided by those members, and a majority of them did not have it.
 The majority is also sized from the members rather than from the replication factor, which differ during a
 reconfiguration. The price is that a node that cannot catch up cannot serve as the barrier's coordinator.
 

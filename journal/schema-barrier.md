@@ -29,12 +29,35 @@ its `SERIAL` read shows that a Paxos majority is alive.
 | Limit | Measure |
 | --- | --- |
 | It can miss a change whose commit reached one replica only | The schema is captured at the maximum of the barrier's and all snapshots' epochs |
-| During a CMS reconfiguration, `QUORUM` is sized from a replication factor that the members do not match yet | The barrier fails if the local metadata shows a reconfiguration. A lagging node may not know of one, so the captured metadata reports it too |
+| During a CMS reconfiguration, `QUORUM` is sized from a replication factor that the members do not match yet | The majority is sized from the members. See [below](#during-a-reconfiguration) |
 | The range read can choose an unresponsive member and wait 10 s | The read goes to every member and uses the first majority. See [barrier-hedging.md](barrier-hedging.md) |
 | After an upgrade from 5.0 there is no log | An epoch below 1 fails with the name of the command that creates it |
 
 Waiting for the local node to reach the barrier's epoch polls every 2 ms, and asks a live CMS member for the log after
 50 ms and then each second. Cassandra's `awaitAtLeast` used 0.75 of a core in the spike, and has no overall timeout.
+
+## During a reconfiguration
+
+In 4 of 196 backups of the topology campaigns, the barrier failed for 54 s although the CMS had a quorum. It refused to run during a
+reconfiguration, which Cassandra also starts by itself when a member leaves or is replaced. One took 56 s, and one that fails stays
+in the metadata until an operator resumes it.
+
+The refusal came from option C, whose `QUORUM` read is sized from the new replication factor. We had assumed the same of the commit, which also
+names `QUORUM`, so that while three members shrink to one, a single member could hold an acknowledged change. The source says otherwise.
+The metadata log always uses Paxos v2, and `Participants.requiredFor(QUORUM)` is a majority of the present members plus every joining one. Each
+step adds or removes one member, so consecutive majorities intersect too.
+
+| Option | Verdict |
+| --- | --- |
+| Extend the timeout during a reconfiguration | The backup would be as late as the reconfiguration, without a bound |
+| Read from enough members to intersect a quorum of the replication factor | Our plan before we read `requiredFor`. It would need all three members during a shrink |
+| Remove the refusal | Right, but growing to three members under back-to-back backups then took 58 s in `TopologyChangeIT` |
+| Remove it, and omit the `SERIAL` read meanwhile (chosen) | XX s. The majority read and the comparison of the members at its epoch are the proof, and fail without a quorum |
+
+Each step begins with a Paxos repair, which sleeps for the lower of `cas_contention_timeout` and `write_request_timeout`, and for the higher one if it finds
+a recent uncommitted ballot, as a `SERIAL` read leaves. Test nodes have 5 and 10 s, and Cassandra's defaults are 1 and 2 s.
+
+`TopologyChangeIT` holds a growth and a shrink after each of their steps, and takes a backup there.
 
 ## A decided entry that no reachable node has applied
 

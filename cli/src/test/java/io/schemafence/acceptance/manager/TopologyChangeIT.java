@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.cluster.CassandraNode;
+import io.schemafence.testkit.cluster.JmxClient;
 import io.schemafence.testkit.process.Polling;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class TopologyChangeIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
+
+    private static final String CMS_RECONFIGURATION = "io.schemafence.testkit:type=CmsReconfiguration";
 
     private static TestCluster cluster;
     private static TestCluster target;
@@ -117,6 +120,23 @@ class TopologyChangeIT {
 
     @Test
     @Order(6)
+    void cmsReconfigurationThatIsHeldAtEachStep() {
+        JmxClient jmx = cluster.getNode(1).getJmx();
+        jmx.createMBean(CMS_RECONFIGURATION, "io.schemafence.testnode.CmsReconfiguration");
+        for (String memberCount : List.of("2", "1")) {
+            jmx.invoke(CMS_RECONFIGURATION, "startReconfiguration", memberCount);
+            do {
+                long epoch = cluster.getNode(1).getEpoch();
+                JsonNode backup = takeBackup().backup();
+
+                assertStatus(backup, "restorable");
+                assertThat(backup.path("schema_epoch").asLong()).isGreaterThanOrEqualTo(epoch);
+            } while ((Boolean) jmx.invoke(CMS_RECONFIGURATION, "executeStep").orElseThrow());
+        }
+    }
+
+    @Test
+    @Order(7)
     void cmsReconfiguration() {
         backUpDuring(
                 () -> cluster.getNode(1).runNodetool("cms", "reconfigure", "3").requireSuccess());

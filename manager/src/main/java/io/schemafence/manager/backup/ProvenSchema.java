@@ -12,8 +12,5 @@ record ProvenSchema(BarrierProof barrier, CapturedMetadata metadata) {
             throw new IllegalArgumentException(
                     "schema epoch " + metadata.schema().getEpoch() + " precedes barrier epoch " + barrier.getEpoch());
         }
-        if (metadata.response().getCmsReconfiguring()) {
-            throw new IllegalArgumentException("the CMS is being reconfigured");
-        }
     }
 }

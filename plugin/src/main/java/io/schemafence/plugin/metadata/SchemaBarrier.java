@@ -17,7 +17,8 @@ import org.apache.cassandra.tcm.sequences.ReconfigureCMS;
 /**
  * Finds an epoch at or after every acknowledged schema change, without contending with new ones. The majority read
  * intersects the quorum that committed each change. The SERIAL read of that already decided entry proves a live Paxos
- * majority. See journal/schema-barrier.md for the alternatives.
+ * majority. The intersection holds during a reconfiguration of the CMS, because Paxos sizes its quorums from the members and not from
+ * the replication factor. See journal/schema-barrier.md for the alternatives.
  */
 public final class SchemaBarrier {
     static final String SELECT_EPOCH = "SELECT epoch FROM system_cluster_metadata.distributed_metadata_log";
@@ -38,38 +39,34 @@ public final class SchemaBarrier {
     }
 
     public static ReadBarrierResult readBarrier() throws InterruptedException {
-        checkCmsStable();
+        checkLogExists();
         Set<InetAddressAndPort> members = ClusterMetadata.current().fullCMSMembers();
         long epoch = MajorityEpochRead.readHighestEpoch(members, TIMEOUT);
         try {
-            long provenEpoch =
-                    getEpoch(QueryProcessor.execute(SELECT_EPOCH + " WHERE epoch = ?", ConsistencyLevel.SERIAL, epoch));
+            long provenEpoch = isCmsReconfiguring()
+                    ? epoch
+                    : getEpoch(QueryProcessor.execute(SELECT_EPOCH + " WHERE epoch = ?", ConsistencyLevel.SERIAL, epoch));
             // Only the metadata at the epoch that was read shows whether these members decide the next entry.
             if (!DecidedMetadata.resolveEpoch(provenEpoch, TIMEOUT, metadata -> {})
                     .fullCMSMembers()
                     .equals(members)) {
                 throw new PluginException(CallStatus.Code.UNAVAILABLE, "The CMS members have changed");
             }
-            checkCmsStable();
             return ReadBarrierResult.newBuilder().setEpoch(provenEpoch).build();
         } catch (RequestExecutionException e) {
             throw new PluginException(CallStatus.Code.UNAVAILABLE, "No CMS quorum answered: " + e.getMessage(), e);
         }
     }
 
-    /** During a reconfiguration, a change can be committed by fewer nodes than a majority of the members. */
-    static boolean isCmsReconfiguring(ClusterMetadata metadata) {
-        return metadata.inProgressSequences.contains(ReconfigureCMS.SequenceKey.instance);
+    /** Each step then runs a Paxos repair, which the ballot of a SERIAL read would delay by a write timeout. */
+    private static boolean isCmsReconfiguring() {
+        return ClusterMetadata.current().inProgressSequences.contains(ReconfigureCMS.SequenceKey.instance);
     }
 
-    private static void checkCmsStable() {
-        ClusterMetadata metadata = ClusterMetadata.current();
-        if (metadata.epoch.isBefore(Epoch.FIRST)) {
+    private static void checkLogExists() {
+        if (ClusterMetadata.current().epoch.isBefore(Epoch.FIRST)) {
             throw new PluginException(
                     CallStatus.Code.UNAVAILABLE, "The cluster has no metadata log: run nodetool cms initialize");
-        }
-        if (isCmsReconfiguring(metadata)) {
-            throw new PluginException(CallStatus.Code.UNAVAILABLE, "The CMS is being reconfigured");
         }
     }
 

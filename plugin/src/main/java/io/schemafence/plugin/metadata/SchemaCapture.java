@@ -47,7 +47,6 @@ public final class SchemaCapture {
                 .setSchemaLayer(SchemaLayers.computeDelta(
                         isDelta ? previous.schema() : ClusterSchema.getDefaultInstance(), capture.schema()))
                 .addAllMembers(ClusterMembers.listMembersWithTokens(metadata))
-                .setCmsReconfiguring(SchemaBarrier.isCmsReconfiguring(metadata))
                 .build();
     }
 }

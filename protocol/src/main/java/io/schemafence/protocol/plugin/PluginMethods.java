@@ -52,7 +52,7 @@ public final class PluginMethods {
 
     /**
      * Tries the schema barrier once, which can take the node's range read timeout. Fails with {@code UNAVAILABLE}
-     * without a CMS quorum, and while the CMS is being reconfigured.
+     * without a CMS quorum.
      */
     public static final PluginMethod<Empty, ReadBarrierResult> READ_BARRIER =
             new PluginMethod<>("ReadBarrier", Empty.parser(), ReadBarrierResult.parser());
