@@ -34,6 +34,9 @@ final class BackupProcedure {
     /** Kept across rounds, so that a fault while a late node is being added cannot cost the status. */
     private Optional<BackupOutcome> finalOutcome = Optional.empty();
 
+    /** Whether the nodes that were saved so far have not sufficed for a final outcome. */
+    private boolean needsMoreNodes;
+
     BackupProcedure(BackupContext context, NodeGroup nodes, BackupProgress progress) {
         this.context = context;
         this.nodes = nodes;
@@ -54,7 +57,7 @@ final class BackupProcedure {
         int restoreRetryCount = 0;
         while (true) {
             progress.beginStep("snapshot");
-            List<NodeSnapshot> snapshots = nodes.awaitSnapshots();
+            List<NodeSnapshot> snapshots = transactions.awaitNodes(nodes.awaitSnapshots(), this::isSkipped);
             if (!transactions.precedesSnapshots(snapshots)) {
                 LOGGER.info(
                         "Backup {} repeats its snapshots, because they preceded the transaction barrier", context.id);
@@ -109,6 +112,10 @@ final class BackupProcedure {
         }
     }
 
+    private boolean isSkipped(NodeSnapshot snapshot) {
+        return !needsMoreNodes && nodes.isSkipped(snapshot);
+    }
+
     private SchemaFence awaitBarrier(List<NodeSnapshot> snapshots) throws InterruptedException {
         Duration startTime = barrierStartTime.orElse(loop.getTime());
         SchemaFence fence = SchemaFence.start(context, snapshots);
@@ -160,7 +167,8 @@ final class BackupProcedure {
             if (outcome.isFinal(requireAllReplicas) && !stored.isEmpty()) {
                 finalOutcome = Optional.of(completeRoles(outcome, decideOutcome));
             }
-            if (nodes.hasSnapshotOutside(fenced.snapshots())) {
+            needsMoreNodes = finalOutcome.isEmpty();
+            if (!nodes.listSnapshotsOutside(fenced.snapshots()).stream().allMatch(this::isSkipped)) {
                 return Optional.empty();
             }
             if (finalOutcome.isPresent()) {

@@ -91,8 +91,17 @@ final class NodeGroup {
                 .toList();
     }
 
-    boolean hasSnapshotOutside(List<NodeSnapshot> snapshots) {
-        return streamDrivers(snapshots).count() < getSnapshots().size();
+    List<NodeSnapshot> listSnapshotsOutside(List<NodeSnapshot> snapshots) {
+        Set<NodeDriver> included = streamDrivers(snapshots).collect(Collectors.toSet());
+        return drivers.values().stream()
+                .filter(driver -> !included.contains(driver))
+                .flatMap(driver -> driver.getSnapshot().stream())
+                .toList();
+    }
+
+    /** Returns whether the node of {@code snapshot} is catching up, and is no longer awaited unless coverage needs it. */
+    boolean isSkipped(NodeSnapshot snapshot) {
+        return snapshot.stateBefore().getCatchingUp() && skipsCatchingUpNodes();
     }
 
     /** Returns the snapshots of the nodes' current attempts. */
@@ -260,13 +269,14 @@ final class NodeGroup {
 
     /** Returns whether to wait for a node although coverage may hold without it. */
     private Predicate<NodeDriver> getOptionalNodeFilter() {
-        boolean skipsCatchingUp = context.waits.skipsCatchingUpNodes(
-                        drivers.values().stream()
-                                .filter(NodeDriver::isCatchingUp)
-                                .count(),
-                        drivers.size())
-                && context.loop.hasElapsed(context.waits.getOptionalNodeTimeout(), Duration.ZERO);
+        boolean skipsCatchingUp = skipsCatchingUpNodes();
         return driver -> driver.isLikelyToFinish() && !(skipsCatchingUp && driver.isCatchingUp());
+    }
+
+    private boolean skipsCatchingUpNodes() {
+        return context.waits.skipsCatchingUpNodes(
+                        drivers.values().stream().filter(NodeDriver::isCatchingUp).count(), drivers.size())
+                && context.loop.hasElapsed(context.waits.getOptionalNodeTimeout(), Duration.ZERO);
     }
 
     private boolean isAnyPending(Phase phase, Predicate<NodeDriver> isAwaited) {

@@ -10,6 +10,8 @@ import io.schemafence.protocol.plugin.FinishTransactionsResponse;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.TransactionUse;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.function.Predicate;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -78,17 +80,27 @@ final class TransactionBarrier {
     }
 
     /**
-     * Waits for the nodes of {@code snapshots}, and returns whether the snapshots started after their answers. If not,
-     * the caller must repeat all snapshots at once.
+     * Waits for the nodes of {@code snapshots}, and returns the snapshots of those whose calls have ended. Once there is one,
+     * it does not wait for those that {@code isSkipped} accepts.
      */
-    boolean precedesSnapshots(List<NodeSnapshot> snapshots) throws InterruptedException {
-        List<NodeSnapshot> required = snapshots.stream()
-                .filter(snapshot -> snapshot.stateBefore().hasTransactionUse())
-                .toList();
-        context.loop.runUntil(() -> required.stream().filter(this::pollNode).count() == required.size());
-        if (required.stream()
-                .noneMatch(snapshot ->
-                        lateCalls.contains(getCall(snapshot.stateBefore().getHostId())))) {
+    List<NodeSnapshot> awaitNodes(List<NodeSnapshot> snapshots, Predicate<NodeSnapshot> isSkipped)
+            throws InterruptedException {
+        List<NodeSnapshot> pending = new ArrayList<>(snapshots);
+        context.loop.runUntil(() -> {
+            pending.removeIf(snapshot -> !snapshot.stateBefore().hasTransactionUse() || pollNode(snapshot));
+            return pending.size() < snapshots.size() && pending.stream().allMatch(isSkipped);
+        });
+        return snapshots.stream().filter(snapshot -> !pending.contains(snapshot)).toList();
+    }
+
+    /**
+     * Returns whether the result of {@link #awaitNodes} started after its nodes' answers. If not, the caller must repeat all
+     * snapshots at once.
+     */
+    boolean precedesSnapshots(List<NodeSnapshot> snapshots) {
+        if (snapshots.stream()
+                .map(NodeSnapshot::stateBefore)
+                .noneMatch(state -> state.hasTransactionUse() && lateCalls.contains(getCall(state.getHostId())))) {
             return true;
         }
         lateCalls.clear();

@@ -237,6 +237,35 @@ class FaultCostTest {
     }
 
     @Test
+    void continuousBackupWaitsForTheTransactionsOfACatchingUpNodeOnlyIfCoverageNeedsIt() throws InterruptedException {
+        manager.startLogs();
+        nodes.get(1).transactionMillis = 14_000;
+        assertThat(runBackup().requireResult().coverage()).isEqualTo(Coverage.ALL);
+
+        long startMillis = getElapsedMillis();
+        nodes.get(1).catchingUp = true;
+        assertRestorableWithout(runBackup(), nodes.get(1));
+        assertThat(getElapsedMillis() - startMillis).isLessThan(4_000);
+
+        nodes.get(0).running = false;
+        assertRestorableWithout(runBackup(), nodes.get(0));
+    }
+
+    @Test
+    void lateSnapshotOfACatchingUpNodeStartsNoSecondBarrier() throws InterruptedException {
+        manager.startLogs();
+        long startMillis = getElapsedMillis();
+        nodes.get(1).catchingUp = true;
+        nodes.get(1).snapshotMillis = 3_000;
+        nodes.get(2).packUploadMillis = 4_000;
+        writeRows();
+        environment.scheduler.schedule(2_900, () -> environment.cluster.setCmsAvailable(false));
+
+        assertRestorableWithout(runBackup(), nodes.get(1));
+        assertThat(getElapsedMillis() - startMillis).isBetween(4_000L, FAULT_BUDGET_MILLIS);
+    }
+
+    @Test
     void continuousBackupWaitsForTheSlowAnswersOfANodeThatCoverageNeeds() throws InterruptedException {
         manager.startLogs();
         nodes.get(0).running = false;

@@ -13,6 +13,7 @@ import io.schemafence.protocol.log.ConfigureLogRequest;
 import io.schemafence.protocol.log.ConfigureLogResponse;
 import io.schemafence.protocol.plugin.CaptureSchemaRequest;
 import io.schemafence.protocol.plugin.CaptureSchemaResponse;
+import io.schemafence.protocol.plugin.TransactionUse;
 import io.schemafence.protocol.plugin.FinishTransactionsRequest;
 import io.schemafence.protocol.plugin.FinishTransactionsResponse;
 import io.schemafence.protocol.plugin.NodeState;
@@ -43,14 +44,11 @@ final class SimulatedNetwork implements AgentClient {
     @Override
     public CompletableFuture<NodeState> getNodeState(String endpoint, NodeStateRequest request, Duration timeout) {
         return sendCall(endpoint, node -> {
-            NodeState state =
-                    node.getState(request).toBuilder().setMachineId(machineId).build();
-            if (node.stateMillis == 0) {
-                return CompletableFuture.completedFuture(state);
+            NodeState.Builder state = node.getState(request).toBuilder().setMachineId(machineId);
+            if (node.transactionMillis > 0) {
+                state.setTransactionUse(TransactionUse.getDefaultInstance());
             }
-            CompletableFuture<NodeState> answer = new CompletableFuture<>();
-            environment.scheduler.schedule(node.stateMillis, () -> answer.complete(state));
-            return answer;
+            return answerAfter(node.stateMillis, state.build());
         });
     }
 
@@ -58,7 +56,16 @@ final class SimulatedNetwork implements AgentClient {
     public CompletableFuture<FinishTransactionsResponse> finishTransactions(
             String endpoint, FinishTransactionsRequest request) {
         return sendCall(
-                endpoint, node -> CompletableFuture.completedFuture(FinishTransactionsResponse.getDefaultInstance()));
+                endpoint, node -> answerAfter(node.transactionMillis, FinishTransactionsResponse.getDefaultInstance()));
+    }
+
+    private <T> CompletableFuture<T> answerAfter(long delayMillis, T value) {
+        if (delayMillis == 0) {
+            return CompletableFuture.completedFuture(value);
+        }
+        CompletableFuture<T> answer = new CompletableFuture<>();
+        environment.scheduler.schedule(delayMillis, () -> answer.complete(value));
+        return answer;
     }
 
     @Override

@@ -43,6 +43,9 @@ public final class SimulatedNode {
     /** The delay of each answer with the node's state. */
     public long stateMillis;
 
+    /** The duration of the transaction barrier. With 0, the node uses no transactions. */
+    public long transactionMillis;
+
     public long snapshotMillis = 50;
     public long packUploadMillis = 100;
 
