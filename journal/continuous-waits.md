@@ -25,3 +25,21 @@ The first version broke that claim. A node that misses the read of its truncatio
 step coverage is not known yet. With one node down and another that answered in 5 s, all six attempts were discarded after 2 s, and
 the backup was `incomplete`. The full timeout for that read would cost 10 s whenever a node stops just after its snapshot.
 So the first attempt gets 2 s, and the later ones 10 s; a silent node has no later snapshot.
+
+## After a restart
+
+After a node's power loss, five backups omitted it and still took 15.9, 5.7, 7.3, 3.6 and 3.9 s. That ring's logs were gone, so we killed one of
+three local nodes under inserts, increments and lightweight transactions. A plain kill did not reproduce it: 2.2 to 2.6 s. It did once the node had
+also missed 15 s of Paxos commits.
+
+| Manager | First three backups after the restart |
+| --- | --- |
+| Before | 4.5, 3.5 and 2.3 s, each with "repeats its snapshots, because they preceded the transaction barrier" |
+| After | 2.6, 2.3 and 2.2 s |
+
+The transaction barrier waited, up to its timeout of 30 s, for every node that had a snapshot. A restarted node has many proposals to finish, and
+stayed slow for several backups. All snapshots were then repeated, and only then was the node omitted. The limit of 2 s now covers that wait. A
+snapshot without its node's answer is left out of the round, and if coverage then fails, the next round waits for it. Reading the loop showed a second cost: a
+catching-up node's snapshot that ended after the 2 s began another barrier, manifests and copy of its roles, although the outcome was final.
+
+That these two explain all of the 15.9 s is inferred. Up to 8 s for the roles of a busy node remain.

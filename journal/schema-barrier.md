@@ -51,8 +51,8 @@ step adds or removes one member, so consecutive majorities intersect too.
 | --- | --- |
 | Extend the timeout during a reconfiguration | The backup would be as late as the reconfiguration, without a bound |
 | Read from enough members to intersect a quorum of the replication factor | Our plan before we read `requiredFor`. It would need all three members during a shrink |
-| Remove the refusal | Right, but growing to three members under back-to-back backups then took 58 s in `TopologyChangeIT` |
-| Remove it, and omit the `SERIAL` read meanwhile (chosen) | XX s. The majority read and the comparison of the members at its epoch are the proof, and fail without a quorum |
+| Remove the refusal | Right, but the two reconfiguration tests of `TopologyChangeIT` then took 48 and 58 s |
+| Remove it, and omit the `SERIAL` read meanwhile (chosen) | 19 and 42 s, in one run each on a loaded machine. The majority read and the comparison of the members at its epoch are the proof, and fail without a quorum |
 
 Each step begins with a Paxos repair, which sleeps for the lower of `cas_contention_timeout` and `write_request_timeout`, and for the higher one if it finds
 a recent uncommitted ballot, as a `SERIAL` read leaves. Test nodes have 5 and 10 s, and Cassandra's defaults are 1 and 2 s.
