@@ -71,6 +71,45 @@ hides a late write with an older timestamp. The base's age is bounded by `gc_gra
 purge on purpose by lowering `gc_grace_seconds`, compacting and raising it, so raising it starts a generation. With the age rule alone, a table with a
 grace of seconds would be renewed without pause, so below 600 s it is ineligible.
 
+A tombstone that is already older than `gc_grace_seconds` in the base can be purged at any time. We deleted 100 rows on three replicas with a deletion time
+ten days ago, took bases, compacted, and wrote the rows again with timestamp 1.
+
+| Backup | Replicas that compacted | Rows at `QUORUM` | Rows restored |
+| --- | --- | --- | --- |
+| Base and log | 3 | 100 | 0 |
+| Plain snapshot | 2 | 100 | 0 |
+
+We left this as it is. The promise excepts a write that a deletion superseded, and in Cassandra the timestamp decides that. The live cluster returns the row only
+if a compaction happened to run first, so a client cannot rely on it, and a plain backup hides it too while one replica has the tombstone. A base
+extends that time by its age.
+
+| Option | Why not |
+| --- | --- |
+| Invalidate a base at each compaction that may purge | That is nearly every compaction of a table with TTLs or deletions |
+| Drop the base's purgeable tombstones at the restore | Those that the node had not purged still hide the write there, so deleted rows would return |
+| Fall back when a record has an old timestamp | Clients choose timestamps in any unit, and each update would have to be decoded on the node |
+
+## Counters and the base tables of views
+
+Both stay ineligible. A counter's leader logs the resolved shard with its clock, not the increment, so we expected a replay to be exact. We admitted both
+kinds in a scratch build, and compared a restore with its source on three replicas, 100 rows a case. Every table used its bases.
+
+| Case | Rows in the source | Equal in the restore |
+| --- | --- | --- |
+| Concurrent increments through three leaders | 100 | 100 |
+| The same, then half of the cells or rows deleted | 50 | 50 |
+| Partition deleted, then incremented again | 100 | **0**: for example 11 or 12 instead of 31 |
+| Cell's tombstone in the base, purged, then incremented | 100 | **0**: no row |
+| Rows streamed into a view's base table | 100 | **0**: no row |
+
+Merging counter cells is not associative across a deletion: an old shard survives if it meets a newer cell before it meets the tombstone, and `LogSource` merges
+in the order of bytes. Merging a partition's updates by timestamp should repair that. The fourth case has no such remedy. A counter cell's tombstone wins whatever the
+timestamps, so it hides increments that came after the deletion. Cassandra does not guarantee updates of a deleted counter, but a snapshot
+restores what the replicas hold, and the log would not. We did not go on to repair and restart.
+
+`CassandraStreamReceiver` applies a stream into a view's base table as unlogged mutations, which appear as an ordinary flush. Such a table would be sound if every
+incoming stream ended its generation, at the cost of a new base after each repair. That needs a listener on streams, and is not built.
+
 ## Renewals beside cuts
 
 One permit used to serialize captures. A second spool for renewals was the smallest change, but a fallback would then store whole memtables again

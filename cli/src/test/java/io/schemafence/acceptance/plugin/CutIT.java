@@ -83,8 +83,10 @@ class CutIT {
                 .disableServices()
                 .configureNodes(nodeSettings -> nodeSettings
                         .putYaml("accord", Map.of("enabled", true))
-                        .putYaml("memtable", Map.of("configurations", Map.of("unlogged", Map.of("class_name", UNLOGGED_MEMTABLE))))
-.putYaml("drop_compact_storage_enabled", true)
+                        .putYaml(
+                                "memtable",
+                                Map.of("configurations", Map.of("unlogged", Map.of("class_name", UNLOGGED_MEMTABLE))))
+                        .putYaml("drop_compact_storage_enabled", true)
                         .putYaml("stream_entire_sstables", false)));
         node = cluster.getNode(1);
         plugin = new PluginProbe(node);
@@ -452,7 +454,8 @@ class CutIT {
                 "ALTER KEYSPACE toggled WITH durable_writes = true");
 
         // Unlike a cut, a renewal waits for the writes from before the last statement.
-        plugin.openSnapshot(cuts.describeRenewal(toBytes(tables.readId("toggled.was_volatile")))).close();
+        plugin.openSnapshot(cuts.describeRenewal(toBytes(tables.readId("toggled.was_volatile"))))
+                .close();
 
         names.forEach(table -> cuts.assertRenewed(table, FALLBACK_CAUSE_GENERATION_CHANGED));
     }

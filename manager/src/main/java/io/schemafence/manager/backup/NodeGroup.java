@@ -275,7 +275,10 @@ final class NodeGroup {
 
     private boolean skipsCatchingUpNodes() {
         return context.waits.skipsCatchingUpNodes(
-                        drivers.values().stream().filter(NodeDriver::isCatchingUp).count(), drivers.size())
+                        drivers.values().stream()
+                                .filter(NodeDriver::isCatchingUp)
+                                .count(),
+                        drivers.size())
                 && context.loop.hasElapsed(context.waits.getOptionalNodeTimeout(), Duration.ZERO);
     }
 

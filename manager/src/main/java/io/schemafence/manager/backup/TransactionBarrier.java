@@ -11,13 +11,13 @@ import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.TransactionUse;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.function.Predicate;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -90,7 +90,9 @@ final class TransactionBarrier {
             pending.removeIf(snapshot -> !snapshot.stateBefore().hasTransactionUse() || pollNode(snapshot));
             return pending.size() < snapshots.size() && pending.stream().allMatch(isSkipped);
         });
-        return snapshots.stream().filter(snapshot -> !pending.contains(snapshot)).toList();
+        return snapshots.stream()
+                .filter(snapshot -> !pending.contains(snapshot))
+                .toList();
     }
 
     /**

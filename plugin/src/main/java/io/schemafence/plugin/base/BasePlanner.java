@@ -123,9 +123,7 @@ public final class BasePlanner implements AutoCloseable {
                     .or(() -> log.isSelected(table)
                             ? generation
                                     .get()
-                                    .findIneligibility(
-                                            
-                                            () -> streamedIds.get().contains(table.id))
+                                    .findIneligibility(() -> streamedIds.get().contains(table.id))
                             : Optional.of(FallbackCause.FALLBACK_CAUSE_NOT_SELECTED));
             if (ineligibility.isPresent()) {
                 fallbacks.add(new BasePlan.Fallback(table, ineligibility.get(), Optional.empty()));

@@ -23,7 +23,8 @@ final class MemtableConfigurations {
 
     private static Map<?, ?> readConfigurations() {
         try {
-            return (Map<?, ?>) FBUtilities.getProtectedField(MemtableParams.class, "CONFIGURATIONS").get(null);
+            return (Map<?, ?>) FBUtilities.getProtectedField(MemtableParams.class, "CONFIGURATIONS")
+                    .get(null);
         } catch (IllegalAccessException e) {
             throw new IllegalStateException(e);
         }

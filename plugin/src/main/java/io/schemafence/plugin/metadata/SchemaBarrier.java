@@ -45,7 +45,8 @@ public final class SchemaBarrier {
         try {
             long provenEpoch = isCmsReconfiguring()
                     ? epoch
-                    : getEpoch(QueryProcessor.execute(SELECT_EPOCH + " WHERE epoch = ?", ConsistencyLevel.SERIAL, epoch));
+                    : getEpoch(
+                            QueryProcessor.execute(SELECT_EPOCH + " WHERE epoch = ?", ConsistencyLevel.SERIAL, epoch));
             // Only the metadata at the epoch that was read shows whether these members decide the next entry.
             if (!DecidedMetadata.resolveEpoch(provenEpoch, TIMEOUT, metadata -> {})
                     .fullCMSMembers()

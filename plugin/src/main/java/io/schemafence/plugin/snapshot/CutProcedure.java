@@ -52,7 +52,9 @@ final class CutProcedure implements AutoCloseable {
                 .map(plan -> snapshot.getRequest().getCut().getPoint() ? PointTables.limitPlan(plan) : plan)
                 .map(plan -> {
                     plan.reusedTables().forEach(reused -> addReusedTable(snapshot, reused));
-                    return !plan.hasNewBases() || writes.awaitWrites(condition -> waitUntil(snapshot, condition)) ? plan : plan.discardNewBases();
+                    return !plan.hasNewBases() || writes.awaitWrites(condition -> waitUntil(snapshot, condition))
+                            ? plan
+                            : plan.discardNewBases();
                 });
     }
 

@@ -65,7 +65,9 @@ final class WriteBarrier implements ChangeListener, AutoCloseable {
         long expiryNanos = period.startNanos() + DatabaseDescriptor.getWriteRpcTimeout(TimeUnit.NANOSECONDS);
         while (true) {
             ClusterMetadata metadata = ClusterMetadata.current();
-            boolean mayDefer = metadata.schema.getKeyspaces().stream().filter(keyspace -> !hasDrained || observedNonDurableKeyspaces.contains(keyspace.name)).anyMatch(keyspace -> !keyspace.views.isEmpty());
+            boolean mayDefer = metadata.schema.getKeyspaces().stream()
+                    .filter(keyspace -> !hasDrained || observedNonDurableKeyspaces.contains(keyspace.name))
+                    .anyMatch(keyspace -> !keyspace.views.isEmpty());
             if (mayDefer && !waiter.waitUntil(() -> approxTime.isAfter(expiryNanos))) {
                 return false;
             }

@@ -1,6 +1,5 @@
 package io.schemafence.plugin.base;
 
-import static io.schemafence.protocol.log.FallbackCause.FALLBACK_CAUSE_NOT_DURABLE;
 import static io.schemafence.protocol.log.FallbackCause.FALLBACK_CAUSE_OPEN_STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -13,7 +13,8 @@ public final class CmsReconfiguration implements CmsReconfigurationMBean {
     @Override
     public void startReconfiguration(String memberCount) {
         ReplicationParams replication = ReplicationParams.simpleMeta(
-                Integer.parseInt(memberCount), ClusterMetadata.current().directory.knownDatacenters());
+                Integer.parseInt(memberCount),
+                ClusterMetadata.current().directory.knownDatacenters());
         ClusterMetadataService.instance().commit(new PrepareCMSReconfiguration.Complex(replication, Set.of()));
     }
 
