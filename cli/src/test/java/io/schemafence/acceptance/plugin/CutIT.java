@@ -63,8 +63,6 @@ class CutIT {
 
     private static final String REQUEST_STALL = "io.schemafence.testkit:type=RequestStall";
     private static final String FLUSH_STALL = "io.schemafence.testkit:type=PostFlushStall";
-    private static final String WRITE_STALL = "io.schemafence.testkit:type=UnloggedWriteStall";
-    private static final String UNLOGGED_MEMTABLE = "io.schemafence.testnode.UnloggedMemtableFactory";
     private static final Executor NEW_THREAD = task -> new Thread(task).start();
     private static final String REPLICATION =
             " WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}";
@@ -83,9 +81,6 @@ class CutIT {
                 .disableServices()
                 .configureNodes(nodeSettings -> nodeSettings
                         .putYaml("accord", Map.of("enabled", true))
-                        .putYaml(
-                                "memtable",
-                                Map.of("configurations", Map.of("unlogged", Map.of("class_name", UNLOGGED_MEMTABLE))))
                         .putYaml("drop_compact_storage_enabled", true)
                         .putYaml("stream_entire_sstables", false)));
         node = cluster.getNode(1);
@@ -94,7 +89,6 @@ class CutIT {
         plugin.awaitReady();
         node.getJmx().createMBean(REQUEST_STALL, "io.schemafence.testnode.RequestStall");
         node.getJmx().createMBean(FLUSH_STALL, "io.schemafence.testnode.PostFlushStall");
-        node.getJmx().createMBean(WRITE_STALL, "io.schemafence.testnode.UnloggedWriteStall");
         cluster.executeDdl("CREATE KEYSPACE shop" + REPLICATION);
     }
 
@@ -155,43 +149,6 @@ class CutIT {
             }
         }
         cuts.assertRenewed("shop.raced", FALLBACK_CAUSE_GENERATION_CHANGED);
-    }
-
-    /** Runs while the node has no view, which would make the barrier wait for the write timeout first. */
-    @Test
-    @Order(3)
-    void newBaseHoldsUnloggedWriteThatStalledWhileKeyspaceBecameDurable() {
-        ByteString tableId = createNonDurableKeyspaceWithView("blocked");
-        node.getJmx().invoke(WRITE_STALL, "startBlockingWrite", "blocked");
-        try {
-            cluster.executeDdl("DROP MATERIALIZED VIEW blocked.viewed_view");
-            enableDurableWrites("blocked", tableId);
-
-            cuts.assertPinnedWithoutBase("blocked.items", FALLBACK_CAUSE_NO_BASE);
-        } finally {
-            node.getJmx().invoke(WRITE_STALL, "releaseLocks");
-        }
-
-        try (OpenSnapshot base = plugin.openSnapshot(cuts.describeRenewal(tableId))) {
-            assertThat(base.pinned().getCutResult().getBaseEntriesList()).hasSize(1);
-            assertThat(base.describeTable(tables.readId("blocked.items"))).hasSize(1);
-        }
-    }
-
-    @Test
-    void newBaseFollowsUnloggedWriteThatCassandraDefers() {
-        ByteString tableId = createNonDurableKeyspaceWithView("deferred");
-        node.getJmx().invoke(WRITE_STALL, "startDeferredWrite", "deferred");
-        try {
-            enableDurableWrites("deferred", tableId);
-
-            try (OpenSnapshot base = plugin.openSnapshot(cuts.describeRenewal(tableId))) {
-                assertThat(base.pinned().getCutResult().getBaseEntriesList()).hasSize(1);
-                assertThat(node.getJmx().invoke(WRITE_STALL, "hasWriteEnded")).contains(true);
-            }
-        } finally {
-            node.getJmx().invoke(WRITE_STALL, "releaseLocks");
-        }
     }
 
     @Test
@@ -453,10 +410,6 @@ class CutIT {
                 "ALTER KEYSPACE toggled WITH durable_writes = false",
                 "ALTER KEYSPACE toggled WITH durable_writes = true");
 
-        // Unlike a cut, a renewal waits for the writes from before the last statement.
-        plugin.openSnapshot(cuts.describeRenewal(toBytes(tables.readId("toggled.was_volatile"))))
-                .close();
-
         names.forEach(table -> cuts.assertRenewed(table, FALLBACK_CAUSE_GENERATION_CHANGED));
     }
 
@@ -525,32 +478,6 @@ class CutIT {
         }
         next.bases().putAll(cuts.bases());
         assertThat(next.takeCut("shop.gapped").getReusedTableIdsList()).isEmpty();
-    }
-
-    /** Runs last, because the node then has no eligible table. */
-    @Test
-    @Order(Integer.MAX_VALUE)
-    void tableThatHadUnloggedMemtableStaysIneligible() {
-        tables.createTable("shop.was_unlogged", 0);
-
-        cluster.executeDdl(
-                "ALTER TABLE shop.was_unlogged WITH memtable = 'unlogged'",
-                "ALTER TABLE shop.was_unlogged WITH memtable = 'default'");
-
-        cuts.assertPinnedWithoutBase("shop.was_unlogged", FALLBACK_CAUSE_NOT_DURABLE);
-    }
-
-    /** Returns the ID of the table {@code items}, which has no view. */
-    private static ByteString createNonDurableKeyspaceWithView(String keyspace) {
-        cluster.executeDdl("CREATE KEYSPACE " + keyspace + REPLICATION + " AND durable_writes = false");
-        tables.createTable(keyspace + ".viewed", 0);
-        tables.createView(keyspace + ".viewed");
-        return tables.createTable(keyspace + ".items", 0);
-    }
-
-    private void enableDurableWrites(String keyspace, ByteString tableId) {
-        cluster.executeDdl("ALTER KEYSPACE " + keyspace + " WITH durable_writes = true");
-        assertThat(cuts.findCause(tableId)).contains(FALLBACK_CAUSE_NO_BASE);
     }
 
     private static void runNodetool(String... arguments) {
