@@ -43,3 +43,42 @@ The run does not separate the changes. The 132 MB saved are eight packs, one hed
 `SaturatedStoreIT` failed in one of three full builds (106cd5e): at 2 MiB/s, a pack was hedged after 29.5 s, and the slowest
 took 36 s. The hedger had seen no write send a byte for its delay. We infer that all remaining bytes were in socket buffers.
 The time that a write has spent sending now extends its delay. A write that stalls early is hedged as before.
+
+## Bases yield to everything else
+
+The limiter prevents timeouts, but its two connections for each of 120 nodes still fill the store's queue. A run of the log also
+waited for one of those permits, behind packs that took 20 s each.
+
+I ran 24 store clients in one JVM against MinIO in another network namespace, behind `tc tbf rate 320mbit latency 200ms`: the same
+rate for each client as 200 MB/s for 120 nodes. Each had 8 threads that wrote 16 MiB packs, and wrote a run of 1.2 MB every 6 s on
+average. A further client wrote 1 KB and 340 KB, as a manager does. TCP used BBR. Single runs of 50 s, at a load average near 30 on 32 cores.
+Times are the median and the maximum in ms, without the requests that had not ended 10 s later.
+
+| Variant | Run | 340 KB | 1 KB | MB/s on the link |
+| --- | --- | --- | --- | --- |
+| No bases | 51, 114 | 25, 77 | 18, 34 | 5 |
+| The limiter alone | 20,389, 26,384 | 530, 10,683 | 74, 290 | 38.9 |
+| The log has its own client | 23,708, 32,181 | 4,036, 10,623 | 93, 304 | 38.8 |
+| And `LowPriorityStore`: doubling from 2 MiB/s, limits of 50 ms and 2 s | 504, 7,877 | 97, 4,244 | 47, 434 | 37.4 |
+| Growth of 15% from 1 MiB/s, limits of 25 ms and 1 s | 169, 1,318 | 62, 269 | 24, 98 | 34.9 |
+| Growth by the square root of the rate: chosen. The load average was near 100 | 146, 1,632 | 57, 413 | 28, 94 | 34.3 |
+
+I expected the separate client to be half of the gain. Alone it gained nothing: the runs then waited on the link instead. It stays because
+paced packs hold their permits for even longer. With doubling, 31 of the 37 writes over 1.5 s began in the first 12 s, when all clients overshot together.
+
+The rate follows the queueing delay of a `HEAD` request, as LEDBAT's does. One agent cannot change that delay, which was the reason
+against a gradient above, but all agents see it and back off together. In a model with one queue, growth in proportion to the rate left the
+slowest of 120 nodes 15% of an equal share of 3 GB/s, because a node that misses a short queue keeps its lead. The square root leaves it 55%.
+
+| Not built | Why |
+| --- | --- |
+| Pause after a pack that was slower than a fixed rate | It cannot tell a shared store from a slow link, which it would leave mostly idle |
+| Pause bases during a cut | Socket buffers drain for seconds, and the catalog and the log are written between cuts too |
+| Probe with a `PUT`, which would see slow disks too | It costs 12 times as much and leaves objects. A pack's blocked time shows them, later. That case has only a unit test |
+
+Backups without the log are not slowed: their packs are what the operator waits for.
+
+## A backlog of log under `rate-limit`
+
+A run took its whole size from the cap's token bucket at once, so with three pending runs of 4 MiB at 500 KB/s, a restore's next read could wait 25 s
+by calculation. Runs now take 64 KiB at a time, and a restore 256 KiB.

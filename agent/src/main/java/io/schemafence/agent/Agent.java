@@ -91,11 +91,15 @@ public final class Agent implements AutoCloseable {
         resources.register(tls::close);
         ObjectStore store = Repository.openStore(settings.repository());
         resources.register(store::close);
+        // With its own client, a run waits for no permit or connection that the pack of a base holds.
+        ObjectStore logStore = Repository.openStore(settings.repository());
+        resources.register(logStore::close);
         Path pluginSocket =
                 settings.pluginSocket().orElse(settings.stateDirectory().resolve("plugin.sock"));
         PluginClient plugin = new PluginClient(pluginSocket);
         NodeBackupService backupService = new NodeBackupService(
                 store,
+ logStore,
                 plugin,
                 settings.stateDirectory(),
                 settings.minFreeBytes(),

@@ -87,6 +87,7 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
     /** {@code attachProblem} tells why the plugin is not loaded, if that is known. */
     public NodeBackupService(
             ObjectStore store,
+ ObjectStore logStore,
             PluginClient plugin,
             Path stateDirectory,
             OptionalLong minFreeBytes,
@@ -101,9 +102,10 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
                 System::nanoTime);
         SnapshotClient snapshots = new SnapshotClient(plugin, minFreeBytes);
         MeteredObjectStore meteredStore = new MeteredObjectStore(store);
+        MeteredObjectStore meteredLogStore = new MeteredObjectStore(logStore);
         uploader = new Uploader(meteredStore, stateDirectory.resolve("cache"), executor);
         LogShipper log =
-                new LogShipper(meteredStore, plugin, governor, stateDirectory.resolve("log"), minFreeBytes, executor);
+                new LogShipper(meteredLogStore, plugin, governor, stateDirectory.resolve("log"), minFreeBytes, executor);
         continuousBackup = new ContinuousBackup(
                 log, snapshots, uploader, governor, executor, stateDirectory.resolve("bases"), Ticker.systemTicker());
         attempts = new AttemptRegistry(
@@ -113,7 +115,7 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
                         continuousBackup::planSnapshot,
                         governor,
                         executor,
-                        meteredStore::getRequestCount),
+                        () -> meteredStore.getRequestCount() + meteredLogStore.getRequestCount()),
                 Ticker.systemTicker());
         finisher = new AttemptFinisher(meteredStore, snapshots, uploader);
         scheduleTask("attempt-supervision", attempts::superviseAttempts, SUPERVISION_INTERVAL);

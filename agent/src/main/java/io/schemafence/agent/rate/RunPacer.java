@@ -14,6 +14,9 @@ public final class RunPacer {
     /** A small write is hedged after 300 ms even if it makes progress. A run has three of them at once. */
     private static final double MIN_SMALL_WRITE_BYTES_PER_SECOND = 12 << 20;
 
+    /** Under the operator's cap, each read of a restore or a backup waits for this much of a run, not for all of it. */
+    static final int CAP_STEP_BYTES = 64 << 10;
+
     private final TokenBucket cap;
     private final TokenBucket largeWrites = new TokenBucket(Throttle.MAX_SEND_CREDIT);
     private final TokenBucket smallWrites = new TokenBucket(Throttle.MAX_SEND_CREDIT);
@@ -25,7 +28,9 @@ public final class RunPacer {
 
     /** Waits until the operator's cap permits a request of {@code byteCount} bytes. A request that waited would time out. */
     public void acquireBytes(long byteCount) throws InterruptedException {
-        cap.acquireBytes(byteCount);
+        for (long remaining = byteCount; remaining > 0; remaining -= CAP_STEP_BYTES) {
+            cap.acquireBytes(Math.min(remaining, CAP_STEP_BYTES));
+        }
     }
 
     /** Counts bytes that have been sent against the operator's cap, without waiting. */

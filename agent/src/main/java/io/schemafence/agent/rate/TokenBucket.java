@@ -22,6 +22,11 @@ final class TokenBucket {
         return bytesPerSecond;
     }
 
+    /** Returns the bytes for which the next acquisition waits. */
+    synchronized double getDebtBytes() {
+        return debtBytes;
+    }
+
     synchronized void setRate(double newBytesPerSecond) {
         repayDebt();
         bytesPerSecond = newBytesPerSecond;

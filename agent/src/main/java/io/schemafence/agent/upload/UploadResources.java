@@ -15,6 +15,11 @@ record UploadResources(
         ChecksumFailures checksumFailures,
         BlockingDeque<SourceReader> readers,
         BlockingDeque<ExtentEncoder> encoders) {
+    /** Replaces the store to which packs are written. */
+    UploadResources withStore(ObjectStore otherStore) {
+        return new UploadResources(otherStore, segmentCache, reuseIndexLoader, pagePool, checksumFailures, readers, encoders);
+    }
+
     UploadResources withBuffers(
             PagePool otherPool, BlockingDeque<SourceReader> otherReaders, BlockingDeque<ExtentEncoder> otherEncoders) {
         return new UploadResources(

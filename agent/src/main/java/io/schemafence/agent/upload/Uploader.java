@@ -1,5 +1,7 @@
 package io.schemafence.agent.upload;
 
+import io.schemafence.agent.rate.LowPriorityStore;
+import com.google.common.base.Ticker;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -47,6 +49,10 @@ public final class Uploader {
     /** Background uploads hold their buffers while they are paced, so they have their own, fewer by this divisor. */
     private static final int BACKGROUND_DIVISOR = 2;
 
+    /** A cut with more to upload than this is storing bases, and must not delay the log or the other nodes' cuts. */
+    private static final long MAX_PRIORITY_CUT_BYTES = 64 << 20;
+
+    private final ObjectStore lowPriorityStore;
     private final UploadResources resources;
     private final Supplier<UploadResources> backgroundResources;
     private final Repacker repacker;
@@ -76,6 +82,7 @@ public final class Uploader {
                 new PagePool(PACK_COUNT / BACKGROUND_DIVISOR),
                 createPool(SourceReader::new, WORKER_COUNT / BACKGROUND_DIVISOR),
                 createPool(ExtentEncoder::new, ENCODER_COUNT / BACKGROUND_DIVISOR)));
+        lowPriorityStore = new LowPriorityStore(store, executor, Ticker.systemTicker());
         repacker = new Repacker(resources, executor);
     }
 
@@ -152,7 +159,8 @@ public final class Uploader {
             Throttle throttle,
             UploadCounters counters)
             throws IOException, InterruptedException {
-        UploadResources buffers = scope.isBackground() && !scope.isPoint() ? backgroundResources.get() : resources;
+        boolean isRefresh = scope.isBackground() && !scope.isPoint();
+        UploadResources buffers = isRefresh ? backgroundResources.get() : resources;
         buffers.pagePool()
                 .adaptToEntryCount(
                         snapshot.listHandles().size() + baseEntries.reused().size());
@@ -173,9 +181,11 @@ public final class Uploader {
                         + changes.unchanged().stream()
                                 .mapToLong(entry -> entry.getSummary().size())
                                 .sum());
+        boolean isLowPriority = isRefresh || (scope.hasSessions() && changes.changedBytes() > MAX_PRIORITY_CUT_BYTES);
+        UploadResources selected = isLowPriority ? buffers.withStore(lowPriorityStore) : buffers;
         startedUploadCount.incrementAndGet();
         try {
-            return new SnapshotUpload(buffers, scope, reuseIndex, snapshot, changes, counters)
+            return new SnapshotUpload(selected, scope, reuseIndex, snapshot, changes, counters)
                     .uploadChanges(baseEntries, throttle);
         } finally {
             endedUploadCount.incrementAndGet();

@@ -1,0 +1,164 @@
+package io.schemafence.agent.rate;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
+import io.schemafence.repository.store.BlockInputStream;
+import io.schemafence.repository.store.ForwardingContent;
+import io.schemafence.repository.store.ForwardingObjectStore;
+import io.schemafence.repository.store.ObjectContent;
+import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.StoreException;
+import io.schemafence.repository.store.UploadLimiter;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Paces large writes so that they use only the capacity that the other requests of all nodes leave. While it sends one, it
+ * probes the store's latency. Thread-safe. See journal/saturated-store.md.
+ */
+public final class LowPriorityStore extends ForwardingObjectStore {
+    static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
+    private static final String ABSENT_KEY = ObjectKeys.NODES_PREFIX + "latency-probe";
+
+    /** Slow disks and fair queuing delay no probe, but they block a pack's request for longer than this. */
+    private static final Duration MAX_BLOCKED_TIME = Duration.ofSeconds(1);
+
+    /** After this long without a write, the rate says nothing about the store's load. */
+    private static final Duration IDLE_RESET_TIME = Duration.ofMinutes(1);
+
+    private final Executor executor;
+    private final Ticker ticker;
+    private final TokenBucket bucket = new TokenBucket(Throttle.MAX_READ_CREDIT);
+    private final Stopwatch interval;
+    private StoreRateController controller = new StoreRateController();
+    private long intervalBytes;
+    private boolean hasBlockedWrite;
+    private boolean isProbing;
+
+    public LowPriorityStore(ObjectStore delegate, Executor executor, Ticker ticker) {
+        super(delegate);
+        this.executor = executor;
+        this.ticker = ticker;
+        interval = Stopwatch.createUnstarted(ticker);
+    }
+
+    @Override
+    public void put(String key, ObjectContent content) {
+        if (content.getLength() < UploadLimiter.LARGE_WRITE_BYTES) {
+            super.put(key, content);
+            return;
+        }
+        if (restartIfIdle()) {
+            // The baseline is measured before this node adds any load.
+            var unused = probeQueue();
+        }
+        Stopwatch duration = Stopwatch.createUnstarted(ticker);
+        AtomicLong readNanos = new AtomicLong();
+        super.put(key, new TimedContent(new PacedContent(content, bucket), duration, readNanos));
+        recordBlockedTime(duration.elapsed().minusNanos(readNanos.get()));
+    }
+
+    double getRate() {
+        return bucket.getRate();
+    }
+
+    private synchronized boolean restartIfIdle() {
+        if (interval.isRunning() && interval.elapsed().compareTo(IDLE_RESET_TIME) < 0) {
+            return false;
+        }
+        controller = new StoreRateController();
+        startInterval();
+        return true;
+    }
+
+    private synchronized void recordBlockedTime(Duration blockedTime) {
+        hasBlockedWrite |= blockedTime.compareTo(MAX_BLOCKED_TIME) > 0;
+    }
+
+    /** Returns whether the caller must start a probe. */
+    private synchronized boolean recordSentBytes(int byteCount) {
+        intervalBytes += byteCount;
+        boolean isDue = !isProbing && interval.elapsed().compareTo(PROBE_INTERVAL) >= 0;
+        isProbing |= isDue;
+        return isDue;
+    }
+
+    private void adjustRate() {
+        // One slow request is usually an outlier.
+        boolean isQueued = probeQueue();
+        finishInterval(isQueued && probeQueue());
+    }
+
+    /** Returns whether a request without a body waits in a queue, or fails. */
+    private boolean probeQueue() {
+        Stopwatch latency = Stopwatch.createStarted(ticker);
+        try {
+            var unused = findSize(ABSENT_KEY);
+        } catch (StoreException e) {
+            return true;
+        }
+        synchronized (this) {
+            return controller.recordLatency(latency.elapsed());
+        }
+    }
+
+    private synchronized void finishInterval(boolean isQueued) {
+        controller.recordInterval(
+                isQueued || hasBlockedWrite,
+                (double) intervalBytes * 1e9 / (double) Math.max(1, interval.elapsed().toNanos()));
+        isProbing = false;
+        startInterval();
+    }
+
+    private void startInterval() {
+        bucket.setRate(controller.getRate());
+        interval.reset().start();
+        intervalBytes = 0;
+        hasBlockedWrite = false;
+    }
+
+    /** Starts {@code duration} when the request starts, and adds the time of each read, with its pacing, to {@code readNanos}. */
+    private final class TimedContent implements ForwardingContent {
+        private final ObjectContent content;
+        private final Stopwatch duration;
+        private final AtomicLong readNanos;
+
+        TimedContent(ObjectContent content, Stopwatch duration, AtomicLong readNanos) {
+            this.content = content;
+            this.duration = duration;
+            this.readNanos = readNanos;
+        }
+
+        @Override
+        public ObjectContent content() {
+            return content;
+        }
+
+        @Override
+        public InputStream openStream() {
+            duration.reset().start();
+            InputStream input = content.openStream();
+            return new BlockInputStream() {
+                @Override
+                protected int readBlock(byte[] target, int offset, int length) throws IOException {
+                    long startNanos = ticker.read();
+                    int count = input.read(target, offset, length);
+                    readNanos.addAndGet(ticker.read() - startNanos);
+                    if (recordSentBytes(Math.max(count, 0))) {
+                        executor.execute(LowPriorityStore.this::adjustRate);
+                    }
+                    return count;
+                }
+
+                @Override
+                public void close() throws IOException {
+                    input.close();
+                }
+            };
+        }
+    }
+}

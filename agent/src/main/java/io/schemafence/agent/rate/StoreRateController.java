@@ -1,0 +1,63 @@
+package io.schemafence.agent.rate;
+
+import com.google.common.primitives.Doubles;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+
+/**
+ * Finds the upload rate at which no queue forms in front of a store that other nodes share. It compares latencies only with
+ * the store's own minimum, so it needs to know neither its capacity nor its distance. Not thread-safe. See journal/saturated-store.md.
+ */
+final class StoreRateController {
+    static final double INITIAL_BYTES_PER_SECOND = 1 << 20;
+
+    /** Keeps several concurrent packs within their requests' timeout. */
+    static final double MIN_BYTES_PER_SECOND = 512 << 10;
+
+    private static final Duration MAX_QUEUE_DELAY = Duration.ofMillis(25);
+    private static final int BASELINE_SAMPLE_COUNT = 600;
+    private static final double DECREASE_FACTOR = 0.7;
+
+    /**
+     * An increase is this times the square root of the rate, so that the rates of different nodes converge, times the
+     * number of increases since the last congestion, so that it is small near the rate that caused it.
+     */
+    private static final double INCREASE_FACTOR = 16;
+
+    private static final int MAX_INCREASE_COUNT = 100;
+
+    /** Gives about 20% at first. All nodes can start at once, and would overshoot together if they doubled their rates. */
+    private static final int INITIAL_INCREASE_COUNT = 12;
+
+    private final Deque<Duration> latencies = new ArrayDeque<>();
+    private double rate = INITIAL_BYTES_PER_SECOND;
+    private int increaseCount = INITIAL_INCREASE_COUNT;
+
+    double getRate() {
+        return rate;
+    }
+
+    /** Records the latency of a request without a body, and returns whether that request waited in a queue. */
+    boolean recordLatency(Duration latency) {
+        if (latencies.size() == BASELINE_SAMPLE_COUNT) {
+            latencies.removeFirst();
+        }
+        latencies.add(latency);
+        return latency.minus(Collections.min(latencies)).compareTo(MAX_QUEUE_DELAY) > 0;
+    }
+
+    /** Adjusts the rate after an interval in which the node sent {@code sentBytesPerSecond}. */
+    void recordInterval(boolean isCongested, double sentBytesPerSecond) {
+        if (isCongested) {
+            rate = Math.max(
+                    MIN_BYTES_PER_SECOND,
+                    DECREASE_FACTOR * Doubles.constrainToRange(sentBytesPerSecond, rate / 2, rate));
+            increaseCount = 0;
+        } else if (sentBytesPerSecond >= rate / 2) {
+            increaseCount = Math.min(MAX_INCREASE_COUNT, increaseCount + 1);
+            rate += INCREASE_FACTOR * Math.sqrt(rate) * increaseCount;
+        }
+    }
+}
