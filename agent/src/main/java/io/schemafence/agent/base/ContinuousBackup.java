@@ -169,7 +169,7 @@ public final class ContinuousBackup {
             return configuration.getOpenSessionIdsList();
         }
         Set<String> prefixes = lease.listObjects()
-                .streamKeys()
+                .collectKeys().streamNumberedKeys()
                 .filter(key -> !committed.contains(key))
                 .map(NumberedKey::prefix)
                 .collect(Collectors.toSet());

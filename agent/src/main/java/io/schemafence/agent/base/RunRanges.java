@@ -1,5 +1,8 @@
 package io.schemafence.agent.base;
 
+import io.schemafence.agent.log.RunObjects;
+import io.schemafence.protocol.log.SizedSeries;
+import io.schemafence.protocol.format.ObjectSeries;
 import com.google.common.collect.Lists;
 import io.schemafence.agent.log.StoredLog;
 import io.schemafence.agent.reuse.UsableObjects;
@@ -34,14 +37,11 @@ final class RunRanges {
                 .toList();
     }
 
-    static List<String> listKeys(List<StoredLog.StoredRun> runs) {
-        return runs.stream()
-                .flatMap(run -> run.objectLengths().keySet().stream())
-                .toList();
+    static List<ObjectSeries> listKeys(List<StoredLog.StoredRun> runs) {
+        return runs.stream().flatMap(run -> run.objects().stream()).map(SizedSeries::getKeys).toList();
     }
 
     static boolean isUsable(StoredLog.StoredRun run, UsableObjects objects) {
-        return run.objectLengths().entrySet().stream()
-                .allMatch(object -> objects.containsObject(NumberedKey.parse(object.getKey()), object.getValue()));
+        return RunObjects.areUsable(run.objects(), objects);
     }
 }

@@ -213,7 +213,7 @@ public final class LogShipper implements StoredLog {
         }
 
         private static List<StoredRun> toStoredRuns(Stream<RetainedRun> runs) {
-            return runs.map(run -> new StoredRun(run.getRun(), run.getObjectLengthsMap()))
+            return runs.map(run -> new StoredRun(run.getRun(), run.getObjectsList()))
                     .toList();
         }
     }

@@ -1,5 +1,6 @@
 package io.schemafence.agent.log;
 
+import io.schemafence.protocol.format.BlobReference;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.google.protobuf.ByteString;
@@ -25,6 +26,12 @@ final class RecordPacker implements AutoCloseable {
     /** The window of zstd at this level, so larger extents would compress little better. */
     private static final int MAX_EXTENT_BYTES = 512 << 10;
 
+    /** Smaller files share an extent, because a frame, a hash and an entry for each would cost more than their bytes. */
+    static final int MIN_UNSHARED_FILE_BYTES = 8 << 10;
+
+    /** A shared extent ends at this size. A restore of one of its tables reads all of it. */
+    private static final int SHARED_EXTENT_BYTES = 16 << 10;
+
     private static final int COMPRESSION_LEVEL = 1;
     private static final String FILE_NAME = "log";
 
@@ -36,35 +43,65 @@ final class RecordPacker implements AutoCloseable {
     private final ExtentStream extents = new ExtentStream();
     private final StoredFile.Builder file = StoredFile.newBuilder();
     private final Map<String, ObjectContent> packs = new HashMap<>();
-    private final List<ByteBuffer> packBuffers = new ArrayList<>();
-    private int packLength;
+    private final List<DataEntry> entries = new ArrayList<>();
+    private final DataEntry.Builder sharedEntry = DataEntry.newBuilder();
+
+    /** The files that the next merge copies have their own packs, which are then unused as a whole. */
+    private final OpenPack copiedPack = new OpenPack();
+
+    private final OpenPack retainedPack = new OpenPack();
+    private final MergeLevel level;
+    private OpenPack currentPack = copiedPack;
+    private int packCount;
     private long storedByteCount;
 
-    /** {@code maxPackBytes} limits the extents of one pack, and must be at least 512 KiB. */
-    RecordPacker(int maxPackBytes) {
+    /** Packs a run of {@code level}. {@code maxPackBytes} limits the extents of one pack, and must be at least 512 KiB. */
+    RecordPacker(MergeLevel level, int maxPackBytes) {
+        this.level = level;
         this.maxPackBytes = maxPackBytes;
     }
 
-    /** Returns an entry with one file that joins {@code parts}, which are consecutive files of one table's records. */
-    DataEntry packRecords(TableId tableId, List<ByteString> parts) throws IOException {
-        file.clear().setName(FILE_NAME);
+    /** Adds one file that joins {@code parts}, which are consecutive files of one table's records. */
+    void packRecords(TableId tableId, List<ByteString> parts) throws IOException {
+        long maxSize = 0;
+        for (ByteString part : parts) {
+            maxSize += part.size();
+        }
+        if (maxSize == 0) {
+            return;
+        }
+        if (level == MergeLevel.UNMERGED && maxSize < MIN_UNSHARED_FILE_BYTES) {
+            packSharedFile(tableId, parts);
+            return;
+        }
+        finishSharedEntry();
+        currentPack = level.isCopied(maxSize) ? copiedPack : retainedPack;
         LogRecords.joinFiles(parts, extents);
-        extents.finishExtent();
-        return DataEntry.newBuilder()
-                .setTableId(tableId.toBytes())
-                .setKind(DataEntry.Kind.MUTATION_LOG)
-                .addFiles(file)
-                .build();
+        finishEntry(DataEntry.newBuilder().setTableId(tableId.toBytes()));
+    }
+
+    /** Adds an entry whose extents are stored already. */
+    void addStoredEntry(DataEntry entry) {
+        finishSharedEntry();
+        entries.add(entry);
+    }
+
+    int getEntryCount() {
+        return entries.size();
     }
 
     long getStoredBytes() {
         return storedByteCount;
     }
 
-    /** Returns every pack by its provisional key. */
-    Map<String, ObjectContent> finishPacks() {
-        finishPack();
-        return packs;
+    /** The entries in the order in which they were added, and every pack by its provisional key. */
+    record PackedRecords(List<DataEntry> entries, Map<String, ObjectContent> packs) {}
+
+    PackedRecords finishPacks() {
+        finishSharedEntry();
+        copiedPack.finishPack();
+        retainedPack.finishPack();
+        return new PackedRecords(entries, packs);
     }
 
     @Override
@@ -72,34 +109,66 @@ final class RecordPacker implements AutoCloseable {
         compressor.close();
     }
 
-    private void addExtent(byte[] storedBytes, int contentLength) {
-        if (packLength + storedBytes.length > maxPackBytes) {
-            finishPack();
+    private void packSharedFile(TableId tableId, List<ByteString> parts) throws IOException {
+        currentPack = copiedPack;
+        int offset = extents.content.position();
+        LogRecords.joinFiles(parts, extents);
+        sharedEntry.addSharedTableIds(tableId.toBytes()).addSharedSizes(extents.content.position() - offset);
+        if (extents.content.position() >= SHARED_EXTENT_BYTES) {
+            finishSharedEntry();
         }
+    }
+
+    private void finishSharedEntry() {
+        if (sharedEntry.getSharedTableIdsCount() > 0) {
+            finishEntry(sharedEntry);
+            sharedEntry.clear();
+        }
+    }
+
+    private void finishEntry(DataEntry.Builder entry) {
+        extents.finishExtent();
+        entries.add(entry.setKind(DataEntry.Kind.MUTATION_LOG).addFiles(file.setName(FILE_NAME)).build());
+        file.clear();
+    }
+
+    private void addExtent(byte[] storedBytes, int contentLength) {
         file.setSize(file.getSize() + contentLength)
                 .addExtents(Extent.newBuilder()
-                        .setBlob(Blobs.createReference(getProvisionalKey(), packLength, storedBytes))
+                        .setBlob(currentPack.appendBlob(storedBytes))
                         .setUncompressedLength(storedBytes.length < contentLength ? contentLength : 0));
-        packBuffers.add(ByteBuffer.wrap(storedBytes));
-        packLength += storedBytes.length;
         storedByteCount += storedBytes.length;
     }
 
-    private void finishPack() {
-        if (packLength > 0) {
-            packBuffers.add(PackIndexes.createTrailer(EMPTY_INDEX_FRAME));
-            // One buffer, because a stream returns at most one for each socket write.
-            ByteBuffer pack = ByteBuffer.allocate(
-                    packBuffers.stream().mapToInt(ByteBuffer::remaining).sum());
-            packBuffers.forEach(pack::put);
-            packs.put(getProvisionalKey(), ObjectContent.of(pack.flip()));
-            packBuffers.clear();
-            packLength = 0;
-        }
-    }
+    private final class OpenPack {
+        private final List<ByteBuffer> buffers = new ArrayList<>();
+        private String provisionalKey = "";
+        private int length;
 
-    private String getProvisionalKey() {
-        return Integer.toString(packs.size());
+        BlobReference appendBlob(byte[] storedBytes) {
+            if (length + storedBytes.length > maxPackBytes) {
+                finishPack();
+            }
+            if (length == 0) {
+                provisionalKey = Integer.toString(packCount++);
+            }
+            BlobReference blob = Blobs.createReference(provisionalKey, length, storedBytes);
+            buffers.add(ByteBuffer.wrap(storedBytes));
+            length += storedBytes.length;
+            return blob;
+        }
+
+        void finishPack() {
+            if (length > 0) {
+                buffers.add(PackIndexes.createTrailer(EMPTY_INDEX_FRAME));
+                // One buffer, because a stream returns at most one for each socket write.
+                ByteBuffer pack = ByteBuffer.allocate(buffers.stream().mapToInt(ByteBuffer::remaining).sum());
+                buffers.forEach(pack::put);
+                packs.put(provisionalKey, ObjectContent.of(pack.flip()));
+                buffers.clear();
+                length = 0;
+            }
+        }
     }
 
     private final class ExtentStream extends OutputStream {

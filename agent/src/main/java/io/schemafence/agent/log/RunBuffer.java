@@ -71,12 +71,12 @@ final class RunBuffer {
         SortedMap<TableId, List<ByteString>> sorted = new TreeMap<>();
         partsByTable.forEach((id, parts) -> sorted.put(TableId.fromBytes(id), parts));
         partsByTable.clear();
-        try (RecordPacker packer = new RecordPacker(maxPackBytes)) {
-            List<DataEntry> entries = new ArrayList<>();
+        try (RecordPacker packer = new RecordPacker(MergeLevel.UNMERGED, maxPackBytes)) {
             for (Map.Entry<TableId, List<ByteString>> table : sorted.entrySet()) {
-                entries.add(packer.packRecords(table.getKey(), table.getValue()));
+                packer.packRecords(table.getKey(), table.getValue());
             }
-            return new EncodedRun(range.build(), entries, packer.finishPacks(), marks);
+            RecordPacker.PackedRecords packed = packer.finishPacks();
+return new EncodedRun(range.build(), packed.entries(), packed.packs(), marks);
         }
     }
 }

@@ -25,31 +25,30 @@ import java.util.Optional;
 
 /** Reads the entries of one run in their order, which is by table ID, with the records of the small ones. Not thread-safe. */
 final class RunCursor {
-    /** An entry of this uncompressed size is stored in about 200 times as many bytes as its metadata. */
-    static final int MIN_LARGE_ENTRY_BYTES = 64 << 10;
-
     /** The uncompressed records of one request. A merge holds this much, and one block of entries, for each run. */
     private static final int READ_AHEAD_BYTES = 1 << 20;
 
     private final ObjectStore store;
     private final Throttle throttle;
+    private final MergeLevel level;
     private final Iterator<BlockReference> blocks;
     private final Deque<DataEntry> unreadEntries = new ArrayDeque<>();
     private final Deque<SourceEntry> readEntries = new ArrayDeque<>();
     private int lastReadCount;
 
-    /** {@code records} is absent for a large entry. */
+    /** A file of {@code tableId} in {@code entry}. Its {@code records} are present if the merge copies them. */
     record SourceEntry(TableId tableId, DataEntry entry, Optional<ByteString> records) {}
 
-    RunCursor(ObjectStore store, Throttle throttle, SegmentIndex index) {
+    RunCursor(ObjectStore store, Throttle throttle, MergeLevel level, SegmentIndex index) {
+this.level = level;
         this.store = store;
         this.throttle = throttle;
         blocks = index.getBlocksList().iterator();
     }
 
-    /** Returns whether {@link #readAhead} must be called before the other methods. */
+    /** Returns whether {@link #readAhead} is due. It must precede the first call of another method. */
     boolean needsRead() {
-        return readEntries.isEmpty() && (!unreadEntries.isEmpty() || blocks.hasNext());
+        return readEntries.size() <= 1 && (!unreadEntries.isEmpty() || blocks.hasNext());
     }
 
     /** Returns empty at the end of the run. */
@@ -57,14 +56,17 @@ final class RunCursor {
         return Optional.ofNullable(readEntries.peekFirst()).map(SourceEntry::tableId);
     }
 
-    /** Consumes the next entry if it is that of {@code tableId}. */
+    /** Consumes the next entry if it is one of {@code tableId}, and reads it if necessary. */
     Optional<SourceEntry> removeEntry(TableId tableId) {
+        if (readEntries.isEmpty()) {
+            readAhead();
+        }
         return findNextTable().filter(tableId::equals).map(unused -> readEntries.removeFirst());
     }
 
     /** Reads more entries if three quarters of the last read are consumed. */
     void readAhead() {
-        if (readEntries.size() <= lastReadCount / 4) {
+        if (readEntries.size() <= Math.max(1, lastReadCount / 4)) {
             try {
                 readNextEntries();
             } catch (InterruptedException e) {
@@ -89,7 +91,7 @@ final class RunCursor {
         for (long byteCount = 0; byteCount < READ_AHEAD_BYTES && !unreadEntries.isEmpty(); ) {
             DataEntry entry = unreadEntries.removeFirst();
             entries.add(entry);
-            if (entry.getFiles(0).getSize() < MIN_LARGE_ENTRY_BYTES) {
+            if (level.isCopied(entry.getFiles(0).getSize())) {
                 extents.add(getFirstExtent(entry));
                 byteCount += entry.getFiles(0).getSize();
             }
@@ -100,12 +102,20 @@ final class RunCursor {
         IdentityHashMap<Extent, ByteString> contents = new IdentityHashMap<>();
         new PackReader(store)
                 .readExtents(extents, (extent, bytes) -> contents.put(extent, UnsafeByteOperations.unsafeWrap(bytes)));
-        lastReadCount = entries.size();
-        for (DataEntry entry : entries) {
-            readEntries.add(new SourceEntry(
-                    TableId.fromBytes(entry.getTableId()),
-                    entry,
-                    Optional.ofNullable(contents.get(getFirstExtent(entry)))));
+        int initialCount = readEntries.size();
+        entries.forEach(entry -> addEntry(entry, Optional.ofNullable(contents.get(getFirstExtent(entry)))));
+        lastReadCount = readEntries.size() - initialCount;
+    }
+
+    private void addEntry(DataEntry entry, Optional<ByteString> content) {
+        if (entry.getSharedTableIdsCount() == 0) {
+            readEntries.add(new SourceEntry(TableId.fromBytes(entry.getTableId()), entry, content));
+        }
+        int offset = 0;
+        for (int i = 0; i < entry.getSharedTableIdsCount(); i++) {
+            ByteString records = content.orElseThrow().substring(offset, offset + entry.getSharedSizes(i));
+            readEntries.add(new SourceEntry(TableId.fromBytes(entry.getSharedTableIds(i)), entry, Optional.of(records)));
+            offset += records.size();
         }
     }
 

@@ -10,7 +10,8 @@ import java.util.Optional;
 
 /** The stored runs of one log, which are contiguous from the position {@code start}. */
 record RunList(String logId, long start, List<RetainedRun> runs) {
-    static final int MERGED_RUN_COUNT = 32;
+    /** A run is dropped only as a whole, so a final one may span at most a quarter of the retained log. */
+    private static final int MIN_LOG_TO_FINAL_RUN_RATIO = 4;
 
     RunList {
         runs = List.copyOf(runs);
@@ -51,13 +52,12 @@ record RunList(String logId, long start, List<RetainedRun> runs) {
                 logId, result.isEmpty() ? getEnd() : result.get(0).getRun().getStart(), result);
     }
 
-    /** Returns the oldest runs that are due to be merged. No run is merged twice. */
+    /** Returns the oldest runs that are due to be merged. They have one level, and levels descend along the log. */
     Optional<List<RetainedRun>> findMergeSources() {
-        List<RetainedRun> sources = runs.subList(0, runs.size() - (endsWithEmptyRun() ? 1 : 0)).stream()
-                .dropWhile(RetainedRun::getMerged)
-                .limit(MERGED_RUN_COUNT)
-                .toList();
-        return sources.size() == MERGED_RUN_COUNT ? Optional.of(sources) : Optional.empty();
+        int lengthInFinalRuns = listRuns(MergeLevel.FINAL).size()
+                + listRuns(MergeLevel.MERGED).size() / MergeLevel.MERGED.getSourceCount();
+        return findSources(MergeLevel.UNMERGED)
+                .or(() -> findSources(MergeLevel.MERGED).filter(unused -> lengthInFinalRuns >= MIN_LOG_TO_FINAL_RUN_RATIO));
     }
 
     /** Changes nothing if one of {@code sources} was dropped, because cleanup may have deleted its packs. */
@@ -68,8 +68,21 @@ record RunList(String logId, long start, List<RetainedRun> runs) {
         }
         List<RetainedRun> result = new ArrayList<>(runs);
         result.subList(index, index + sources.size()).clear();
-        result.add(index, merged.toBuilder().setMerged(true).build());
+        result.add(index, merged.toBuilder().setLevel(MergeLevel.of(sources.get(0)).getNext().getNumber()).build());
         return new RunList(logId, start, result);
+    }
+
+    private Optional<List<RetainedRun>> findSources(MergeLevel level) {
+        return Optional.of(listRuns(level))
+                .filter(sources -> sources.size() >= level.getSourceCount())
+                .map(sources -> sources.subList(0, level.getSourceCount()));
+    }
+
+    /** Omits an empty last run, which {@link #appendRun} may replace. */
+    private List<RetainedRun> listRuns(MergeLevel level) {
+        return runs.subList(0, runs.size() - (endsWithEmptyRun() ? 1 : 0)).stream()
+                .filter(run -> run.getLevel() == level.getNumber())
+                .toList();
     }
 
     private boolean endsWithEmptyRun() {

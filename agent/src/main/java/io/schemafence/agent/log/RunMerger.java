@@ -27,10 +27,11 @@ import java.util.concurrent.Executor;
 
 /**
  * Joins consecutive runs into one with a single segment. It copies only small entries, and references the others in
- * their packs, so each byte is uploaded twice at most. Used once. See journal/log-runs.md.
+ * their packs, so the records of busy tables are uploaded once. Used once. See journal/log-runs.md.
  */
 final class RunMerger {
     private static final int MAX_BUFFERED_BYTES = 8 << 20;
+    private static final int MAX_BUFFERED_ENTRY_COUNT = 16_384;
 
     private final ObjectStore store;
     private final LogSessions.Write write;
@@ -72,19 +73,20 @@ final class RunMerger {
     }
 
     private RetainedRun mergeRuns(List<RetainedRun> sources) throws IOException, InterruptedException {
+        MergeLevel level = MergeLevel.of(sources.get(0));
         for (RetainedRun source : sources) {
-            source.getObjectLengthsMap()
+            RunObjects.decodeLengths(source.getObjectsList())
                     .forEach((key, length) -> sourcePacks.put(key, new RunSegment.Pack(key, length)));
             if (source.getRun().hasIndex()) {
                 throttle.acquireRead(Math.toIntExact(source.getRun().getIndex().getLength()));
                 SegmentIndex index =
                         SegmentReader.open(store, source.getRun().getIndex()).getIndex();
                 segment.addMarks(index.getMarksList());
-                cursors.add(new RunCursor(store, throttle, index));
+                cursors.add(new RunCursor(store, throttle, level, index));
             }
         }
         while (findNextTable().isPresent()) {
-            writeNextPack();
+            writeNextPacks(level.getNext());
         }
         LogRun range = sources.get(0).getRun().toBuilder()
                 .clearIndex()
@@ -105,42 +107,45 @@ final class RunMerger {
                 .min(Comparator.naturalOrder());
     }
 
-    private void writeNextPack() throws IOException, InterruptedException {
-        List<DataEntry> entries = new ArrayList<>();
-        Map<String, RunSegment.Pack> packs = new HashMap<>(sourcePacks);
-        try (RecordPacker packer = new RecordPacker(Extents.MAX_LENGTH)) {
+    private void writeNextPacks(MergeLevel level) throws IOException, InterruptedException {
+        try (RecordPacker packer = new RecordPacker(level, Extents.MAX_LENGTH)) {
             for (Optional<TableId> tableId = findNextTable();
-                    tableId.isPresent() && packer.getStoredBytes() < MAX_BUFFERED_BYTES;
+                    tableId.isPresent()
+                            && packer.getStoredBytes() < MAX_BUFFERED_BYTES
+                            && packer.getEntryCount() < MAX_BUFFERED_ENTRY_COUNT;
                     tableId = findNextTable()) {
                 long initialBytes = packer.getStoredBytes();
-                entries.addAll(joinEntries(tableId.get(), packer));
+                joinEntries(tableId.get(), packer);
                 // For each table, so that the compression is spread over time too.
                 throttle.acquireRead(Math.toIntExact(packer.getStoredBytes() - initialBytes));
             }
-            packer.finishPacks()
+            RecordPacker.PackedRecords packed = packer.finishPacks();
+            Map<String, RunSegment.Pack> packs = new HashMap<>(sourcePacks);
+            packed.packs()
                     .forEach((provisionalKey, pack) -> packs.put(
                             provisionalKey,
                             new RunSegment.Pack(
                                     ObjectWrites.writeObject(store, write::createPackKey, pack), pack.getLength())));
+            segment.addEntries(packed.entries(), packs);
         }
-        segment.addEntries(entries, packs);
     }
 
     /** Joins only consecutive small entries, so that a table's entries stay in the order of their positions. */
-    private List<DataEntry> joinEntries(TableId tableId, RecordPacker packer) throws IOException {
-        List<DataEntry> entries = new ArrayList<>();
+    private void joinEntries(TableId tableId, RecordPacker packer) throws IOException {
         List<ByteString> parts = new ArrayList<>();
-        List<RunCursor.SourceEntry> sources = new ArrayList<>();
-        cursors.forEach(cursor -> cursor.removeEntry(tableId).ifPresent(sources::add));
-        for (int i = 0; i < sources.size(); i++) {
-            RunCursor.SourceEntry source = sources.get(i);
-            source.records().ifPresentOrElse(parts::add, () -> entries.add(source.entry()));
-            if (!parts.isEmpty()
-                    && (i + 1 == sources.size() || sources.get(i + 1).records().isEmpty())) {
-                entries.add(packer.packRecords(tableId, parts));
-                parts.clear();
+        for (RunCursor cursor : cursors) {
+            for (Optional<RunCursor.SourceEntry> source = cursor.removeEntry(tableId);
+                    source.isPresent();
+                    source = cursor.removeEntry(tableId)) {
+                if (source.get().records().isPresent()) {
+                    parts.add(source.get().records().get());
+                } else {
+                    packer.packRecords(tableId, parts);
+                    parts.clear();
+                    packer.addStoredEntry(source.get().entry());
+                }
             }
         }
-        return entries;
+        packer.packRecords(tableId, parts);
     }
 }

@@ -41,7 +41,7 @@ final class RunSegment {
                 }
             }
             writer.addEntry(relocated.build());
-            tableSizes.merge(TableId.fromBytes(entry.getTableId()), DataEntries.getSize(entry), Long::sum);
+            DataEntries.forEachTable(entry, (id, size) -> tableSizes.merge(TableId.fromBytes(id), size, Long::sum));
         }
     }
 
@@ -52,14 +52,15 @@ final class RunSegment {
 
     /** Stores the segment unless it is empty, and returns the run of {@code range}. */
     RetainedRun writeSegment(ObjectStore store, LogSessions.Write write, LogRun range) {
-        RetainedRun.Builder run = RetainedRun.newBuilder().setRun(range).putAllObjectLengths(objectLengths);
+        RetainedRun.Builder run = RetainedRun.newBuilder().setRun(range);
         if (hasMarks || !tableSizes.isEmpty()) {
             String key = ObjectWrites.writeWithCopy(
                     store,
                     write::createSegmentKey,
                     attemptKey -> writer.encode(attemptKey).bytes().toByteArray());
             BlobReference index = writer.encode(key).index();
-            run.putObjectLengths(key, Extents.getEndOffset(index))
+            objectLengths.put(key, Extents.getEndOffset(index));
+run.addAllObjects(RunObjects.encodeLengths(objectLengths))
                     .getRunBuilder()
                     .setIndex(index);
             TableSizes.recordSizes(run, tableSizes);

@@ -1,5 +1,6 @@
 package io.schemafence.agent.log;
 
+import io.schemafence.protocol.log.SizedSeries;
 import io.schemafence.protocol.format.LogCut;
 import io.schemafence.protocol.format.LogRun;
 import io.schemafence.protocol.id.TableId;
@@ -14,8 +15,8 @@ import java.util.Set;
 
 /** The runs of the node's current log whose writes the repository has acknowledged. Thread-safe. */
 public interface StoredLog {
-    /** A run, with the length of each of its packs and of its segment, by key. */
-    record StoredRun(LogRun run, Map<String, Long> objectLengths) {}
+    /** A run, with its packs and its segment. See {@link RunObjects}. */
+    record StoredRun(LogRun run, List<SizedSeries> objects) {}
 
     /** Keeps the runs of one log from being dropped until it is closed. */
     interface RunLease extends AutoCloseable {

@@ -110,8 +110,7 @@ public final class ReuseIndexLoader {
         CompletableFuture<List<StoredEntry>> baseEntries =
                 CompletableFuture.supplyAsync(() -> listLiveEntries(bases, unreadable), executor);
         PinnedObjects pinned = new PinnedObjects(scope, bases);
-        ReferencedObjects saved = new ReferencedObjects();
-        savedObjects.streamKeys().forEach(saved::add);
+        ReferencedObjects saved = savedObjects.collectKeys();
         ObjectListing listing = pinned.listObjects(store, saved, executor);
         List<PackCopy> storedCopies = bases.stream()
                 .flatMap(manifest -> manifest.getPackCopiesList().stream())

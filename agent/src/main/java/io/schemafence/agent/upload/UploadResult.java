@@ -91,7 +91,7 @@ public record UploadResult(
         }
         if (!logTableIds.isEmpty()) {
             UploadedLog uploadedLog = log.orElseThrow();
-            uploadedLog.objectKeys().forEach(objects::add);
+            objects.addSeries(uploadedLog.objectKeys());
             manifest.setCut(uploadedLog.cut())
                     .addAllLogRuns(uploadedLog.runs())
                     .setTotalBytes(manifest.getTotalBytes() + uploadedLog.sumBytes(logTableIds));

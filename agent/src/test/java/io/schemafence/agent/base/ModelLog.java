@@ -1,5 +1,6 @@
 package io.schemafence.agent.base;
 
+import io.schemafence.agent.log.RunObjects;
 import com.google.common.base.Joiner;
 import io.schemafence.agent.log.StoredLog;
 import io.schemafence.agent.upload.KeySeries;
@@ -78,7 +79,7 @@ final class ModelLog implements StoredLog {
                         .setEnd(end)
                         .setIndex(BlobReference.newBuilder().setKey(segmentKey).setLength(segment.length))
                         .build(),
-                Map.of(packKey, (long) pack.length, segmentKey, (long) segment.length)));
+                RunObjects.encodeLengths(Map.of(packKey, (long) pack.length, segmentKey, (long) segment.length))));
         storedEnd = end;
     }
 

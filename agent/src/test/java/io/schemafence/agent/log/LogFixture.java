@@ -182,7 +182,7 @@ final class LogFixture implements AutoCloseable {
     /** Reads from only the objects that the run lists, which are those that cleanup keeps. */
     private List<FakeLogPlugin.TableRecord> readRecords(StoredLog.StoredRun stored) throws IOException {
         MemoryObjectStore listed = new MemoryObjectStore();
-        stored.objectLengths().forEach((key, length) -> {
+        RunObjects.decodeLengths(stored.objects()).forEach((key, length) -> {
             assertThat(objects.findSize(key)).hasValue(length);
             listed.put(key, objects.get(key));
         });

@@ -170,7 +170,7 @@ class LogShipperTest {
         LogFixture.waitUntil(() -> fixture.writtenKeys.size() == 2 * LogFollower.MAX_PENDING_RUN_COUNT + 4);
         assertThat(cut).isNotDone();
         release.countDown();
-        assertThat(Iterables.getLast(cut.get()).objectLengths().values())
+        assertThat(RunObjects.decodeLengths(Iterables.getLast(cut.get()).objects()).values())
                 .hasSize(4)
                 .allMatch(length -> length < UploadLimiter.LARGE_WRITE_BYTES);
         fixture.assertCutIsComplete();
@@ -185,7 +185,7 @@ class LogShipperTest {
         };
         addRecord(0, 100);
 
-        assertThat(fixture.takeCut().get(0).objectLengths().keySet()).hasSize(2).allMatch(key -> key.endsWith("-1"));
+        assertThat(RunObjects.decodeLengths(fixture.takeCut().get(0).objects()).keySet()).hasSize(2).allMatch(key -> key.endsWith("-1"));
         fixture.assertCutIsComplete();
     }
 
@@ -217,7 +217,7 @@ class LogShipperTest {
         release.countDown();
 
         LogFixture.waitUntil(() -> !fixture.listRuns().isEmpty());
-        assertThat(fixture.listRuns().get(0).objectLengths().keySet())
+        assertThat(RunObjects.decodeLengths(fixture.listRuns().get(0).objects()).keySet())
                 .allMatch(key -> key.contains(fixture.getSessionId()));
         fixture.assertCutIsComplete();
     }

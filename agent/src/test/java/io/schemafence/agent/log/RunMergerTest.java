@@ -3,6 +3,15 @@ package io.schemafence.agent.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.schemafence.repository.pack.PackReader;
+import io.schemafence.repository.manifest.DataEntries;
+import io.schemafence.repository.manifest.NodeManifestReader;
+import io.schemafence.protocol.log.RetainedRun;
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.Extent;
+import io.schemafence.protocol.format.LogRun;
+import com.google.common.io.MoreFiles;
+import java.util.HashMap;
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.schemafence.protocol.format.LogMark;
@@ -27,6 +36,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
 class RunMergerTest {
+    private static final int SOURCE_COUNT = MergeLevel.UNMERGED.getSourceCount();
+    private static final int LARGE_FILE_BYTES = 64 << 10;
+
     private final Random random = new Random(1);
     private final LogFixture fixture;
 
@@ -41,7 +53,7 @@ class RunMergerTest {
 
     @Test
     void copiesSmallEntriesOnceAndLargeOnesNever() throws Exception {
-        storeRuns(2 * RunList.MERGED_RUN_COUNT + 3);
+        storeRuns(2 * SOURCE_COUNT + 3);
         List<LogMark> expectedMarks = fixture.readMarks(fixture.listRuns());
         long shippedBytes = fixture.shipper.getStatus().getUploadedLogBytes();
         Map<TableId, LogPosition> positions = Map.of(FakeLogPlugin.getTableId(0), new LogPosition(0));
@@ -61,7 +73,7 @@ class RunMergerTest {
 
     @Test
     void joinsNineThousandTablesFromSeveralBlocksIntoSeveralPacks() throws Exception {
-        for (int runIndex = 0; runIndex < RunList.MERGED_RUN_COUNT; runIndex++) {
+        for (int runIndex = 0; runIndex < SOURCE_COUNT; runIndex++) {
             for (int tableIndex = runIndex % 4; tableIndex < 9000; tableIndex += 4) {
                 fixture.plugin.addRecord(tableIndex, LogFixture.createUpdate(random, runIndex < 4 ? 1000 : 20));
             }
@@ -73,7 +85,7 @@ class RunMergerTest {
         StoredLog.StoredRun merged = Iterables.getOnlyElement(fixture.listRuns());
         assertThat(SegmentReader.open(fixture.objects, merged.run().getIndex()).getEntryCount())
                 .isEqualTo(9000);
-        assertThat(merged.objectLengths())
+        assertThat(RunObjects.decodeLengths(merged.objects()))
                 .as("the segment, and two packs for 10 MB")
                 .hasSize(3);
         fixture.assertCutIsComplete();
@@ -82,8 +94,94 @@ class RunMergerTest {
     }
 
     @Test
+    void mergedRunRetainsNoPackOfTheEntriesThatItCopied() throws Exception {
+        for (int i = 0; i < SOURCE_COUNT; i++) {
+            fixture.plugin.addRecord(2, LogFixture.createUpdate(random, 60_000));
+            storeRuns(1);
+        }
+
+        fixture.shipper.mergeRuns();
+
+        long recordBytes = SOURCE_COUNT * (LARGE_FILE_BYTES + 61_000L);
+        assertThat(RunObjects.decodeLengths(Iterables.getOnlyElement(fixture.listRuns()).objects()).values().stream()
+                        .mapToLong(length -> length)
+                        .sum())
+                .isBetween(recordBytes, recordBytes * 101 / 100);
+    }
+
+    @Test
+    void mergesMergedRunsOfALongLog() throws Exception {
+        for (int runIndex = 0; runIndex < 64 * SOURCE_COUNT; runIndex++) {
+            // Table 0 has large files between small ones, table 1 is copied once, and table 2 twice.
+            fixture.plugin.addRecord(0, LogFixture.createUpdate(random, runIndex % 50 == 7 ? LARGE_FILE_BYTES : 10));
+            fixture.plugin.addRecord(1, LogFixture.createUpdate(random, 1000));
+            fixture.plugin.addRecord(2, LogFixture.createUpdate(random, 10));
+            fixture.plugin.addMark();
+            fixture.takeCut();
+            fixture.shipper.mergeRuns();
+        }
+        assertThat(fixture.listRuns()).hasSize(64);
+        List<LogMark> expectedMarks = fixture.readMarks(fixture.listRuns());
+        long initialBytes = fixture.shipper.getStatus().getUploadedLogBytes();
+
+        for (int i = 0; i < 4; i++) {
+            assertThat(fixture.shipper.mergeRuns()).isZero();
+        }
+
+        assertThat(fixture.shipper.mergeRuns()).isPositive();
+        assertThat(fixture.listRuns()).hasSize(4);
+        assertThat(fixture.shipper.getStatus().getUploadedLogBytes() - initialBytes).isLessThan(initialBytes / 50);
+        assertThat(fixture.readMarks(fixture.listRuns())).isEqualTo(expectedMarks);
+        fixture.assertCutIsComplete();
+    }
+
+    @Test
+    void dayOfOneRunASecondIsFewRuns() {
+        RunList runs = new RunList("log", 0, List.of());
+        int maxRunCount = 0;
+
+        for (long second = 0; second < Duration.ofDays(1).toSeconds(); second++) {
+            runs = runs.appendRun(createRun(second, second + 1));
+            for (var sources = runs.findMergeSources(); sources.isPresent(); sources = runs.findMergeSources()) {
+                runs = runs.replaceRuns(
+                        sources.get(),
+                        createRun(sources.get().get(0).getRun().getStart(), Iterables.getLast(sources.get()).getRun().getEnd()));
+            }
+            maxRunCount = Math.max(maxRunCount, runs.runs().size());
+        }
+
+        assertThat(maxRunCount).isLessThan(220);
+    }
+
+    @Test
+    void smallFilesShareExtentsThatAreReadOnce() throws Exception {
+        for (int tableIndex = 0; tableIndex < 9000; tableIndex++) {
+            fixture.plugin.addRecord(tableIndex, LogFixture.createUpdate(random, 90));
+        }
+
+        LogRun run = Iterables.getOnlyElement(fixture.takeCut()).run();
+
+        List<Extent> extents = NodeManifestReader.forRun(fixture.objects, run).listEntries(tableId -> true).stream()
+                .flatMap(entry -> DataEntries.listExtents(entry).stream())
+                .toList();
+        assertThat(extents).hasSize(9000);
+        assertThat(extents.stream().map(Extent::getBlob).distinct()).hasSizeLessThan(60);
+        PackReader reader = new PackReader(fixture.store);
+        long initialRequestCount = fixture.store.getRequestCount();
+        Map<Extent, byte[]> contents = new HashMap<>();
+        reader.readExtents(extents, contents::put);
+        reader.verifyExtents(extents);
+        assertThat(fixture.store.getRequestCount() - initialRequestCount).isEqualTo(2);
+        Extent extent = extents.get(1234);
+        Path copy = fixture.stateDirectory.resolveSibling("copy");
+        reader.copyExtent(extent, MoreFiles.asByteSink(copy));
+        assertThat(contents.get(extent)).isEqualTo(reader.readExtent(extent)).isEqualTo(Files.readAllBytes(copy));
+        fixture.assertCutIsComplete();
+    }
+
+    @Test
     void delaysNoCutAndDiscardsItsResultIfASourceWasDropped() throws Exception {
-        storeRuns(RunList.MERGED_RUN_COUNT);
+        storeRuns(SOURCE_COUNT);
         CountDownLatch release = new CountDownLatch(1);
         CountDownLatch writing = new CountDownLatch(1);
         fixture.writeInterceptor = key -> {
@@ -102,23 +200,23 @@ class RunMergerTest {
         release.countDown();
         merge.get();
 
-        assertThat(fixture.listRuns()).hasSize(RunList.MERGED_RUN_COUNT).isEqualTo(expectedRuns);
+        assertThat(fixture.listRuns()).hasSize(SOURCE_COUNT).isEqualTo(expectedRuns);
     }
 
     @Test
     void keepsTheRunsIfTheStoreFails() throws Exception {
-        storeRuns(RunList.MERGED_RUN_COUNT);
+        storeRuns(SOURCE_COUNT);
         fixture.writeInterceptor = LogFixture::failWrite;
 
         assertThatThrownBy(fixture.shipper::mergeRuns).hasMessage("injected outage");
 
-        assertThat(fixture.listRuns()).hasSize(RunList.MERGED_RUN_COUNT);
+        assertThat(fixture.listRuns()).hasSize(SOURCE_COUNT);
     }
 
     @Test
     void dropsTheRunsIfOneIsDamaged() throws Exception {
-        storeRuns(RunList.MERGED_RUN_COUNT + 1);
-        String packKey = fixture.listRuns().get(5).objectLengths().keySet().stream()
+        storeRuns(SOURCE_COUNT + 1);
+        String packKey = RunObjects.decodeLengths(fixture.listRuns().get(5).objects()).entrySet().stream().filter(object -> object.getValue() < LARGE_FILE_BYTES).map(Map.Entry::getKey)
                 .filter(key -> ObjectKeys.hasKind(key, PackIndexes.PACK_KIND))
                 .findAny()
                 .orElseThrow();
@@ -130,10 +228,16 @@ class RunMergerTest {
         fixture.assertCutIsComplete();
     }
 
+    private static RetainedRun createRun(long start, long end) {
+        return RetainedRun.newBuilder()
+                .setRun(LogRun.newBuilder().setStart(start).setEnd(end).setIndex(BlobReference.getDefaultInstance()))
+                .build();
+    }
+
     /** Each run has a large entry of table 0, a small one of table 1, and a mark. */
     private void storeRuns(int runCount) throws Exception {
         for (int i = 0; i < runCount; i++) {
-            fixture.plugin.addRecord(0, LogFixture.createUpdate(random, RunCursor.MIN_LARGE_ENTRY_BYTES));
+            fixture.plugin.addRecord(0, LogFixture.createUpdate(random, LARGE_FILE_BYTES));
             fixture.plugin.addRecord(1, LogFixture.createUpdate(random, 1000));
             fixture.plugin.addMark();
             fixture.takeCut();

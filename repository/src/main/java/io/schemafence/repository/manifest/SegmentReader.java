@@ -154,14 +154,16 @@ public final class SegmentReader {
             byte[] frame = requireNonNull(frames.get(block.blob()));
             recentFrames.put(block.blob(), frame);
             String key = block.blob().getKey();
-            EntryBlock entries = Blobs.parseMessage(key, frame, EntryBlock.parser());
-            if (entries.getEntriesCount() != block.entryCount()) {
-                throw new CorruptObjectException(
-                        key, "a block has " + entries.getEntriesCount() + " entries, expected " + block.entryCount());
+            List<DataEntry> entries = new ArrayList<>();
+            for (DataEntry stored : Blobs.parseMessage(key, frame, EntryBlock.parser()).getEntriesList()) {
+                entries.addAll(SharedEntries.expandEntry(key, checkKind(key, stored)));
+            }
+            if (entries.size() != block.entryCount()) {
+                throw new CorruptObjectException(key, "a block has " + entries.size() + " entries, expected " + block.entryCount());
             }
             for (int i = 0; i < block.entryCount(); i++) {
                 if (selected.get(block.firstEntry() + i)) {
-                    consumer.accept(checkKind(key, entries.getEntries(i)), block.firstEntry() + i);
+                    consumer.accept(entries.get(i), block.firstEntry() + i);
                 }
             }
         }

@@ -25,15 +25,12 @@ public final class SegmentWriter {
     private final EntryBlock.Builder block = EntryBlock.newBuilder();
     private final TableRun.Builder run = TableRun.newBuilder();
     private final List<ByteString> frames = new ArrayList<>();
+    private int blockEntryCount;
     private int blockBytes;
     private long length;
 
     public void addEntry(DataEntry entry) {
-        if (!entry.getTableId().equals(run.getTableId())) {
-            finishRun();
-        }
-        run.setTableId(entry.getTableId()).setEntryCount(run.getEntryCount() + 1);
-        index.addEntrySizes(DataEntries.getSize(entry));
+        DataEntries.forEachTable(entry, this::indexEntry);
         block.addEntries(entry);
         blockBytes += entry.getSerializedSize();
         if (blockBytes >= BLOCK_BYTES) {
@@ -67,6 +64,15 @@ public final class SegmentWriter {
                 ByteString.copyFrom(frames).concat(UnsafeByteOperations.unsafeWrap(indexFrame)));
     }
 
+    private void indexEntry(ByteString tableId, long size) {
+        if (!tableId.equals(run.getTableId())) {
+            finishRun();
+        }
+        run.setTableId(tableId).setEntryCount(run.getEntryCount() + 1);
+        index.addEntrySizes(size);
+        blockEntryCount++;
+    }
+
     private void finishRun() {
         if (run.getEntryCount() > 0) {
             index.addTableRuns(run.build());
@@ -77,10 +83,11 @@ public final class SegmentWriter {
     private void finishBlock() {
         if (block.getEntriesCount() > 0) {
             index.addBlocks(BlockReference.newBuilder()
-                    .setEntryCount(block.getEntriesCount())
+                    .setEntryCount(blockEntryCount)
                     .setBlob(appendFrame(block.build())));
             block.clear();
             blockBytes = 0;
+blockEntryCount = 0;
         }
     }
 

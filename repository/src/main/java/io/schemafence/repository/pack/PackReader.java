@@ -2,6 +2,8 @@ package io.schemafence.repository.pack;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
+import java.util.stream.Collectors;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteSink;
@@ -52,21 +54,23 @@ public final class PackReader {
     /** Returns the verified, decompressed bytes of one extent. */
     public byte[] readExtent(Extent extent) {
         Blobs.checkRange(extent.getBlob(), Extents.MAX_LENGTH);
-        return decode(extent, Blobs.read(store, extent.getBlob()));
+        return sliceContent(extent, decode(extent, Blobs.read(store, extent.getBlob())));
     }
 
     /** Passes the verified, decompressed bytes of each extent to {@code consumer} once, in pack order. */
     public void readExtents(Collection<Extent> extents, BiConsumer<Extent, byte[]> consumer) {
-        execute(extents.stream()
-                .map(extent ->
-                        new ExtentRead(extent.getBlob(), input -> consumer.accept(extent, readContent(extent, input))))
+        execute(extents.stream().collect(Collectors.groupingBy(Extent::getBlob)).values().stream()
+                .map(slices -> new ExtentRead(slices.get(0).getBlob(), input -> {
+                    byte[] content = readContent(slices.get(0), input);
+                    slices.forEach(extent -> consumer.accept(extent, sliceContent(extent, content)));
+                }))
                 .toList());
     }
 
     /** Checks the stored bytes of each extent without keeping them. */
     public void verifyExtents(Collection<Extent> extents) {
         execute(extents.stream()
-                .map(Extent::getBlob)
+                .map(Extent::getBlob).distinct()
                 .map(blob -> new ExtentRead(blob, input -> copyVerified(blob, input, OutputStream.nullOutputStream())))
                 .toList());
     }
@@ -142,10 +146,10 @@ public final class PackReader {
     }
 
     private static void writeExtent(Extent extent, InputStream input, OutputStream output) throws IOException {
-        if (extent.getUncompressedLength() == 0) {
+        if (extent.getUncompressedLength() == 0 && extent.getSliceLength() == 0) {
             copyVerified(extent.getBlob(), input, output);
         } else {
-            output.write(readContent(extent, input));
+            output.write(sliceContent(extent, readContent(extent, input)));
         }
     }
 
@@ -179,6 +183,18 @@ public final class PackReader {
                     key, "an extent has " + content.length + " bytes, expected " + extent.getUncompressedLength());
         }
         return content;
+    }
+
+    private static byte[] sliceContent(Extent extent, byte[] content) {
+        if (extent.getSliceLength() == 0) {
+            return content;
+        }
+        long end = (long) extent.getSliceOffset() + extent.getSliceLength();
+        if (extent.getSliceOffset() < 0 || end > content.length) {
+            throw new CorruptObjectException(
+                    extent.getBlob().getKey(), "a shared extent has " + content.length + " bytes, expected at least " + end);
+        }
+        return Arrays.copyOfRange(content, extent.getSliceOffset(), (int) end);
     }
 
     private static void checkSize(StoredFile file) {

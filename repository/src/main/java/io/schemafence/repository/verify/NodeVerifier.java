@@ -171,8 +171,7 @@ final class NodeVerifier {
     private void readPack(List<TableExtent> extents) {
         if (findings.runCheck(
                 hostId, () -> new PackReader(store).verifyExtents(Lists.transform(extents, TableExtent::extent)))) {
-            extents.forEach(verified ->
-                    findings.readBytes.add(verified.extent().getBlob().getLength()));
+            extents.stream().map(verified -> verified.extent().getBlob()).distinct().forEach(blob -> findings.readBytes.add(blob.getLength()));
             return;
         }
         List<TableId> tableIds =

@@ -1,0 +1,68 @@
+package io.schemafence.agent.log;
+
+import com.google.protobuf.ByteString;
+import io.schemafence.agent.reuse.UsableObjects;
+import io.schemafence.protocol.format.ObjectSeries;
+import io.schemafence.protocol.log.SizedSeries;
+import io.schemafence.repository.manifest.NumberedKey;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Converts the packs and segments of a run. A day of log can have 150,000, so each takes a bit and a length, and no key. */
+public final class RunObjects {
+    private RunObjects() {}
+
+    public static List<SizedSeries> encodeLengths(Map<String, Long> lengthsByKey) {
+        SortedMap<String, SortedMap<Integer, Long>> lengthsByPrefix = new TreeMap<>();
+        lengthsByKey.forEach((text, length) -> {
+            NumberedKey key = NumberedKey.parse(text);
+            lengthsByPrefix.computeIfAbsent(key.prefix(), prefix -> new TreeMap<>()).put(key.number(), length);
+        });
+        return lengthsByPrefix.entrySet().stream()
+                .map(series -> encodeSeries(series.getKey(), series.getValue()))
+                .toList();
+    }
+
+    public static Map<String, Long> decodeLengths(List<SizedSeries> objects) {
+        Map<String, Long> lengthsByKey = new HashMap<>();
+        for (SizedSeries series : objects) {
+            List<NumberedKey> keys = listKeys(series);
+            for (int i = 0; i < keys.size(); i++) {
+                lengthsByKey.put(keys.get(i).toString(), series.getLengths(i));
+            }
+        }
+        return lengthsByKey;
+    }
+
+    public static boolean areUsable(List<SizedSeries> objects, UsableObjects usable) {
+        for (SizedSeries series : objects) {
+            List<NumberedKey> keys = listKeys(series);
+            for (int i = 0; i < keys.size(); i++) {
+                if (!usable.containsObject(keys.get(i), series.getLengths(i))) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private static SizedSeries encodeSeries(String prefix, SortedMap<Integer, Long> lengthsByNumber) {
+        BitSet numbers = new BitSet();
+        lengthsByNumber.keySet().forEach(numbers::set);
+        return SizedSeries.newBuilder()
+                .setKeys(ObjectSeries.newBuilder().setKeyPrefix(prefix).setNumbers(ByteString.copyFrom(numbers.toByteArray())))
+                .addAllLengths(lengthsByNumber.values())
+                .build();
+    }
+
+    private static List<NumberedKey> listKeys(SizedSeries series) {
+        String prefix = series.getKeys().getKeyPrefix();
+        return BitSet.valueOf(series.getKeys().getNumbers().asReadOnlyByteBuffer()).stream()
+                .mapToObj(number -> new NumberedKey(prefix, number))
+                .toList();
+    }
+}
