@@ -1,5 +1,8 @@
 package io.schemafence.repository;
 
+import io.schemafence.repository.store.StoredObject;
+import java.util.stream.Stream;
+import java.util.List;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.schemafence.repository.encryption.EncryptingObjectStore;
 import io.schemafence.repository.store.ForwardingObjectStore;
@@ -123,6 +126,11 @@ final class ValidatingObjectStore extends ForwardingObjectStore {
         checkDescriptor();
         return getDelegate().readAtMost(key, offset, length);
     }
+
+    @Override
+    public List<Supplier<Stream<StoredObject>>> splitListing(String prefix, List<String> boundaryKeys) {
+return getDelegate().splitListing(prefix, boundaryKeys);
+}
 
     @Override
     public Executor getRequestExecutor() {

@@ -1,5 +1,7 @@
 package io.schemafence.agent.reuse;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import com.google.common.collect.Iterables;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.repository.manifest.NumberedKey;
@@ -23,6 +25,7 @@ final class PinnedObjects implements UsableObjects {
     private final ReferencedObjects committed = new ReferencedObjects();
     private final ReferencedObjects damaged;
     private final List<String> writerPrefixes;
+    private final Map<String, Boolean> pinnedSeries = new ConcurrentHashMap<>();
 
     /** {@code manifests} are the readable ones of {@code scope}. */
     PinnedObjects(ReuseScope scope, List<NodeManifest> manifests) {
@@ -37,7 +40,7 @@ final class PinnedObjects implements UsableObjects {
 
     @Override
     public boolean containsObject(NumberedKey key, long length) {
-        return !damaged.contains(key) && (committed.contains(key) || hasPinnedWriter(key.prefix()));
+        return !damaged.contains(key) && (committed.contains(key) || pinnedSeries.computeIfAbsent(key.prefix(), this::hasPinnedWriter));
     }
 
     /** Returns whether a manifest references or reserves {@code key}. */
@@ -56,21 +59,19 @@ final class PinnedObjects implements UsableObjects {
         }
         // Neither a session's nor the node's whole prefix is listed: they hold the runs of every retained backup.
         Set<String> directories = new HashSet<>(scope.getResumablePrefixes());
-        Stream.concat(
-                        committed.toSeries().stream(),
-                        saved.toSeries().stream()
-                                .filter(series -> scope.isBackground() || hasPinnedWriter(series.getKeyPrefix())))
-                .map(series -> getDirectory(series.getKeyPrefix()))
+        ReferencedObjects expected = new ReferencedObjects();
+        manifests.forEach(expected::addAll);
+        expected.addSeries(saved.toSeries().stream()
+                .filter(series -> scope.isBackground() || hasPinnedWriter(series.getKeyPrefix()))
+                .toList());
+        expected.toSeries().stream()
+                .map(series -> ObjectListing.getDirectory(series.getKeyPrefix()))
                 .filter(directory -> directory.startsWith(ObjectKeys.getNodePrefix(scope.hostId())))
                 .forEach(directories::add);
         Predicate<StoredObject> isPinned = object -> scope.isBackground()
                 || isCommitted(MetadataCopies.getOriginalKey(object.key()))
                 || hasPinnedWriter(object.key());
-        return ObjectListing.readPrefixes(store, directories, isUsable.and(isPinned), executor);
-    }
-
-    static String getDirectory(String key) {
-        return key.substring(0, key.lastIndexOf('/') + 1);
+        return ObjectListing.readPrefixes(store, directories, expected, isUsable.and(isPinned), executor);
     }
 
     private boolean hasPinnedWriter(String key) {

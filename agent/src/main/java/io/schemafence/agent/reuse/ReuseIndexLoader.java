@@ -120,7 +120,7 @@ public final class ReuseIndexLoader {
         List<String> copyKeys = storedCopies.stream().map(PackCopy::getKey).toList();
         Set<String> resumablePrefixes = scope.getResumablePrefixes();
         Set<String> recordedKeys = acknowledgedPacks.pruneRecords(
-                key -> (resumablePrefixes.contains(PinnedObjects.getDirectory(key)) && !saved.contains(key))
+                key -> (resumablePrefixes.contains(ObjectListing.getDirectory(key)) && !saved.contains(key))
                         || copyKeys.contains(key),
                 key -> pinned.isCommitted(key) || saved.contains(key));
         // A session's manifests can be older than the next backup's, which would then not protect their copies.

@@ -1,5 +1,8 @@
 package io.schemafence.repository.encryption;
 
+import com.google.common.collect.Lists;
+import java.util.function.Supplier;
+import java.util.List;
 import io.schemafence.repository.store.ForwardingObjectStore;
 import io.schemafence.repository.store.ObjectContent;
 import io.schemafence.repository.store.ObjectStore;
@@ -116,8 +119,17 @@ public final class EncryptingObjectStore extends ForwardingObjectStore {
 
     @Override
     public Stream<StoredObject> list(String prefix) {
-        return super.list(prefix).map(object -> object.withSize(SegmentCipher.getPlaintextLength(object.size())));
+        return super.list(prefix).map(EncryptingObjectStore::toPlaintextObject);
     }
+
+    @Override
+    public List<Supplier<Stream<StoredObject>>> splitListing(String prefix, List<String> boundaryKeys) {
+return Lists.transform(getDelegate().splitListing(prefix, boundaryKeys), part -> () -> part.get().map(EncryptingObjectStore::toPlaintextObject));
+}
+
+    private static StoredObject toPlaintextObject(StoredObject object) {
+return object.withSize(SegmentCipher.getPlaintextLength(object.size()));
+}
 
     private InputStream encryptStream(String key, InputStream plaintext) {
         SegmentCipher cipher = keys.getCipher();

@@ -1,5 +1,10 @@
 package io.schemafence.repository.manifest;
 
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.ListMultimap;
+import java.util.BitSet;
+import java.util.ArrayList;
+import java.util.function.Supplier;
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Ints;
 import io.schemafence.protocol.format.BlobReference;
@@ -35,7 +40,11 @@ public final class ObjectListing {
     /** More prefixes are listed separately if they held this many objects on average, a good part of a listing's page. */
     private static final int LARGE_PREFIX_OBJECT_COUNT = 250;
 
-    private static final int CONCURRENT_LISTINGS = 16;
+    private static final int CONCURRENT_LISTINGS = 32;
+
+    /** A page has 1,000 keys, of which some belong to other series. */
+    private static final int KEYS_PER_PART = 900;
+
 
     private static final int[] NO_SIZES = {};
 
@@ -55,20 +64,25 @@ public final class ObjectListing {
             Set<String> otherPrefixes,
             Predicate<StoredObject> filter,
             Executor executor) {
-        return readPrefixes(store, selectPrefixes(hostId, manifests, otherPrefixes), filter, executor);
+        ReferencedObjects expected = new ReferencedObjects();
+        manifests.forEach(expected::addAll);
+        return readPrefixes(store, selectPrefixes(hostId, manifests, otherPrefixes), expected, filter, executor);
     }
 
-    /** Lists the objects under each of {@code listedPrefixes}, concurrently. */
+    /** Lists the objects under each of {@code listedPrefixes} concurrently, and a directory with many {@code expected} objects in parts. */
     public static ObjectListing readPrefixes(
-            ObjectStore store, Set<String> listedPrefixes, Predicate<StoredObject> filter, Executor executor) {
+            ObjectStore store, Set<String> listedPrefixes, ReferencedObjects expected, Predicate<StoredObject> filter, Executor executor) {
         ObjectListing listing = new ObjectListing();
-        Queue<String> prefixes = new ConcurrentLinkedQueue<>(listedPrefixes);
+        ListMultimap<String, ObjectSeries> seriesByDirectory =
+                Multimaps.index(expected.toSeries(), series -> getDirectory(series.getKeyPrefix()));
+        Queue<Supplier<Stream<StoredObject>>> parts = new ConcurrentLinkedQueue<>();
+        listedPrefixes.forEach(prefix -> parts.addAll(store.splitListing(prefix, selectBoundaryKeys(seriesByDirectory.get(prefix)))));
         Runnable worker = () -> {
-            for (String prefix = prefixes.poll(); prefix != null; prefix = prefixes.poll()) {
-                store.list(prefix).filter(filter).forEach(listing::addObject);
+            for (var part = parts.poll(); part != null; part = parts.poll()) {
+                part.get().filter(filter).forEach(listing::addObject);
             }
         };
-        Collections.nCopies(Math.min(CONCURRENT_LISTINGS, prefixes.size()), worker).stream()
+        Collections.nCopies(Math.min(CONCURRENT_LISTINGS, parts.size()), worker).stream()
                 .map(task -> CompletableFuture.runAsync(task, executor))
                 .toList()
                 .forEach(CompletableFuture::join);
@@ -79,12 +93,36 @@ public final class ObjectListing {
     public static ObjectListing ofSizes(Map<NumberedKey, Long> sizes) {
         ObjectListing listing = new ObjectListing();
         sizes.forEach((key, size) -> {
-            listing.addObject(new StoredObject(key.toString(), size, Instant.EPOCH, false));
+            listing.putSize(key, size);
             if (MetadataCopies.isCopiedKind(key.prefix())) {
                 listing.copiedKeys.add(key.toString());
             }
         });
         return listing;
+    }
+
+    /** Returns the prefix whose listing has {@code key} and the fewest other objects. */
+    public static String getDirectory(String key) {
+        return key.substring(0, key.lastIndexOf('/') + 1);
+    }
+
+    private static List<String> selectBoundaryKeys(List<ObjectSeries> directory) {
+        ReferencedObjects objects = new ReferencedObjects();
+        objects.addSeries(directory);
+        if (objects.streamNumberedKeys().count() <= KEYS_PER_PART) {
+            return List.of();
+        }
+        List<String> boundaryKeys = new ArrayList<>();
+        int keyCount = 0;
+        for (ObjectSeries series : directory) {
+            // Keys are ordered as text, so 10 precedes 2.
+            for (String number : BitSet.valueOf(series.getNumbers().toByteArray()).stream().mapToObj(Integer::toString).sorted().toList()) {
+                if (++keyCount % KEYS_PER_PART == 0) {
+                    boundaryKeys.add(series.getKeyPrefix() + number);
+                }
+            }
+        }
+        return boundaryKeys;
     }
 
     private static Set<String> selectPrefixes(HostId hostId, List<NodeManifest> manifests, Set<String> otherPrefixes) {
@@ -93,7 +131,7 @@ public final class ObjectListing {
         for (NodeManifest manifest : manifests) {
             for (ObjectSeries series : manifest.getObjectsList()) {
                 prefixes.add(
-                        series.getKeyPrefix().substring(0, series.getKeyPrefix().lastIndexOf('/') + 1));
+                        getDirectory(series.getKeyPrefix()));
                 objectCount += (long) series.getNumbers().size() * Byte.SIZE;
             }
         }
@@ -138,11 +176,14 @@ public final class ObjectListing {
             copiedKeys.add(originalKey);
         }
         NumberedKey.tryParse(object.key()).ifPresent(key -> {
-            int[] sizes = Ints.ensureCapacity(
-                    sizesByPrefix.getOrDefault(key.prefix(), NO_SIZES), key.number() + 1, key.number() / 2);
-            sizes[key.number()] = Ints.saturatedCast(object.size());
-            sizesByPrefix.put(key.prefix(), sizes);
+            putSize(key, object.size());
             firstWritesByPrefix.merge(key.prefix(), object.writtenAt(), Comparators::min);
         });
+    }
+
+    private void putSize(NumberedKey key, long size) {
+        int[] sizes = Ints.ensureCapacity(sizesByPrefix.getOrDefault(key.prefix(), NO_SIZES), key.number() + 1, key.number() / 2);
+        sizes[key.number()] = Ints.saturatedCast(size);
+        sizesByPrefix.put(key.prefix(), sizes);
     }
 }

@@ -1,5 +1,6 @@
 package io.schemafence.repository.s3;
 
+import java.util.ArrayList;
 import com.google.common.base.Strings;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Iterables;
@@ -136,7 +137,22 @@ public final class S3ObjectStore implements ObjectStore {
 
     @Override
     public Stream<StoredObject> list(String prefix) {
-        return listPages(prefix, null)
+        return listAfter(prefix, null);
+    }
+
+    @Override
+    public List<Supplier<Stream<StoredObject>>> splitListing(String prefix, List<String> boundaryKeys) {
+        List<Supplier<Stream<StoredObject>>> parts = new ArrayList<>();
+        for (int index = 0; index <= boundaryKeys.size(); index++) {
+            String previousKey = index == 0 ? null : boundaryKeys.get(index - 1);
+            String lastKey = index == boundaryKeys.size() ? null : boundaryKeys.get(index);
+            parts.add(() -> listAfter(prefix, previousKey).takeWhile(object -> lastKey == null || object.key().compareTo(lastKey) <= 0));
+        }
+        return parts;
+    }
+
+    private Stream<StoredObject> listAfter(String prefix, @Nullable String previousKey) {
+        return listPages(prefix, null, previousKey)
                 .flatMap(page -> page.contents().stream())
                 .map(object -> new StoredObject(
                         object.key().substring(rootPrefix.length()),
@@ -148,7 +164,7 @@ public final class S3ObjectStore implements ObjectStore {
 
     @Override
     public List<String> listDirectories(String prefix) {
-        return listPages(prefix, "/")
+        return listPages(prefix, "/", null)
                 .flatMap(page -> page.commonPrefixes().stream())
                 .map(directory -> directory
                         .prefix()
@@ -239,12 +255,12 @@ public final class S3ObjectStore implements ObjectStore {
         });
     }
 
-    private Stream<ListObjectsV2Response> listPages(String prefix, @Nullable String delimiter) {
+    private Stream<ListObjectsV2Response> listPages(String prefix, @Nullable String delimiter, @Nullable String previousKey) {
         return Stream.iterate(
-                        Optional.of(listPage(prefix, delimiter, null)),
+                        Optional.of(listPage(prefix, delimiter, previousKey, null)),
                         Optional::isPresent,
                         previous -> previous.filter(page -> hasNextPage(prefix, page))
-                                .map(page -> listPage(prefix, delimiter, page.nextContinuationToken())))
+                                .map(page -> listPage(prefix, delimiter, previousKey, page.nextContinuationToken())))
                 .map(Optional::orElseThrow);
     }
 
@@ -261,13 +277,13 @@ public final class S3ObjectStore implements ObjectStore {
     }
 
     private ListObjectsV2Response listPage(
-            String prefix, @Nullable String delimiter, @Nullable String continuationToken) {
+            String prefix, @Nullable String delimiter, @Nullable String previousKey, @Nullable String continuationToken) {
         return execute(
                 "list",
                 prefix,
                 () -> client.listObjectsV2(request -> request.bucket(bucket)
                         .prefix(rootPrefix + ObjectKeys.checkPrefix(prefix))
-                        .delimiter(delimiter)
+                        .delimiter(delimiter).startAfter(previousKey == null || continuationToken != null ? null : resolveKey(previousKey))
                         .continuationToken(continuationToken)));
     }
 

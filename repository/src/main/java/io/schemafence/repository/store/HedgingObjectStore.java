@@ -1,5 +1,7 @@
 package io.schemafence.repository.store;
 
+import com.google.common.collect.Lists;
+import java.util.List;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.time.Duration;
 import java.util.Optional;
@@ -76,6 +78,11 @@ public final class HedgingObjectStore extends ForwardingObjectStore {
     public Stream<StoredObject> list(String prefix) {
         return listings.executeRead(prefix, () -> super.list(prefix));
     }
+
+    @Override
+    public List<Supplier<Stream<StoredObject>>> splitListing(String prefix, List<String> boundaryKeys) {
+return Lists.transform(getDelegate().splitListing(prefix, boundaryKeys), part -> () -> listings.executeRead(prefix, part::get));
+}
 
     @Override
     public void close() {

@@ -1,5 +1,7 @@
 package io.schemafence.repository.store;
 
+import java.util.function.Supplier;
+import com.google.common.collect.Lists;
 import java.io.InputStream;
 import java.util.Collection;
 import java.util.List;
@@ -61,10 +63,18 @@ public final class MeteredObjectStore extends ForwardingObjectStore {
 
     @Override
     public Stream<StoredObject> list(String prefix) {
+return countPages(super.list(prefix));
+}
+
+@Override
+public List<Supplier<Stream<StoredObject>>> splitListing(String prefix, List<String> boundaryKeys){
+return Lists.transform(getDelegate().splitListing(prefix, boundaryKeys), part -> () -> countPages(part.get()));
+}
+
+private Stream<StoredObject> countPages(Stream<StoredObject> objects) {
         requestCount.increment();
         AtomicLong objectCount = new AtomicLong();
-        return super.list(prefix)
-                .peek(object -> requestCount.add(objectCount.incrementAndGet() % KEYS_PER_REQUEST == 0 ? 1 : 0));
+        return objects.peek(object -> requestCount.add(objectCount.incrementAndGet() % KEYS_PER_REQUEST == 0 ? 1 : 0));
     }
 
     @Override

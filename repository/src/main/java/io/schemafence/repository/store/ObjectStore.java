@@ -111,6 +111,14 @@ public interface ObjectStore extends AutoCloseable {
      */
     Stream<StoredObject> list(String prefix);
 
+    /**
+     * Returns parts of {@link #list} that can be read concurrently. A store whose pages are serial divides the listing
+     * after each of the ascending {@code boundaryKeys}, which need not exist.
+     */
+    default List<Supplier<Stream<StoredObject>>> splitListing(String prefix, List<String> boundaryKeys) {
+        return List.of(() -> list(prefix));
+    }
+
     /** Returns the names, without slashes, of the directories directly under a prefix. Some may hold no object. */
     List<String> listDirectories(String prefix);
 

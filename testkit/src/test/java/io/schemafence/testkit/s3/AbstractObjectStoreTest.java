@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import java.util.function.Supplier;
 import com.google.common.util.concurrent.Futures;
 import io.schemafence.repository.encryption.EncryptingObjectStore;
 import io.schemafence.repository.encryption.Keysets;
@@ -140,6 +141,9 @@ abstract class AbstractObjectStoreTest {
                 IntStream.range(10_000, 11_010).mapToObj(index -> "a/" + index).toList();
         keys.parallelStream().forEach(key -> store.put(key, new byte[1]));
         assertThat(store.list("a/").map(StoredObject::key).toList()).isEqualTo(keys);
+        assertThat(store.splitListing("a/", List.of("a/10002", "a/10002x", "a/11007")).stream().flatMap(Supplier::get))
+                .extracting(StoredObject::key, StoredObject::size)
+                .isEqualTo(keys.stream().map(key -> tuple(key, 1L)).toList());
         store.delete(keys.subList(1, keys.size()));
         assertThat(store.list("a/").map(StoredObject::key)).containsExactly(keys.get(0));
     }
