@@ -99,7 +99,7 @@ public final class Agent implements AutoCloseable {
         PluginClient plugin = new PluginClient(pluginSocket);
         NodeBackupService backupService = new NodeBackupService(
                 store,
- logStore,
+                logStore,
                 plugin,
                 settings.stateDirectory(),
                 settings.minFreeBytes(),

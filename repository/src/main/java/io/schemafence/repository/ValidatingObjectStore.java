@@ -1,8 +1,5 @@
 package io.schemafence.repository;
 
-import io.schemafence.repository.store.StoredObject;
-import java.util.stream.Stream;
-import java.util.List;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.schemafence.repository.encryption.EncryptingObjectStore;
 import io.schemafence.repository.store.ForwardingObjectStore;
@@ -11,8 +8,10 @@ import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.ObjectWrites;
 import io.schemafence.repository.store.StoreException;
+import io.schemafence.repository.store.StoredObject;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -20,6 +19,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Checks the repository's descriptor before the first read, and that the repository exists before the first write.
@@ -129,8 +129,8 @@ final class ValidatingObjectStore extends ForwardingObjectStore {
 
     @Override
     public List<Supplier<Stream<StoredObject>>> splitListing(String prefix, List<String> boundaryKeys) {
-return getDelegate().splitListing(prefix, boundaryKeys);
-}
+        return getDelegate().splitListing(prefix, boundaryKeys);
+    }
 
     @Override
     public Executor getRequestExecutor() {

@@ -87,7 +87,7 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
     /** {@code attachProblem} tells why the plugin is not loaded, if that is known. */
     public NodeBackupService(
             ObjectStore store,
- ObjectStore logStore,
+            ObjectStore logStore,
             PluginClient plugin,
             Path stateDirectory,
             OptionalLong minFreeBytes,
@@ -104,8 +104,8 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
         MeteredObjectStore meteredStore = new MeteredObjectStore(store);
         MeteredObjectStore meteredLogStore = new MeteredObjectStore(logStore);
         uploader = new Uploader(meteredStore, stateDirectory.resolve("cache"), executor);
-        LogShipper log =
-                new LogShipper(meteredLogStore, plugin, governor, stateDirectory.resolve("log"), minFreeBytes, executor);
+        LogShipper log = new LogShipper(
+                meteredLogStore, plugin, governor, stateDirectory.resolve("log"), minFreeBytes, executor);
         continuousBackup = new ContinuousBackup(
                 log, snapshots, uploader, governor, executor, stateDirectory.resolve("bases"), Ticker.systemTicker());
         attempts = new AttemptRegistry(

@@ -169,7 +169,8 @@ public final class ContinuousBackup {
             return configuration.getOpenSessionIdsList();
         }
         Set<String> prefixes = lease.listObjects()
-                .collectKeys().streamNumberedKeys()
+                .collectKeys()
+                .streamNumberedKeys()
                 .filter(key -> !committed.contains(key))
                 .map(NumberedKey::prefix)
                 .collect(Collectors.toSet());

@@ -1,13 +1,12 @@
 package io.schemafence.agent.base;
 
-import io.schemafence.agent.log.RunObjects;
-import io.schemafence.protocol.log.SizedSeries;
-import io.schemafence.protocol.format.ObjectSeries;
 import com.google.common.collect.Lists;
+import io.schemafence.agent.log.RunObjects;
 import io.schemafence.agent.log.StoredLog;
 import io.schemafence.agent.reuse.UsableObjects;
+import io.schemafence.protocol.format.ObjectSeries;
 import io.schemafence.protocol.log.LogPosition;
-import io.schemafence.repository.manifest.NumberedKey;
+import io.schemafence.protocol.log.SizedSeries;
 import java.util.List;
 
 /** Selects from the contiguous runs of one log. */
@@ -38,7 +37,10 @@ final class RunRanges {
     }
 
     static List<ObjectSeries> listKeys(List<StoredLog.StoredRun> runs) {
-        return runs.stream().flatMap(run -> run.objects().stream()).map(SizedSeries::getKeys).toList();
+        return runs.stream()
+                .flatMap(run -> run.objects().stream())
+                .map(SizedSeries::getKeys)
+                .toList();
     }
 
     static boolean isUsable(StoredLog.StoredRun run, UsableObjects objects) {

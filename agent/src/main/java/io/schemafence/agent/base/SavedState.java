@@ -1,5 +1,6 @@
 package io.schemafence.agent.base;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -18,6 +19,8 @@ import io.schemafence.protocol.log.KnownBase;
 import io.schemafence.protocol.log.LogPosition;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,12 +32,19 @@ import java.util.stream.Collectors;
  * generation, and checks each object against its own pins and listing. So an outdated state is safe.
  *
  * @param logId the log to which the bases refer
+ * @param bases the bases of {@code tables}, which each cut reads several times
  */
-record SavedState(String logId, Map<TableId, SavedTable> tables) {
+record SavedState(String logId, ImmutableMap<TableId, SavedTable> tables, ImmutableMap<TableId, TableBase> bases) {
     static final SavedState EMPTY = new SavedState("", Map.of());
 
-    SavedState {
-        tables = Map.copyOf(tables);
+    SavedState(String logId, Map<TableId, SavedTable> tables) {
+        this(logId, ImmutableMap.copyOf(tables), collectBases(tables));
+    }
+
+    private static ImmutableMap<TableId, TableBase> collectBases(Map<TableId, SavedTable> tables) {
+        ImmutableMap.Builder<TableId, TableBase> bases = ImmutableMap.builderWithExpectedSize(tables.size());
+        tables.forEach((tableId, table) -> table.findBase().ifPresent(base -> bases.put(tableId, base)));
+        return bases.buildOrThrow();
     }
 
     SavedTable getTable(TableId tableId) {
@@ -42,13 +52,11 @@ record SavedState(String logId, Map<TableId, SavedTable> tables) {
     }
 
     Map<TableId, TableBase> listBases() {
-        Map<TableId, TableBase> bases = new HashMap<>();
-        tables.forEach((tableId, table) -> table.findBase().ifPresent(base -> bases.put(tableId, base)));
         return bases;
     }
 
     Map<TableId, LogPosition> listReplayPositions() {
-        return Map.copyOf(Maps.transformValues(listBases(), base -> new LogPosition(base.getReplayFrom())));
+        return Maps.transformValues(bases, base -> new LogPosition(base.getReplayFrom()));
     }
 
     List<StoredEntry> listEntries() {
@@ -78,15 +86,22 @@ record SavedState(String logId, Map<TableId, SavedTable> tables) {
     }
 
     SavedState retainTables(Predicate<TableId> filter) {
-        return new SavedState(logId, Maps.filterKeys(tables, filter::test));
+        return Iterables.all(tables.keySet(), filter::test)
+                ? this
+                : new SavedState(
+                        logId,
+                        ImmutableMap.copyOf(Maps.filterKeys(tables, filter::test)),
+                        ImmutableMap.copyOf(Maps.filterKeys(bases, filter::test)));
     }
 
     SavedState discardBases(Predicate<TableId> filter) {
-        return new SavedState(
-                logId,
-                Maps.asMap(
-                        tables.keySet(),
-                        tableId -> filter.test(tableId) ? getTable(tableId).discardBase() : getTable(tableId)));
+        List<TableId> discardedIds = bases.keySet().stream().filter(filter).toList();
+        if (discardedIds.isEmpty()) {
+            return this;
+        }
+        Map<TableId, SavedTable> changed = new LinkedHashMap<>(tables);
+        discardedIds.forEach(tableId -> changed.put(tableId, getTable(tableId).discardBase()));
+        return new SavedState(logId, changed);
     }
 
     /** Discards each base that needs a pack outside {@code objects}, or a record at or before {@code logStart}. */
@@ -104,13 +119,15 @@ record SavedState(String logId, Map<TableId, SavedTable> tables) {
      */
     SavedState addUpload(PinnedSnapshot snapshot, UploadResult upload) {
         Map<TableId, SavedTable> uploaded = SavedTable.groupEntries(upload.entries());
-        Set<ByteString> reusedIds = Set.copyOf(snapshot.getCutResult().getReusedTableIdsList());
+        // Cassandra assigns consecutive table IDs, whose hash codes as ByteString collide.
+        Set<TableId> reusedIds =
+                new HashSet<>(Lists.transform(snapshot.getCutResult().getReusedTableIdsList(), TableId::fromBytes));
         Set<ByteString> corruptIds =
                 upload.corruptSstables().stream().map(TableFinding::getTableId).collect(Collectors.toSet());
         for (ByteString id : snapshot.getTableIdsList()) {
             TableId tableId = TableId.fromBytes(id);
             SavedTable table = uploaded.getOrDefault(tableId, SavedTable.EMPTY);
-            boolean isComplete = (reusedIds.contains(id) || snapshot.getReady()) && !corruptIds.contains(id);
+            boolean isComplete = (reusedIds.contains(tableId) || snapshot.getReady()) && !corruptIds.contains(id);
             uploaded.put(tableId, isComplete ? table : table.discardBase());
         }
         tables.forEach(uploaded::putIfAbsent);

@@ -8,6 +8,7 @@ import io.schemafence.protocol.log.FallbackCause;
 import io.schemafence.protocol.log.FallbackTables;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,7 +27,7 @@ record TableSurvey(SavedState state, FallbackTables fallbacks) {
     }
 
     Map<TableId, TableBase> listValidBases() {
-        Map<TableId, TableBase> bases = state.listBases();
+        Map<TableId, TableBase> bases = new HashMap<>(state.listBases());
         listTables(cause -> true).forEach(bases::remove);
         fallbacks.getAbsentTableIdsList().forEach(id -> bases.remove(TableId.fromBytes(id)));
         return bases;

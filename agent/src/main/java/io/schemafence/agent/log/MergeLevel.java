@@ -20,7 +20,10 @@ enum MergeLevel {
     }
 
     static MergeLevel of(RetainedRun run) {
-        return Stream.of(values()).filter(level -> level.number == run.getLevel()).findAny().orElseThrow();
+        return Stream.of(values())
+                .filter(level -> level.number == run.getLevel())
+                .findAny()
+                .orElseThrow();
     }
 
     int getNumber() {

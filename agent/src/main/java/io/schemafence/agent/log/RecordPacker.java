@@ -1,9 +1,9 @@
 package io.schemafence.agent.log;
 
-import io.schemafence.protocol.format.BlobReference;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.google.protobuf.ByteString;
+import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.Extent;
 import io.schemafence.protocol.format.StoredFile;
@@ -128,7 +128,9 @@ final class RecordPacker implements AutoCloseable {
 
     private void finishEntry(DataEntry.Builder entry) {
         extents.finishExtent();
-        entries.add(entry.setKind(DataEntry.Kind.MUTATION_LOG).addFiles(file.setName(FILE_NAME)).build());
+        entries.add(entry.setKind(DataEntry.Kind.MUTATION_LOG)
+                .addFiles(file.setName(FILE_NAME))
+                .build());
         file.clear();
     }
 
@@ -162,7 +164,8 @@ final class RecordPacker implements AutoCloseable {
             if (length > 0) {
                 buffers.add(PackIndexes.createTrailer(EMPTY_INDEX_FRAME));
                 // One buffer, because a stream returns at most one for each socket write.
-                ByteBuffer pack = ByteBuffer.allocate(buffers.stream().mapToInt(ByteBuffer::remaining).sum());
+                ByteBuffer pack = ByteBuffer.allocate(
+                        buffers.stream().mapToInt(ByteBuffer::remaining).sum());
                 buffers.forEach(pack::put);
                 packs.put(provisionalKey, ObjectContent.of(pack.flip()));
                 buffers.clear();

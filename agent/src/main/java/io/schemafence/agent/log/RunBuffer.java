@@ -3,7 +3,6 @@ package io.schemafence.agent.log;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
-import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.LogMark;
 import io.schemafence.protocol.format.LogRun;
 import io.schemafence.protocol.id.TableId;
@@ -76,7 +75,7 @@ final class RunBuffer {
                 packer.packRecords(table.getKey(), table.getValue());
             }
             RecordPacker.PackedRecords packed = packer.finishPacks();
-return new EncodedRun(range.build(), packed.entries(), packed.packs(), marks);
+            return new EncodedRun(range.build(), packed.entries(), packed.packs(), marks);
         }
     }
 }

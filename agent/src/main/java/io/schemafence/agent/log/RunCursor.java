@@ -40,7 +40,7 @@ final class RunCursor {
     record SourceEntry(TableId tableId, DataEntry entry, Optional<ByteString> records) {}
 
     RunCursor(ObjectStore store, Throttle throttle, MergeLevel level, SegmentIndex index) {
-this.level = level;
+        this.level = level;
         this.store = store;
         this.throttle = throttle;
         blocks = index.getBlocksList().iterator();
@@ -114,7 +114,8 @@ this.level = level;
         int offset = 0;
         for (int i = 0; i < entry.getSharedTableIdsCount(); i++) {
             ByteString records = content.orElseThrow().substring(offset, offset + entry.getSharedSizes(i));
-            readEntries.add(new SourceEntry(TableId.fromBytes(entry.getSharedTableIds(i)), entry, Optional.of(records)));
+            readEntries.add(
+                    new SourceEntry(TableId.fromBytes(entry.getSharedTableIds(i)), entry, Optional.of(records)));
             offset += records.size();
         }
     }

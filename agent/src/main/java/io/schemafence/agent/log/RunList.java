@@ -57,7 +57,8 @@ record RunList(String logId, long start, List<RetainedRun> runs) {
         int lengthInFinalRuns = listRuns(MergeLevel.FINAL).size()
                 + listRuns(MergeLevel.MERGED).size() / MergeLevel.MERGED.getSourceCount();
         return findSources(MergeLevel.UNMERGED)
-                .or(() -> findSources(MergeLevel.MERGED).filter(unused -> lengthInFinalRuns >= MIN_LOG_TO_FINAL_RUN_RATIO));
+                .or(() -> findSources(MergeLevel.MERGED)
+                        .filter(unused -> lengthInFinalRuns >= MIN_LOG_TO_FINAL_RUN_RATIO));
     }
 
     /** Changes nothing if one of {@code sources} was dropped, because cleanup may have deleted its packs. */
@@ -68,7 +69,11 @@ record RunList(String logId, long start, List<RetainedRun> runs) {
         }
         List<RetainedRun> result = new ArrayList<>(runs);
         result.subList(index, index + sources.size()).clear();
-        result.add(index, merged.toBuilder().setLevel(MergeLevel.of(sources.get(0)).getNext().getNumber()).build());
+        result.add(
+                index,
+                merged.toBuilder()
+                        .setLevel(MergeLevel.of(sources.get(0)).getNext().getNumber())
+                        .build());
         return new RunList(logId, start, result);
     }
 

@@ -2,7 +2,6 @@ package io.schemafence.agent.log;
 
 import com.google.protobuf.ByteString;
 import io.schemafence.agent.rate.Throttle;
-import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.LogRun;
 import io.schemafence.protocol.format.SegmentIndex;
 import io.schemafence.protocol.id.TableId;

@@ -20,7 +20,9 @@ public final class RunObjects {
         SortedMap<String, SortedMap<Integer, Long>> lengthsByPrefix = new TreeMap<>();
         lengthsByKey.forEach((text, length) -> {
             NumberedKey key = NumberedKey.parse(text);
-            lengthsByPrefix.computeIfAbsent(key.prefix(), prefix -> new TreeMap<>()).put(key.number(), length);
+            lengthsByPrefix
+                    .computeIfAbsent(key.prefix(), prefix -> new TreeMap<>())
+                    .put(key.number(), length);
         });
         return lengthsByPrefix.entrySet().stream()
                 .map(series -> encodeSeries(series.getKey(), series.getValue()))
@@ -54,7 +56,9 @@ public final class RunObjects {
         BitSet numbers = new BitSet();
         lengthsByNumber.keySet().forEach(numbers::set);
         return SizedSeries.newBuilder()
-                .setKeys(ObjectSeries.newBuilder().setKeyPrefix(prefix).setNumbers(ByteString.copyFrom(numbers.toByteArray())))
+                .setKeys(ObjectSeries.newBuilder()
+                        .setKeyPrefix(prefix)
+                        .setNumbers(ByteString.copyFrom(numbers.toByteArray())))
                 .addAllLengths(lengthsByNumber.values())
                 .build();
     }

@@ -60,7 +60,7 @@ final class RunSegment {
                     attemptKey -> writer.encode(attemptKey).bytes().toByteArray());
             BlobReference index = writer.encode(key).index();
             objectLengths.put(key, Extents.getEndOffset(index));
-run.addAllObjects(RunObjects.encodeLengths(objectLengths))
+            run.addAllObjects(RunObjects.encodeLengths(objectLengths))
                     .getRunBuilder()
                     .setIndex(index);
             TableSizes.recordSizes(run, tableSizes);

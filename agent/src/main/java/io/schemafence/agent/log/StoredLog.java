@@ -1,12 +1,12 @@
 package io.schemafence.agent.log;
 
-import io.schemafence.protocol.log.SizedSeries;
 import io.schemafence.protocol.format.LogCut;
 import io.schemafence.protocol.format.LogRun;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.log.ConfigureLogRequest;
 import io.schemafence.protocol.log.LogPosition;
 import io.schemafence.protocol.log.LogStatus;
+import io.schemafence.protocol.log.SizedSeries;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

@@ -109,7 +109,9 @@ public final class LowPriorityStore extends ForwardingObjectStore {
     private synchronized void finishInterval(boolean isQueued) {
         controller.recordInterval(
                 isQueued || hasBlockedWrite,
-                (double) intervalBytes * 1e9 / (double) Math.max(1, interval.elapsed().toNanos()));
+                (double) intervalBytes
+                        * 1e9
+                        / (double) Math.max(1, interval.elapsed().toNanos()));
         isProbing = false;
         startInterval();
     }

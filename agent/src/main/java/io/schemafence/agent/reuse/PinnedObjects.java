@@ -1,7 +1,5 @@
 package io.schemafence.agent.reuse;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import com.google.common.collect.Iterables;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.repository.manifest.NumberedKey;
@@ -13,10 +11,11 @@ import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoredObject;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** The undamaged objects that a {@link ReuseScope} protects from cleanup, whether or not they exist. */
 final class PinnedObjects implements UsableObjects {
@@ -40,7 +39,8 @@ final class PinnedObjects implements UsableObjects {
 
     @Override
     public boolean containsObject(NumberedKey key, long length) {
-        return !damaged.contains(key) && (committed.contains(key) || pinnedSeries.computeIfAbsent(key.prefix(), this::hasPinnedWriter));
+        return !damaged.contains(key)
+                && (committed.contains(key) || pinnedSeries.computeIfAbsent(key.prefix(), this::hasPinnedWriter));
     }
 
     /** Returns whether a manifest references or reserves {@code key}. */

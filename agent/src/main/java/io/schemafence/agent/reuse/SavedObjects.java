@@ -1,10 +1,8 @@
 package io.schemafence.agent.reuse;
 
-import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.protocol.format.ObjectSeries;
-import io.schemafence.repository.manifest.NumberedKey;
+import io.schemafence.repository.manifest.ReferencedObjects;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** What continuous backup has stored, and no manifest may reference yet: {@code entries}, and the packs and segments of runs. */
 public record SavedObjects(List<StoredEntry> entries, List<ObjectSeries> runKeys) {

@@ -17,7 +17,8 @@ record UploadResources(
         BlockingDeque<ExtentEncoder> encoders) {
     /** Replaces the store to which packs are written. */
     UploadResources withStore(ObjectStore otherStore) {
-        return new UploadResources(otherStore, segmentCache, reuseIndexLoader, pagePool, checksumFailures, readers, encoders);
+        return new UploadResources(
+                otherStore, segmentCache, reuseIndexLoader, pagePool, checksumFailures, readers, encoders);
     }
 
     UploadResources withBuffers(

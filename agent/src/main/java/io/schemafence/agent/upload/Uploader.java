@@ -1,10 +1,10 @@
 package io.schemafence.agent.upload;
 
-import io.schemafence.agent.rate.LowPriorityStore;
-import com.google.common.base.Ticker;
 import com.google.common.base.Suppliers;
+import com.google.common.base.Ticker;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import io.schemafence.agent.rate.LowPriorityStore;
 import io.schemafence.agent.rate.Throttle;
 import io.schemafence.agent.reuse.LocalCache;
 import io.schemafence.agent.reuse.ReuseIndex;

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.schemafence.agent.log.RunObjects;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
+import io.schemafence.agent.log.RunObjects;
 import io.schemafence.agent.log.StoredLog;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.PackCopy;
@@ -394,6 +394,7 @@ class ContinuousBackupTest {
     }
 
     private String findRunKey(String kind) {
-        return Iterables.find(RunObjects.decodeLengths(listRuns().get(0).objects()).keySet(), key -> ObjectKeys.hasKind(key, kind));
+        return Iterables.find(
+                RunObjects.decodeLengths(listRuns().get(0).objects()).keySet(), key -> ObjectKeys.hasKind(key, kind));
     }
 }

@@ -1,7 +1,7 @@
 package io.schemafence.agent.base;
 
-import io.schemafence.agent.log.RunObjects;
 import com.google.common.base.Joiner;
+import io.schemafence.agent.log.RunObjects;
 import io.schemafence.agent.log.StoredLog;
 import io.schemafence.agent.upload.KeySeries;
 import io.schemafence.protocol.format.BlobReference;

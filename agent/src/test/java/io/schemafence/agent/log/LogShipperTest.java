@@ -170,7 +170,8 @@ class LogShipperTest {
         LogFixture.waitUntil(() -> fixture.writtenKeys.size() == 2 * LogFollower.MAX_PENDING_RUN_COUNT + 4);
         assertThat(cut).isNotDone();
         release.countDown();
-        assertThat(RunObjects.decodeLengths(Iterables.getLast(cut.get()).objects()).values())
+        assertThat(RunObjects.decodeLengths(Iterables.getLast(cut.get()).objects())
+                        .values())
                 .hasSize(4)
                 .allMatch(length -> length < UploadLimiter.LARGE_WRITE_BYTES);
         fixture.assertCutIsComplete();
@@ -185,7 +186,9 @@ class LogShipperTest {
         };
         addRecord(0, 100);
 
-        assertThat(RunObjects.decodeLengths(fixture.takeCut().get(0).objects()).keySet()).hasSize(2).allMatch(key -> key.endsWith("-1"));
+        assertThat(RunObjects.decodeLengths(fixture.takeCut().get(0).objects()).keySet())
+                .hasSize(2)
+                .allMatch(key -> key.endsWith("-1"));
         fixture.assertCutIsComplete();
     }
 

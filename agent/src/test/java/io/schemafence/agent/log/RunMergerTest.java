@@ -3,27 +3,27 @@ package io.schemafence.agent.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.schemafence.repository.pack.PackReader;
-import io.schemafence.repository.manifest.DataEntries;
-import io.schemafence.repository.manifest.NodeManifestReader;
-import io.schemafence.protocol.log.RetainedRun;
+import com.google.common.collect.Iterables;
+import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.Extent;
-import io.schemafence.protocol.format.LogRun;
-import com.google.common.io.MoreFiles;
-import java.util.HashMap;
-import com.google.common.collect.Iterables;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.schemafence.protocol.format.LogMark;
+import io.schemafence.protocol.format.LogRun;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.log.LogPosition;
+import io.schemafence.protocol.log.RetainedRun;
+import io.schemafence.repository.manifest.DataEntries;
+import io.schemafence.repository.manifest.NodeManifestReader;
 import io.schemafence.repository.manifest.SegmentReader;
 import io.schemafence.repository.pack.PackIndexes;
+import io.schemafence.repository.pack.PackReader;
 import io.schemafence.repository.store.ObjectKeys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -103,7 +103,10 @@ class RunMergerTest {
         fixture.shipper.mergeRuns();
 
         long recordBytes = SOURCE_COUNT * (LARGE_FILE_BYTES + 61_000L);
-        assertThat(RunObjects.decodeLengths(Iterables.getOnlyElement(fixture.listRuns()).objects()).values().stream()
+        assertThat(RunObjects.decodeLengths(
+                                Iterables.getOnlyElement(fixture.listRuns()).objects())
+                        .values()
+                        .stream()
                         .mapToLong(length -> length)
                         .sum())
                 .isBetween(recordBytes, recordBytes * 101 / 100);
@@ -130,7 +133,8 @@ class RunMergerTest {
 
         assertThat(fixture.shipper.mergeRuns()).isPositive();
         assertThat(fixture.listRuns()).hasSize(4);
-        assertThat(fixture.shipper.getStatus().getUploadedLogBytes() - initialBytes).isLessThan(initialBytes / 50);
+        assertThat(fixture.shipper.getStatus().getUploadedLogBytes() - initialBytes)
+                .isLessThan(initialBytes / 50);
         assertThat(fixture.readMarks(fixture.listRuns())).isEqualTo(expectedMarks);
         fixture.assertCutIsComplete();
     }
@@ -145,7 +149,9 @@ class RunMergerTest {
             for (var sources = runs.findMergeSources(); sources.isPresent(); sources = runs.findMergeSources()) {
                 runs = runs.replaceRuns(
                         sources.get(),
-                        createRun(sources.get().get(0).getRun().getStart(), Iterables.getLast(sources.get()).getRun().getEnd()));
+                        createRun(
+                                sources.get().get(0).getRun().getStart(),
+                                Iterables.getLast(sources.get()).getRun().getEnd()));
             }
             maxRunCount = Math.max(maxRunCount, runs.runs().size());
         }
@@ -216,7 +222,9 @@ class RunMergerTest {
     @Test
     void dropsTheRunsIfOneIsDamaged() throws Exception {
         storeRuns(SOURCE_COUNT + 1);
-        String packKey = RunObjects.decodeLengths(fixture.listRuns().get(5).objects()).entrySet().stream().filter(object -> object.getValue() < LARGE_FILE_BYTES).map(Map.Entry::getKey)
+        String packKey = RunObjects.decodeLengths(fixture.listRuns().get(5).objects()).entrySet().stream()
+                .filter(object -> object.getValue() < LARGE_FILE_BYTES)
+                .map(Map.Entry::getKey)
                 .filter(key -> ObjectKeys.hasKind(key, PackIndexes.PACK_KIND))
                 .findAny()
                 .orElseThrow();

@@ -21,7 +21,8 @@ class StoreRateControllerTest {
     @ParameterizedTest
     @CsvSource({"120, 200e6, 1", "120, 3e9, 20", "1, 2e6, 150", "1, 1e9, 1"})
     void nodesUseMostOfTheCapacityEquallyAndKeepTheQueueShort(int nodeCount, double capacity, int roundTripMillis) {
-        List<StoreRateController> nodes = Stream.generate(StoreRateController::new).limit(nodeCount).toList();
+        List<StoreRateController> nodes =
+                Stream.generate(StoreRateController::new).limit(nodeCount).toList();
         int[] phases = new Random(1).ints(nodeCount, 0, STEPS_PER_PROBE).toArray();
         assertThat(nodes).noneMatch(node -> node.recordLatency(Duration.ofMillis(roundTripMillis)));
         double[] sentBytes = new double[nodeCount];

@@ -1,8 +1,6 @@
 package io.schemafence.repository.encryption;
 
 import com.google.common.collect.Lists;
-import java.util.function.Supplier;
-import java.util.List;
 import io.schemafence.repository.store.ForwardingObjectStore;
 import io.schemafence.repository.store.ObjectContent;
 import io.schemafence.repository.store.ObjectStore;
@@ -13,9 +11,11 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -124,12 +124,14 @@ public final class EncryptingObjectStore extends ForwardingObjectStore {
 
     @Override
     public List<Supplier<Stream<StoredObject>>> splitListing(String prefix, List<String> boundaryKeys) {
-return Lists.transform(getDelegate().splitListing(prefix, boundaryKeys), part -> () -> part.get().map(EncryptingObjectStore::toPlaintextObject));
-}
+        return Lists.transform(
+                getDelegate().splitListing(prefix, boundaryKeys),
+                part -> () -> part.get().map(EncryptingObjectStore::toPlaintextObject));
+    }
 
     private static StoredObject toPlaintextObject(StoredObject object) {
-return object.withSize(SegmentCipher.getPlaintextLength(object.size()));
-}
+        return object.withSize(SegmentCipher.getPlaintextLength(object.size()));
+    }
 
     private InputStream encryptStream(String key, InputStream plaintext) {
         SegmentCipher cipher = keys.getCipher();

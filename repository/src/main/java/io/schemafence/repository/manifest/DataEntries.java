@@ -1,12 +1,12 @@
 package io.schemafence.repository.manifest;
 
 import com.google.protobuf.ByteString;
-import java.util.function.ObjLongConsumer;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.Extent;
 import io.schemafence.protocol.format.StoredFile;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 
 /** Values derived from a {@link DataEntry}. */
 public final class DataEntries {

@@ -1,11 +1,8 @@
 package io.schemafence.repository.manifest;
 
-import com.google.common.collect.Multimaps;
-import com.google.common.collect.ListMultimap;
-import java.util.BitSet;
-import java.util.ArrayList;
-import java.util.function.Supplier;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Ints;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.NodeManifest;
@@ -18,6 +15,8 @@ import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoredObject;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -44,7 +44,6 @@ public final class ObjectListing {
 
     /** A page has 1,000 keys, of which some belong to other series. */
     private static final int KEYS_PER_PART = 900;
-
 
     private static final int[] NO_SIZES = {};
 
@@ -71,12 +70,17 @@ public final class ObjectListing {
 
     /** Lists the objects under each of {@code listedPrefixes} concurrently, and a directory with many {@code expected} objects in parts. */
     public static ObjectListing readPrefixes(
-            ObjectStore store, Set<String> listedPrefixes, ReferencedObjects expected, Predicate<StoredObject> filter, Executor executor) {
+            ObjectStore store,
+            Set<String> listedPrefixes,
+            ReferencedObjects expected,
+            Predicate<StoredObject> filter,
+            Executor executor) {
         ObjectListing listing = new ObjectListing();
         ListMultimap<String, ObjectSeries> seriesByDirectory =
                 Multimaps.index(expected.toSeries(), series -> getDirectory(series.getKeyPrefix()));
         Queue<Supplier<Stream<StoredObject>>> parts = new ConcurrentLinkedQueue<>();
-        listedPrefixes.forEach(prefix -> parts.addAll(store.splitListing(prefix, selectBoundaryKeys(seriesByDirectory.get(prefix)))));
+        listedPrefixes.forEach(
+                prefix -> parts.addAll(store.splitListing(prefix, selectBoundaryKeys(seriesByDirectory.get(prefix)))));
         Runnable worker = () -> {
             for (var part = parts.poll(); part != null; part = parts.poll()) {
                 part.get().filter(filter).forEach(listing::addObject);
@@ -116,7 +120,10 @@ public final class ObjectListing {
         int keyCount = 0;
         for (ObjectSeries series : directory) {
             // Keys are ordered as text, so 10 precedes 2.
-            for (String number : BitSet.valueOf(series.getNumbers().toByteArray()).stream().mapToObj(Integer::toString).sorted().toList()) {
+            for (String number : BitSet.valueOf(series.getNumbers().toByteArray()).stream()
+                    .mapToObj(Integer::toString)
+                    .sorted()
+                    .toList()) {
                 if (++keyCount % KEYS_PER_PART == 0) {
                     boundaryKeys.add(series.getKeyPrefix() + number);
                 }
@@ -130,8 +137,7 @@ public final class ObjectListing {
         long objectCount = 0;
         for (NodeManifest manifest : manifests) {
             for (ObjectSeries series : manifest.getObjectsList()) {
-                prefixes.add(
-                        getDirectory(series.getKeyPrefix()));
+                prefixes.add(getDirectory(series.getKeyPrefix()));
                 objectCount += (long) series.getNumbers().size() * Byte.SIZE;
             }
         }
@@ -182,7 +188,8 @@ public final class ObjectListing {
     }
 
     private void putSize(NumberedKey key, long size) {
-        int[] sizes = Ints.ensureCapacity(sizesByPrefix.getOrDefault(key.prefix(), NO_SIZES), key.number() + 1, key.number() / 2);
+        int[] sizes = Ints.ensureCapacity(
+                sizesByPrefix.getOrDefault(key.prefix(), NO_SIZES), key.number() + 1, key.number() / 2);
         sizes[key.number()] = Ints.saturatedCast(size);
         sizesByPrefix.put(key.prefix(), sizes);
     }

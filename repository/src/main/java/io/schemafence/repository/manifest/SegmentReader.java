@@ -155,11 +155,13 @@ public final class SegmentReader {
             recentFrames.put(block.blob(), frame);
             String key = block.blob().getKey();
             List<DataEntry> entries = new ArrayList<>();
-            for (DataEntry stored : Blobs.parseMessage(key, frame, EntryBlock.parser()).getEntriesList()) {
+            for (DataEntry stored :
+                    Blobs.parseMessage(key, frame, EntryBlock.parser()).getEntriesList()) {
                 entries.addAll(SharedEntries.expandEntry(key, checkKind(key, stored)));
             }
             if (entries.size() != block.entryCount()) {
-                throw new CorruptObjectException(key, "a block has " + entries.size() + " entries, expected " + block.entryCount());
+                throw new CorruptObjectException(
+                        key, "a block has " + entries.size() + " entries, expected " + block.entryCount());
             }
             for (int i = 0; i < block.entryCount(); i++) {
                 if (selected.get(block.firstEntry() + i)) {

@@ -82,12 +82,11 @@ public final class SegmentWriter {
 
     private void finishBlock() {
         if (block.getEntriesCount() > 0) {
-            index.addBlocks(BlockReference.newBuilder()
-                    .setEntryCount(blockEntryCount)
-                    .setBlob(appendFrame(block.build())));
+            index.addBlocks(
+                    BlockReference.newBuilder().setEntryCount(blockEntryCount).setBlob(appendFrame(block.build())));
             block.clear();
             blockBytes = 0;
-blockEntryCount = 0;
+            blockEntryCount = 0;
         }
     }
 

@@ -28,17 +28,22 @@ final class SharedEntries {
                 || sizes.stream().mapToLong(size -> size).sum() != DataEntries.getSize(stored)) {
             throw new CorruptObjectException(
                     segmentKey,
-                    "the shared_sizes " + sizes + " do not divide one extent among " + stored.getSharedTableIdsCount() + " tables");
+                    "the shared_sizes " + sizes + " do not divide one extent among " + stored.getSharedTableIdsCount()
+                            + " tables");
         }
         StoredFile file = stored.getFiles(0);
         List<DataEntry> entries = new ArrayList<>();
         int offset = 0;
         for (int i = 0; i < sizes.size(); i++) {
-            Extent.Builder slice = file.getExtents(0).toBuilder().setSliceOffset(offset).setSliceLength(sizes.get(i));
+            Extent.Builder slice =
+                    file.getExtents(0).toBuilder().setSliceOffset(offset).setSliceLength(sizes.get(i));
             entries.add(DataEntry.newBuilder()
                     .setTableId(stored.getSharedTableIds(i))
                     .setKind(stored.getKind())
-                    .addFiles(StoredFile.newBuilder().setName(file.getName()).setSize(sizes.get(i)).addExtents(slice))
+                    .addFiles(StoredFile.newBuilder()
+                            .setName(file.getName())
+                            .setSize(sizes.get(i))
+                            .addExtents(slice))
                     .build());
             offset += sizes.get(i);
         }

@@ -13,8 +13,8 @@ public final class Extents {
     /** Returns the number of bytes that {@code extent} contributes to its file. */
     public static int getContentLength(Extent extent) {
         if (extent.getSliceLength() != 0) {
- return extent.getSliceLength();
-}
+            return extent.getSliceLength();
+        }
         return extent.getUncompressedLength() != 0
                 ? extent.getUncompressedLength()
                 : Math.toIntExact(extent.getBlob().getLength());

@@ -2,8 +2,6 @@ package io.schemafence.repository.pack;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Arrays;
-import java.util.stream.Collectors;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteSink;
@@ -24,6 +22,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
@@ -31,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 
 /**
  * Reads file data from packs. Extents that lie close together in one pack share a request. Thread-safe; each call runs
@@ -70,7 +70,8 @@ public final class PackReader {
     /** Checks the stored bytes of each extent without keeping them. */
     public void verifyExtents(Collection<Extent> extents) {
         execute(extents.stream()
-                .map(Extent::getBlob).distinct()
+                .map(Extent::getBlob)
+                .distinct()
                 .map(blob -> new ExtentRead(blob, input -> copyVerified(blob, input, OutputStream.nullOutputStream())))
                 .toList());
     }
@@ -192,7 +193,8 @@ public final class PackReader {
         long end = (long) extent.getSliceOffset() + extent.getSliceLength();
         if (extent.getSliceOffset() < 0 || end > content.length) {
             throw new CorruptObjectException(
-                    extent.getBlob().getKey(), "a shared extent has " + content.length + " bytes, expected at least " + end);
+                    extent.getBlob().getKey(),
+                    "a shared extent has " + content.length + " bytes, expected at least " + end);
         }
         return Arrays.copyOfRange(content, extent.getSliceOffset(), (int) end);
     }

@@ -1,6 +1,5 @@
 package io.schemafence.repository.s3;
 
-import java.util.ArrayList;
 import com.google.common.base.Strings;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Iterables;
@@ -19,6 +18,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.EnumSet;
@@ -146,7 +146,8 @@ public final class S3ObjectStore implements ObjectStore {
         for (int index = 0; index <= boundaryKeys.size(); index++) {
             String previousKey = index == 0 ? null : boundaryKeys.get(index - 1);
             String lastKey = index == boundaryKeys.size() ? null : boundaryKeys.get(index);
-            parts.add(() -> listAfter(prefix, previousKey).takeWhile(object -> lastKey == null || object.key().compareTo(lastKey) <= 0));
+            parts.add(() -> listAfter(prefix, previousKey)
+                    .takeWhile(object -> lastKey == null || object.key().compareTo(lastKey) <= 0));
         }
         return parts;
     }
@@ -255,7 +256,8 @@ public final class S3ObjectStore implements ObjectStore {
         });
     }
 
-    private Stream<ListObjectsV2Response> listPages(String prefix, @Nullable String delimiter, @Nullable String previousKey) {
+    private Stream<ListObjectsV2Response> listPages(
+            String prefix, @Nullable String delimiter, @Nullable String previousKey) {
         return Stream.iterate(
                         Optional.of(listPage(prefix, delimiter, previousKey, null)),
                         Optional::isPresent,
@@ -277,13 +279,17 @@ public final class S3ObjectStore implements ObjectStore {
     }
 
     private ListObjectsV2Response listPage(
-            String prefix, @Nullable String delimiter, @Nullable String previousKey, @Nullable String continuationToken) {
+            String prefix,
+            @Nullable String delimiter,
+            @Nullable String previousKey,
+            @Nullable String continuationToken) {
         return execute(
                 "list",
                 prefix,
                 () -> client.listObjectsV2(request -> request.bucket(bucket)
                         .prefix(rootPrefix + ObjectKeys.checkPrefix(prefix))
-                        .delimiter(delimiter).startAfter(previousKey == null || continuationToken != null ? null : resolveKey(previousKey))
+                        .delimiter(delimiter)
+                        .startAfter(previousKey == null || continuationToken != null ? null : resolveKey(previousKey))
                         .continuationToken(continuationToken)));
     }
 

@@ -1,9 +1,9 @@
 package io.schemafence.repository.store;
 
 import com.google.common.collect.Lists;
-import java.util.List;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutorService;
@@ -81,8 +81,10 @@ public final class HedgingObjectStore extends ForwardingObjectStore {
 
     @Override
     public List<Supplier<Stream<StoredObject>>> splitListing(String prefix, List<String> boundaryKeys) {
-return Lists.transform(getDelegate().splitListing(prefix, boundaryKeys), part -> () -> listings.executeRead(prefix, part::get));
-}
+        return Lists.transform(
+                getDelegate().splitListing(prefix, boundaryKeys),
+                part -> () -> listings.executeRead(prefix, part::get));
+    }
 
     @Override
     public void close() {

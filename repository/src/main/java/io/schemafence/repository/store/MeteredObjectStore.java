@@ -1,6 +1,5 @@
 package io.schemafence.repository.store;
 
-import java.util.function.Supplier;
 import com.google.common.collect.Lists;
 import java.io.InputStream;
 import java.util.Collection;
@@ -9,6 +8,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Counts the requests that S3 needs for the operations on a store, without retries and hedged requests. */
@@ -63,15 +63,15 @@ public final class MeteredObjectStore extends ForwardingObjectStore {
 
     @Override
     public Stream<StoredObject> list(String prefix) {
-return countPages(super.list(prefix));
-}
+        return countPages(super.list(prefix));
+    }
 
-@Override
-public List<Supplier<Stream<StoredObject>>> splitListing(String prefix, List<String> boundaryKeys){
-return Lists.transform(getDelegate().splitListing(prefix, boundaryKeys), part -> () -> countPages(part.get()));
-}
+    @Override
+    public List<Supplier<Stream<StoredObject>>> splitListing(String prefix, List<String> boundaryKeys) {
+        return Lists.transform(getDelegate().splitListing(prefix, boundaryKeys), part -> () -> countPages(part.get()));
+    }
 
-private Stream<StoredObject> countPages(Stream<StoredObject> objects) {
+    private Stream<StoredObject> countPages(Stream<StoredObject> objects) {
         requestCount.increment();
         AtomicLong objectCount = new AtomicLong();
         return objects.peek(object -> requestCount.add(objectCount.incrementAndGet() % KEYS_PER_REQUEST == 0 ? 1 : 0));

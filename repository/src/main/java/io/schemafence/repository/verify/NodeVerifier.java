@@ -171,7 +171,10 @@ final class NodeVerifier {
     private void readPack(List<TableExtent> extents) {
         if (findings.runCheck(
                 hostId, () -> new PackReader(store).verifyExtents(Lists.transform(extents, TableExtent::extent)))) {
-            extents.stream().map(verified -> verified.extent().getBlob()).distinct().forEach(blob -> findings.readBytes.add(blob.getLength()));
+            extents.stream()
+                    .map(verified -> verified.extent().getBlob())
+                    .distinct()
+                    .forEach(blob -> findings.readBytes.add(blob.getLength()));
             return;
         }
         List<TableId> tableIds =

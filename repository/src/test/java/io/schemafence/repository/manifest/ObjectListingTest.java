@@ -30,7 +30,9 @@ class ObjectListingTest {
                     store, Set.of("nodes/a/"), ReferencedObjects.ofKeys(keys), object -> true, Runnable::run);
 
             assertThat(store.getRequestCount()).isEqualTo(objects.partCount).isEqualTo(23);
-            assertThat(keys).filteredOn(key -> listing.getSize(NumberedKey.parse(key)) == 0).containsExactly(keys.get(0));
+            assertThat(keys)
+                    .filteredOn(key -> listing.getSize(NumberedKey.parse(key)) == 0)
+                    .containsExactly(keys.get(0));
         }
     }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
-import java.util.function.Supplier;
 import com.google.common.util.concurrent.Futures;
 import io.schemafence.repository.encryption.EncryptingObjectStore;
 import io.schemafence.repository.encryption.Keysets;
@@ -25,6 +24,7 @@ import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -141,7 +141,8 @@ abstract class AbstractObjectStoreTest {
                 IntStream.range(10_000, 11_010).mapToObj(index -> "a/" + index).toList();
         keys.parallelStream().forEach(key -> store.put(key, new byte[1]));
         assertThat(store.list("a/").map(StoredObject::key).toList()).isEqualTo(keys);
-        assertThat(store.splitListing("a/", List.of("a/10002", "a/10002x", "a/11007")).stream().flatMap(Supplier::get))
+        assertThat(store.splitListing("a/", List.of("a/10002", "a/10002x", "a/11007")).stream()
+                        .flatMap(Supplier::get))
                 .extracting(StoredObject::key, StoredObject::size)
                 .isEqualTo(keys.stream().map(key -> tuple(key, 1L)).toList());
         store.delete(keys.subList(1, keys.size()));
