@@ -101,6 +101,17 @@ groups:
           summary: "The stored log of node {{ $labels.address }} is over two minutes behind"
           description: "Backups take longer. Run 'schemafence status', and read the agent's log."
 
+      - alert: SchemafenceRecoveryPointStale
+        expr: >-
+          max by (job) (schemafence_recovery_points_enabled) == 1
+          unless min by (job) (schemafence_recovery_point_age_seconds) < 120
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "No recovery point is younger than two minutes"
+          description: "A disaster would cost more writes. 'schemafence status' has the last error of the task recovery-points."
+
       - alert: SchemafenceLogGaps
         expr: max by (job, host_id, address) (increase(schemafence_log_gaps[6h])) > 3
         for: 5m

@@ -4,12 +4,14 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.schemafence.manager.backup.BackupDependencies;
 import io.schemafence.manager.backup.BackupService;
 import io.schemafence.manager.backup.BackupWarmUp;
+import io.schemafence.manager.backup.PointLifecycle;
 import io.schemafence.manager.cluster.AgentChannels;
 import io.schemafence.manager.cluster.Cluster;
 import io.schemafence.manager.cluster.GrpcAgentClient;
 import io.schemafence.manager.cluster.GrpcRestoreAgentClient;
 import io.schemafence.manager.cluster.OwnerRecorder;
 import io.schemafence.manager.continuous.LogController;
+import io.schemafence.manager.continuous.PointService;
 import io.schemafence.manager.continuous.SessionService;
 import io.schemafence.manager.eventloop.SystemTaskQueue;
 import io.schemafence.manager.operation.ManagerLiveness;
@@ -29,6 +31,7 @@ import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.Heartbeats;
 import io.schemafence.repository.catalog.ManagerPolicy;
 import io.schemafence.repository.catalog.OwnershipEvents;
+import io.schemafence.repository.catalog.RecoveryPoints;
 import io.schemafence.repository.cleanup.Cleanup;
 import io.schemafence.repository.repair.RepositoryMonitor;
 import io.schemafence.repository.verify.DamageRecorder;
@@ -51,6 +54,7 @@ public final class Manager implements AutoCloseable {
     private static final Duration MAX_HEARTBEAT_RETRY_DELAY = Duration.ofSeconds(2);
 
     private static final Duration MAX_POLL_RETRY_DELAY = Duration.ofSeconds(4);
+    private static final Duration MAX_POINT_RETRY_DELAY = Duration.ofSeconds(16);
     private static final Duration MAX_MAINTENANCE_RETRY_DELAY = Duration.ofMinutes(5);
 
     private final ExecutorService storeExecutor = createThreadPool("store-%d", STORE_THREAD_COUNT);
@@ -254,6 +258,20 @@ public final class Manager implements AutoCloseable {
                 clock,
                 monotonicClock,
                 new SecureRandom());
+        PointService points = new PointService(
+                catalog,
+                new RecoveryPoints(repository.getStore()),
+                new PointLifecycle(backupDependencies, runner.getManagerId(), clock)::takePoint,
+                runner.getManagerId(),
+                clock,
+                monotonicClock,
+                new SecureRandom());
+        backgroundTasks.startTask(
+                "recovery-points",
+                MAX_POINT_RETRY_DELAY,
+                () -> backupDependencies.ownership().ownsRepository(catalog.getCachedState())
+                        ? points.takeDuePoint()
+                        : OperationRunner.POLL_INTERVAL);
         backgroundTasks.startTask("log", MAX_POLL_RETRY_DELAY, logController::configureAgents);
         backgroundTasks.startTask("sessions", MAX_POLL_RETRY_DELAY, () -> {
             if (backupDependencies.ownership().ownsRepository(catalog.getCachedState())) {

@@ -18,10 +18,12 @@ import io.schemafence.protocol.format.StandaloneTable;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.protocol.plugin.BuildSstableRequest;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.Repository;
+import io.schemafence.repository.backup.BackupResolver;
 import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.cql.SchemaScript;
@@ -70,7 +72,8 @@ public final class BackupDownloader {
      * @throws IllegalArgumentException if the directory is not empty, a glob matches nothing or the node is unknown
      */
     public DownloadResult downloadBackup(DownloadRequest request) throws IOException {
-        BackupEntry backup = repository.getCatalog().read().getBackup(request.backupId());
+        BackupEntry backup = BackupResolver.resolveNewest(
+                store, repository.getCatalog().read(), request.backupId().value());
         RootManifest root = RootManifests.read(store, backup.requireResult().rootManifest());
         List<SavedNode> nodes = selectNodes(root, request.node());
         ClusterSchema provenSchema = root.hasSchema()
@@ -91,7 +94,10 @@ public final class BackupDownloader {
         if (!unmatched.isEmpty()) {
             throw new InvalidInputException(
                     "No table of backup " + backup.id() + " matches " + String.join(", ", unmatched)
-                            + (droppedTables.isEmpty() ? "" : ". " + describeDroppedTables(droppedTables)));
+                            + (droppedTables.isEmpty() ? "" : ". " + describeDroppedTables(droppedTables))
+                            + (backup.id().isPoint()
+                                    ? ". `schemafence show` names the tables that this recovery point omits"
+                                    : ""));
         }
 
         Path output = createEmptyDirectory(request.outputDirectory());
@@ -195,10 +201,12 @@ public final class BackupDownloader {
         return nodes;
     }
 
-    /** The stored schema also defines the tables that the backup has excluded, which would look empty. */
+    /** The stored schema also defines the tables that the backup has excluded or the recovery point has omitted, which would look empty. */
     private static ClusterSchema selectTables(ClusterSchema schema, RootManifest root, TableSelection selection) {
         TableSelection saved = new TableSelection(root.getIncludesList(), root.getExcludesList());
+        Set<TableId> omittedIds = RootManifests.getOmittedTableIds(root);
         List<TableDefinition> tables = schema.getTablesList().stream()
+                .filter(table -> !omittedIds.contains(TableId.fromBytes(table.getId())))
                 .filter(table -> saved.matches(table.getKeyspace(), table.getName()))
                 .filter(table -> selection.matches(table.getKeyspace(), table.getName()))
                 .toList();

@@ -29,7 +29,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "download", description = "Write a backup as plain SSTable directories and schema.cql.")
 final class DownloadCommand extends Subcommand {
-    @Parameters(paramLabel = "ID", description = "A backup ID or 'latest'.")
+    @Parameters(paramLabel = "ID", description = "The ID of a backup or a recovery point, 'latest' or 'latest-point'.")
     String backup = "";
 
     @Option(
@@ -51,8 +51,8 @@ final class DownloadCommand extends Subcommand {
         // The worker starts while this JVM reads the catalog and the schema.
         try (SstableWorker worker = launchWorker();
                 Repository repository = openRepository()) {
-            ResolvedBackup resolved =
-                    BackupResolver.resolveBackup(repository.getCatalog().read(), backup, tables);
+            ResolvedBackup resolved = BackupResolver.resolveBackup(
+                    repository.getStore(), repository.getCatalog().read(), backup, tables);
             resolved.warnings().forEach(warning -> getOutput().printMessage("warning: " + warning));
             BackupDownloader downloader = new BackupDownloader(repository, worker);
             DownloadResult result;

@@ -5,8 +5,10 @@ import io.schemafence.cli.client.ApiCall;
 import io.schemafence.cli.command.ExitCode;
 import io.schemafence.cli.command.Subcommand;
 import io.schemafence.manager.history.SchemaHistory;
+import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.repository.Repository;
 import io.schemafence.repository.backup.BackupViews;
+import io.schemafence.repository.backup.RecoveryWindow;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -21,8 +23,25 @@ final class ListCommand extends Subcommand {
     @Nullable
     String table;
 
+    @Option(names = "--recovery-window", description = "List the recovery points and their gaps instead.")
+    boolean recoveryWindow;
+
     @Override
     public Integer call() throws InterruptedException {
+        if (recoveryWindow) {
+            if (table != null) {
+                throw new InvalidInputException("--recovery-window cannot be combined with --table " + table);
+            }
+            getOutput()
+                    .printResult(
+                            queryRepository(
+                                    repository -> RecoveryWindow.readListing(
+                                            repository.getStore(),
+                                            repository.getCatalog().read()),
+                                    ApiCall.of("GET", "recovery-window")),
+                            RecoveryWindowText::renderListing);
+            return ExitCode.SUCCESS;
+        }
         JsonNode backups =
                 queryRepository(this::listBackups, ApiCall.of("GET", "backups").withParameter("table", table));
         getOutput().printResult(backups, table == null ? BackupText::renderList : BackupText::renderTableHistory);

@@ -13,6 +13,7 @@ import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.repository.Repository;
 import io.schemafence.repository.backup.BackupResolver;
 import io.schemafence.repository.backup.BackupViews;
+import io.schemafence.repository.backup.PointResolver;
 import io.schemafence.repository.backup.ResolvedBackup;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
@@ -23,12 +24,16 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "show", description = "Show one backup with its proof, or one restore.")
 final class ShowCommand extends Subcommand {
-    @Parameters(paramLabel = "ID", description = "A backup ID, a restore ID or 'latest'.")
+    @Parameters(
+            paramLabel = "ID",
+            description = "The ID of a backup, a recovery point or a restore, 'latest' or 'latest-point'.")
     String name = "";
 
     @Override
     public Integer call() throws InterruptedException {
-        if (!name.equals(BackupViews.LATEST) && OperationId.parse(name) instanceof RestoreId id) {
+        if (!name.equals(BackupViews.LATEST)
+                && !PointResolver.isPointName(name)
+                && OperationId.parse(name) instanceof RestoreId id) {
             getOutput().printResult(readRestore(id), RestoreText::renderSummary);
         } else {
             ApiCall call = ApiCall.of("GET", "backups", name);
@@ -41,7 +46,7 @@ final class ShowCommand extends Subcommand {
 
     private JsonNode readBackup(Repository repository) {
         CatalogState state = repository.getCatalog().read();
-        ResolvedBackup resolved = BackupResolver.resolveRestorable(state, name);
+        ResolvedBackup resolved = BackupResolver.resolveRestorable(repository.getStore(), state, name);
         return ApiJson.addWarnings(
                 BackupViews.showBackup(repository.getStore(), state, resolved.backup()), resolved.warnings());
     }

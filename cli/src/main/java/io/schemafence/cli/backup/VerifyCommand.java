@@ -29,7 +29,7 @@ import picocli.CommandLine.Parameters;
         description =
                 "Check a backup's manifests and that its objects exist. Marks a damaged backup, except in a copy of the repository.")
 final class VerifyCommand extends Subcommand {
-    @Parameters(paramLabel = "ID", description = "A backup ID or 'latest'.")
+    @Parameters(paramLabel = "ID", description = "The ID of a backup or a recovery point, 'latest' or 'latest-point'.")
     String backup = "";
 
     @Option(names = "--read-data", description = "Also read the data and check its checksums.")
@@ -64,16 +64,16 @@ final class VerifyCommand extends Subcommand {
         }
         try (Repository repository = openRepository()) {
             CatalogState state = repository.getCatalog().read();
-            BackupEntry entry = BackupResolver.resolveNewest(state, backup);
+            BackupEntry entry = BackupResolver.resolveNewest(repository.getStore(), state, backup);
             BackupVerifier verifier = new BackupVerifier(repository.getStore(), repository.getCatalog());
             VerifyReport report = record || repository.getCatalog().isOriginal(state)
                     ? verifier.verifyBackup("user:" + System.getProperty("user.name"), entry, options)
                     : checkCopy(verifier, entry, options);
             // A check that does not read everything can miss damage that an earlier one has recorded.
-            BackupStatus status = repository
-                    .getCatalog()
-                    .getCachedState()
-                    .getBackup(report.id())
+            BackupStatus status = BackupResolver.resolveNewest(
+                            repository.getStore(),
+                            repository.getCatalog().getCachedState(),
+                            report.id().value())
                     .getStatus();
             boolean intact = report.intact() && (status != BackupStatus.DAMAGED || report.catalogError() != null);
             getOutput()

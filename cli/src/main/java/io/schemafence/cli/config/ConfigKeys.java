@@ -56,6 +56,10 @@ final class ConfigKeys {
 
     static final ConfigKey<Boolean> CONTINUOUS_ENABLED = defineBoolean("continuous.enabled");
     static final ConfigKey<Duration> BASE_AGE = defineDuration("continuous.base_age");
+    static final ConfigKey<Duration> WINDOW = define(
+            "continuous.window",
+            Duration.class,
+            text -> text.equals("0") ? Duration.ZERO : Quantities.parseDuration(text));
 
     static final ConfigKey<String> SCHEDULE_NAME = defineString("schedules.name");
     static final ConfigKey<String> SCHEDULE_CRON = defineString("schedules.cron");

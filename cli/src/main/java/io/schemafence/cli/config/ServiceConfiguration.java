@@ -92,7 +92,8 @@ public final class ServiceConfiguration {
                 "continuous",
                 () -> new LogPolicy(
                         values.find(ConfigKeys.BASE_AGE).orElse(LogPolicy.DEFAULT_BASE_AGE),
-                        schedules.stream().map(BackupSchedule::selection).toList()));
+                        schedules.stream().map(BackupSchedule::selection).toList(),
+                        values.find(ConfigKeys.WINDOW).orElse(LogPolicy.DEFAULT_WINDOW)));
         return values.find(ConfigKeys.CONTINUOUS_ENABLED).orElse(false) ? Optional.of(policy) : Optional.empty();
     }
 

@@ -2,6 +2,7 @@ package io.schemafence.cli.control;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.schemafence.cli.backup.RecoveryWindowText;
 import io.schemafence.cli.client.ApiCall;
 import io.schemafence.cli.client.ManagerClient;
 import io.schemafence.cli.command.ExitCode;
@@ -83,6 +84,7 @@ final class StatusCommand extends Subcommand {
                         cms.path("alive_count").asLong() + " of "
                                 + cms.path("member_count").asLong() + " members up, "
                                 + (cms.path("quorum").asBoolean() ? "quorum" : "no quorum"));
+        RecoveryWindowText.addRows(summary, status.path("recovery_window"));
         for (JsonNode manager : status.path("managers")) {
             summary.addRow(
                     "Manager",

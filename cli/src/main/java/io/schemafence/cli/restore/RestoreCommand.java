@@ -36,7 +36,7 @@ final class RestoreCommand extends Subcommand {
     /** Planning reads the manifests of every source node. */
     private static final Duration PLANNING_TIMEOUT = Duration.ofMinutes(2);
 
-    @Parameters(paramLabel = "ID", description = "A backup ID or 'latest'.")
+    @Parameters(paramLabel = "ID", description = "The ID of a backup or a recovery point, 'latest' or 'latest-point'.")
     String backup = "";
 
     @Mixin

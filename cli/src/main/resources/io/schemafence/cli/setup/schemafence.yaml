@@ -54,6 +54,8 @@ backup:
 continuous:
   enabled: false
   #base_age: 1h
+  # Keeps a recovery point of every 30 s for this long, with all log and bases of that time. 0 takes none.
+  #window: 24h
 
 schedules:
   - name: hourly

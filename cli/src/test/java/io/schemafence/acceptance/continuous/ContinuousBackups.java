@@ -21,7 +21,6 @@ import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.SavedNode;
 import io.schemafence.protocol.format.SegmentReference;
 import io.schemafence.protocol.format.TableBase;
-import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.log.ConfigureLogRequest;
 import io.schemafence.protocol.log.FallbackCause;
@@ -30,6 +29,7 @@ import io.schemafence.protocol.tls.MutualTls;
 import io.schemafence.protocol.tls.TlsFiles;
 import io.schemafence.repository.Repository;
 import io.schemafence.repository.RepositorySettings;
+import io.schemafence.repository.backup.BackupResolver;
 import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.manifest.SegmentReader;
@@ -170,10 +170,8 @@ public final class ContinuousBackups {
     }
 
     static List<SavedNode> readNodes(Repository repository, String backupId) {
-        BlobReference root = repository
-                .getCatalog()
-                .read()
-                .getBackup(BackupId.parse(backupId))
+        BlobReference root = BackupResolver.resolveNewest(
+                        repository.getStore(), repository.getCatalog().read(), backupId)
                 .requireResult()
                 .rootManifest();
         return RootManifests.read(repository.getStore(), root).getNodesList();

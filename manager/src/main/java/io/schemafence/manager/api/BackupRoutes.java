@@ -15,6 +15,8 @@ import io.schemafence.repository.Repository;
 import io.schemafence.repository.backup.BackupResolver;
 import io.schemafence.repository.backup.BackupView;
 import io.schemafence.repository.backup.BackupViews;
+import io.schemafence.repository.backup.PointResolver;
+import io.schemafence.repository.backup.RecoveryWindow;
 import io.schemafence.repository.backup.ResolvedBackup;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.RetentionEvents;
@@ -47,6 +49,11 @@ final class BackupRoutes {
     List<Route> getRoutes() {
         return List.of(
                 Route.of(HandlerType.GET, "/backups", this::listBackups, "table"),
+                Route.of(
+                        HandlerType.GET,
+                        "/recovery-window",
+                        request -> RecoveryWindow.readListing(
+                                repository.getStore(), repository.getCatalog().read())),
                 Route.of(HandlerType.POST, "/backups", this::startBackup, "wait_ms"),
                 Route.of(HandlerType.GET, "/backups/{id}", this::showBackup, "wait_ms", "local"),
                 Route.of(
@@ -76,6 +83,13 @@ final class BackupRoutes {
 
     /** A long poll asks no other manager, so that a paused one cannot delay the result. */
     private Object showBackup(ApiRequest request) throws InterruptedException {
+        if (PointResolver.isPointName(request.getId())) {
+            ResolvedBackup point = resolveBackup(request);
+            return ApiJson.addWarnings(
+                    BackupViews.showBackup(
+                            repository.getStore(), repository.getCatalog().getCachedState(), point.backup()),
+                    point.warnings());
+        }
         if (request.getId().equals(BackupViews.LATEST)) {
             ResolvedBackup latest = resolveBackup(request);
             return ApiJson.addWarnings(
@@ -116,6 +130,7 @@ final class BackupRoutes {
     }
 
     private ResolvedBackup resolveBackup(ApiRequest request) {
-        return BackupResolver.resolveRestorable(repository.getCatalog().read(), request.getId());
+        return BackupResolver.resolveRestorable(
+                repository.getStore(), repository.getCatalog().read(), request.getId());
     }
 }

@@ -14,6 +14,7 @@ import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.WriterId;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupParameters;
 import io.schemafence.repository.catalog.CatalogState;
@@ -34,6 +35,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,10 +45,14 @@ final class BackupContext {
 
     final BackupDependencies dependencies;
     final BackupId id;
+    /** The backup itself, or the series of a recovery point. */
+    final WriterId writerId;
+
     final BackupParameters parameters;
     final EventLoop loop;
     final WaitPolicy waits;
     private final CatalogState state;
+    private final List<BackupEntry> predecessors;
     private final LogRequests logRequests;
     private final Duration remainingTime;
     private final Duration retention;
@@ -61,8 +67,17 @@ final class BackupContext {
      *
      * @param state a state in which this manager holds the backup's lease
      * @param remainingTime the time from now until the backup's deadline
+     * @param previousPoint for a recovery point, an earlier one of its series, whose schema it may reuse
      */
-    BackupContext(BackupDependencies dependencies, BackupId id, CatalogState state, Duration remainingTime) {
+    BackupContext(
+            BackupDependencies dependencies,
+            BackupId id,
+            CatalogState state,
+            Duration remainingTime,
+            Optional<BackupEntry> previousPoint) {
+        writerId = id.isPoint() ? state.getSeriesOfPoint(id).id() : id;
+        predecessors = Stream.concat(previousPoint.stream(), state.getPinnedBackups(id).stream())
+                .toList();
         this.dependencies = dependencies;
         this.id = id;
         this.state = state;
@@ -77,7 +92,7 @@ final class BackupContext {
                         && !parameters.requireAllReplicas()
                         && !state.getBackup(id).isSafetyBackup());
         loop = new EventLoop(dependencies.taskQueues().get());
-        state.getPinnedBackups(id).forEach(this::readPinnedBackup);
+        predecessors.forEach(this::readPinnedBackup);
     }
 
     boolean isPastDeadline() {
@@ -109,7 +124,7 @@ final class BackupContext {
 
     /** Returns the nodes without which the previous backup ended. */
     Set<HostId> getPreviouslyMissingNodes() {
-        return state.getPinnedBackups(id).stream()
+        return predecessors.stream()
                 .limit(1)
                 .flatMap(backup -> backup.requireResult().getMissingHostIds().stream())
                 .collect(Collectors.toSet());
@@ -158,6 +173,9 @@ final class BackupContext {
     StartAttemptRequest createStartRequest(HostId hostId, AttemptId attemptId) {
         ReuseSources sources = state.getReuseSources(id, hostId);
         StartAttemptRequest.Builder request = StartAttemptRequest.newBuilder();
+        if (id.isPoint()) {
+            request.setPointSeriesId(writerId.value());
+        }
         if (logRequests.isLogEnabled()) {
             state.getPinnedSessions(id).forEach(session -> request.addSessionIds(session.value()));
             request.setLogConfiguration(logRequests.createRequest(hostId));
@@ -181,7 +199,7 @@ final class BackupContext {
                         Math.max(1, remainingTime.minus(loop.getTime()).toMillis()))
                 .setMaxBytesPerSecond(getRateLimit())
                 .setBackupIntervalMillis(computeIntervalMillis(sources))
-                .setAllowPackCopies(true)
+                .setAllowPackCopies(!id.isPoint())
                 .setRetentionMillis(retention.toMillis())
                 .build();
     }

@@ -4,7 +4,7 @@ import io.schemafence.repository.catalog.Reason;
 import io.schemafence.repository.catalog.ReasonCode;
 
 /** A backup has nothing to commit. */
-final class BackupFailedException extends RuntimeException {
+public final class BackupFailedException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
     private final ReasonCode reasonCode;

@@ -110,8 +110,8 @@ public final class BackupLifecycle {
         }
         Supplier<List<ClusterMember>> participants = () -> members;
         try {
-            BackupContext context =
-                    new BackupContext(dependencies, id, state, computeRemainingTime(state.getBackup(id)));
+            BackupContext context = new BackupContext(
+                    dependencies, id, state, computeRemainingTime(state.getBackup(id)), Optional.empty());
             NodeGroup nodes = new NodeGroup(context);
             participants = nodes::getMembers;
             progress.trackNodes(context.loop, nodes);
@@ -130,7 +130,7 @@ public final class BackupLifecycle {
             if (catalog.getCachedState().findLease(id).isEmpty()) {
                 storeFailureCounts.remove(id);
                 List<ClusterMember> endedMembers = participants.get();
-                dependencies.storeExecutor().execute(() -> releaseNodes(id, endedMembers));
+                dependencies.storeExecutor().execute(() -> releaseNodes(dependencies, id, endedMembers));
             }
         }
     }
@@ -154,7 +154,7 @@ public final class BackupLifecycle {
                         null,
                         new Reason(ReasonCode.CANCELLED, "Cancelled by " + actor),
                         partialNodes));
-        releaseNodes(id, members);
+        releaseNodes(dependencies, id, members);
         return cancelled;
     }
 
@@ -172,7 +172,9 @@ public final class BackupLifecycle {
         // This precedes the commit, because later backups reuse this one and so cannot notice the same objects.
         DamageRecorder recorder = new DamageRecorder(dependencies.store(), catalog);
         recorder.recordDamage(managerId, suspectObjects);
-        BlobReference rootManifest = dependencies.rootManifests().writeManifest(outcome.manifest());
+        BlobReference rootManifest = dependencies
+                .rootManifests()
+                .writeManifest(BackupId.parse(outcome.manifest().getBackupId()), outcome.manifest());
         recorder.appendCommit(outcome.createCommit(managerId, rootManifest, sessions));
         progress.beginStep("done");
         LOGGER.info(
@@ -215,7 +217,7 @@ public final class BackupLifecycle {
         }
     }
 
-    private void releaseNodes(BackupId id, List<ClusterMember> members) {
+    static void releaseNodes(BackupDependencies dependencies, BackupId id, List<ClusterMember> members) {
         EndBackupRequest request =
                 EndBackupRequest.newBuilder().setBackupId(id.value()).build();
         members.forEach(

@@ -70,6 +70,11 @@ final class BackupProcedure {
             progress.beginStep("barrier");
             SchemaFence fence = awaitBarrier(snapshots);
             Optional<ProvenSchema> proven = fence.getProvenSchema();
+            if (proven.isEmpty() && context.id.isPoint()) {
+                throw new BackupFailedException(
+                        ReasonCode.BARRIER_FAILED,
+                        "The schema barrier failed: " + fence.getLastFailure().orElse(""));
+            }
             CapturedMetadata metadata = proven.isPresent()
                     ? proven.get().metadata()
                     : fence.captureWithoutProof().orElseGet(() -> CapturedMetadata.createUnknown(nodes.getMembers()));
@@ -131,7 +136,7 @@ final class BackupProcedure {
     private FencedSnapshots.Proof storeSchema(ProvenSchema proven) throws InterruptedException {
         try {
             // A table that one team has dropped must not stop a schedule that names other tables too.
-            if (context.parameters.slot() == null) {
+            if (context.parameters.slot() == null && !context.id.isPoint()) {
                 proven.metadata().checkSelection(context.parameters.selection());
             } else {
                 proven.metadata().checkAnyTableMatches(context.parameters.selection());
@@ -143,7 +148,7 @@ final class BackupProcedure {
         SchemaReference reference = context.dependencies
                 .schemas()
                 .write(
-                        context.id,
+                        context.writerId,
                         proven.metadata().schema(),
                         reusableSchema.join().orElse(null));
         reusableSchema = CompletableFuture.completedFuture(Optional.of(reference));

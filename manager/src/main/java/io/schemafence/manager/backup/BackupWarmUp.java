@@ -8,6 +8,7 @@ import io.schemafence.repository.store.MemoryObjectStore;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Runs the backup procedure against a repository in memory, without snapshots. That moves class loading
@@ -45,7 +46,8 @@ public final class BackupWarmUp {
     private static void runProcedure(BackupDependencies dependencies, Clock clock) throws InterruptedException {
         BackupRequest request = new BackupRequest(ACTOR, TableSelection.ALL);
         BackupLifecycle.StartedBackup started = new BackupLifecycle(dependencies, ACTOR, clock).startBackup(request);
-        BackupContext context = new BackupContext(dependencies, request.id(), started.state(), TIMEOUT);
+        BackupContext context =
+                new BackupContext(dependencies, request.id(), started.state(), TIMEOUT, Optional.empty());
         BackupOutcome outcome =
                 new BackupProcedure(context, new NodeGroup(context), new BackupProgress()).runBackup(started.members());
         dependencies
@@ -53,6 +55,8 @@ public final class BackupWarmUp {
                 .append(
                         ACTOR,
                         outcome.createCommit(
-                                ACTOR, dependencies.rootManifests().writeManifest(outcome.manifest()), List.of()));
+                                ACTOR,
+                                dependencies.rootManifests().writeManifest(context.id, outcome.manifest()),
+                                List.of()));
     }
 }

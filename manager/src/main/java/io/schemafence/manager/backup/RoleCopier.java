@@ -108,7 +108,7 @@ final class RoleCopier {
                 file.addExtentsBuilder()
                         .setBlob(Blobs.write(
                                 context.dependencies.store(),
-                                () -> ObjectKeys.createBackupKey(context.id, "roles"),
+                                () -> ObjectKeys.createBackupKey(context.writerId, "roles"),
                                 content.substring(offset, Math.min(content.size(), offset + Extents.MAX_LENGTH))
                                         .toByteArray()));
             }

@@ -19,6 +19,7 @@ import io.schemafence.protocol.format.TableProblem;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.selection.TableSelection;
@@ -169,8 +170,11 @@ final class RootManifestAssembler {
                         ? CoverageCheck.getLowestLevel(root.getKeyspaceCoverageList())
                         : CoverageLevel.COVERAGE_LEVEL_INSUFFICIENT);
         Map<ByteString, CoverageLevel> tableLevels = applyReplicaProblems(root, nodes, saved);
+        // The coverage of a recovery point is that of the tables which it holds.
+        Set<TableId> omittedIds = RootManifests.getOmittedTableIds(root);
         liveTables.stream()
                 .filter(table -> !SystemKeyspaces.contains(table.getKeyspace()))
+                .filter(table -> !omittedIds.contains(TableId.fromBytes(table.getId())))
                 .map(table -> tableLevels.get(table.getId()))
                 .filter(Objects::nonNull)
                 .forEach(levels::add);

@@ -4,6 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.RootManifest;
+import io.schemafence.protocol.id.WriterId;
 import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.store.ObjectStore;
 
@@ -26,8 +27,8 @@ public final class RootManifestCache {
         return manifest;
     }
 
-    BlobReference writeManifest(RootManifest manifest) {
-        BlobReference reference = RootManifests.write(store, manifest);
+    BlobReference writeManifest(WriterId writerId, RootManifest manifest) {
+        BlobReference reference = RootManifests.write(store, writerId, manifest);
         manifests.put(reference, manifest);
         return reference;
     }

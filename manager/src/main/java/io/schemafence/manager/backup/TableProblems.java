@@ -6,18 +6,21 @@ import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TableProblem;
 import io.schemafence.protocol.format.TableProblem.Kind;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.TableId;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Derives the result of every per-table check. Its cost follows the number of tables plus the number of findings. */
 final class TableProblems {
     /** With one of these, only the reporting node does not count toward the table's coverage. */
     static final Set<Kind> REPLICA_KINDS =
-            Set.of(Kind.CORRUPT_SOURCE_FILE, Kind.ACCORD_TABLE, Kind.UNFINISHED_TRANSACTIONS);
+            Set.of(Kind.CORRUPT_SOURCE_FILE, Kind.ACCORD_TABLE, Kind.UNFINISHED_TRANSACTIONS, Kind.OMITTED_FROM_POINT);
 
     /** Nodes that agree on a problem are reported once. */
     private record ProblemKey(ByteString tableId, Kind kind, String detail) {}
@@ -44,6 +47,7 @@ final class TableProblems {
         tables.stream()
                 .filter(table -> !table.getFillingRestoreId().isEmpty())
                 .forEach(table -> found.addFillingTable(table.getId(), table.getFillingRestoreId()));
+        found.addOmissions(nodes);
         fenced.restoreIdsByTable().forEach(found::addFillingTable);
         fenced.truncations()
                 .mixedTables()
@@ -70,6 +74,38 @@ final class TableProblems {
                         "on node " + HostId.fromBytes(hostId) + ", " + finding.getDetail(),
                         hostId));
         manifest.getFillingTablesList().forEach(finding -> addFillingTable(finding.getTableId(), finding.getDetail()));
+    }
+
+    /** A table that was dropped before the capture, and that no node saved, has no definition and is not part of the point. */
+    private void addOmissions(List<StoredNode> nodes) {
+        Map<TableId, BitSet> nodeIndexesByTable = new TreeMap<>();
+        for (int index = 0; index < nodes.size(); index++) {
+            for (ByteString id : nodes.get(index).manifest().getUnsavedTableIdsList()) {
+                nodeIndexesByTable
+                        .computeIfAbsent(TableId.fromBytes(id), unused -> new BitSet())
+                        .set(index);
+            }
+        }
+        nodeIndexesByTable.forEach((id, nodeIndexes) -> {
+            TableDefinition table = tablesById.get(id.toBytes());
+            if (table != null) {
+                String detail = "the recovery point omits it on " + nodeIndexes.cardinality() + " of " + nodes.size()
+                        + " nodes, where it has no base";
+                problems.put(
+                        new ProblemKey(table.getId(), Kind.OMITTED_FROM_POINT, detail),
+                        TableProblem.newBuilder()
+                                .setTableId(table.getId())
+                                .setKeyspace(table.getKeyspace())
+                                .setTable(table.getName())
+                                .setKind(Kind.OMITTED_FROM_POINT)
+                                .setDetail(detail)
+                                .setHostId(nodes.get(nodeIndexes.nextSetBit(0))
+                                        .manifest()
+                                        .getHostId())
+                                .setNodeBitmap(ByteString.copyFrom(nodeIndexes.toByteArray()))
+                                .build());
+            }
+        });
     }
 
     private void addFillingTable(ByteString tableId, String restoreId) {

@@ -140,6 +140,7 @@ final class TransactionBarrier {
         FinishTransactionsRequest request = FinishTransactionsRequest.newBuilder()
                 .addAllIncludes(context.parameters.selection().includes())
                 .addAllExcludes(context.parameters.selection().excludes())
+                .setSkipAccord(context.id.isPoint())
                 .setTimeoutMillis(timeout.toMillis())
                 .build();
         context.loop.onCompletion(

@@ -4,6 +4,8 @@ import com.google.common.collect.Maps;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.catalog.LogPolicy;
 import io.schemafence.repository.catalog.ManagerPolicy;
+import java.time.Duration;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +16,7 @@ import java.util.stream.Stream;
 public final class LogPolicies {
     private LogPolicies() {}
 
-    /** Returns the lowest base age and all selections, or empty unless every manager has enabled continuous backup. */
+    /** Returns the lowest base age, the longest window and all selections, or empty unless every manager has enabled continuous backup. */
     public static Optional<LogPolicy> combinePolicies(Map<String, ManagerPolicy> policiesByName) {
         if (!listDisablingManagers(policiesByName).isEmpty()) {
             return Optional.empty();
@@ -30,7 +32,23 @@ public final class LogPolicies {
         return policies.stream()
                 .map(LogPolicy::baseAge)
                 .min(Comparator.naturalOrder())
-                .map(baseAge -> new LogPolicy(baseAge, selections));
+                .map(baseAge -> new LogPolicy(
+                        baseAge, selections, findRetainedWindow(policiesByName).orElse(Duration.ZERO)));
+    }
+
+    /** Returns the longest window of any manager, or empty while the policy of one is unknown. */
+    static Optional<Duration> findRetainedWindow(Map<String, ManagerPolicy> policiesByName) {
+        Collection<ManagerPolicy> policies = filterManagers(policiesByName).values();
+        return policies.stream()
+                .map(policy ->
+                        policy.log() == null ? Duration.ZERO : policy.log().window())
+                .max(Comparator.naturalOrder())
+                .filter(window -> policies.stream().allMatch(ManagerPolicy::published));
+    }
+
+    /** Returns the combined policy if it calls for recovery points. */
+    public static Optional<LogPolicy> findPointPolicy(Map<String, ManagerPolicy> policiesByName) {
+        return combinePolicies(policiesByName).filter(policy -> !policy.window().isZero());
     }
 
     /** Returns the managers that keep continuous backup off although another has enabled it. */

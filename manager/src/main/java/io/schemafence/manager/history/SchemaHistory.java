@@ -48,8 +48,8 @@ public final class SchemaHistory {
     public record SchemaComparison(BackupId from, BackupId to, List<SchemaDifference> differences) {}
 
     public SchemaView showSchema(String backupName) {
-        BackupEntry backup =
-                BackupResolver.resolveNewest(repository.getCatalog().read(), backupName);
+        BackupEntry backup = BackupResolver.resolveNewest(
+                repository.getStore(), repository.getCatalog().read(), backupName);
         ClusterSchema schema = readSchema(backup);
         return new SchemaView(
                 backup.id(),
@@ -60,8 +60,8 @@ public final class SchemaHistory {
 
     public SchemaComparison compareSchemas(String fromName, String toName) {
         CatalogState state = repository.getCatalog().read();
-        BackupEntry from = BackupResolver.resolveNewest(state, fromName);
-        BackupEntry to = BackupResolver.resolveNewest(state, toName);
+        BackupEntry from = BackupResolver.resolveNewest(repository.getStore(), state, fromName);
+        BackupEntry to = BackupResolver.resolveNewest(repository.getStore(), state, toName);
         return new SchemaComparison(from.id(), to.id(), SchemaDiff.compare(readSchema(from), readSchema(to)));
     }
 

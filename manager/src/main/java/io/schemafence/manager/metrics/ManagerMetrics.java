@@ -11,8 +11,10 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.schemafence.manager.continuous.ContinuousStatus;
+import io.schemafence.manager.continuous.LogPolicies;
 import io.schemafence.manager.status.SystemStatus;
 import io.schemafence.protocol.id.BackupId;
+import io.schemafence.repository.backup.RecoveryWindow;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupHistory;
 import io.schemafence.repository.catalog.BackupStatus;
@@ -29,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +67,7 @@ public final class ManagerMetrics {
                         .flatMap(state::findBackup)));
         updateNodeGauges(status.nodes());
         updateLogGauges(status.continuous());
+        updatePointGauges(status, state);
         setGauges(
                 "task_consecutive_failures",
                 "Failures of a background task since its last success",
@@ -169,6 +173,30 @@ public final class ManagerMetrics {
                 nodes,
                 toTags,
                 node -> computeAge(node.lastBackupAt()));
+    }
+
+    private void updatePointGauges(SystemStatus status, CatalogState state) {
+        List<RecoveryWindow> windows = Stream.ofNullable(status.recoveryWindow())
+                .filter(window -> !status.repository().foreign())
+                .toList();
+        setGauge(
+                "recovery_points_enabled",
+                "1 if recovery points are configured and not paused",
+                toNumber(!state.schedulePaused()
+                        && LogPolicies.findPointPolicy(state.managerPolicies()).isPresent()));
+        setGauges(
+                "recovery_point_age_seconds",
+                "Age of the newest recovery point",
+                windows,
+                window -> Tags.empty(),
+                window -> (double)
+                        Duration.between(window.latest(), Instant.now()).toSeconds());
+        setGauges(
+                "recovery_point_omitted_tables",
+                "Tables that the newest recovery point cannot restore",
+                windows,
+                window -> Tags.empty(),
+                window -> window.omittedTables().size());
     }
 
     private void updateLogGauges(ContinuousStatus status) {

@@ -249,7 +249,8 @@ public final class RestoreLifecycle implements PendingNodeFiller.Restores {
 
     private boolean isBackupExpired(BackupId id) {
         try {
-            return catalog.read().findBackup(id).isEmpty();
+            CatalogState state = catalog.read();
+            return state.findBackup(id).isEmpty() && state.findSeriesOfPoint(id).isEmpty();
         } catch (StoreException e) {
             LOGGER.warn("Cannot tell whether backup {} has expired", id, e);
             return false;

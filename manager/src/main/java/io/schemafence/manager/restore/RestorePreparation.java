@@ -46,6 +46,7 @@ import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.catalog.RestoreEntry;
+import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.verify.BackupDamage;
 import java.time.Duration;
 import java.util.List;
@@ -85,7 +86,7 @@ final class RestorePreparation {
         this.reader = reader;
         this.catalog = catalog;
         isOriginalRepository = dependencies.catalog().isOriginal(catalog);
-        backup = findBackup(catalog, request);
+        backup = findBackup(dependencies.store(), catalog, request);
         root = RootManifests.read(dependencies.store(), backup.requireResult().rootManifest());
         nodes = dependencies.discoverNodes(RETRY_TIMEOUT);
         schema = new SchemaClient(nodes);
@@ -196,8 +197,8 @@ final class RestorePreparation {
         }
     }
 
-    private BackupEntry findBackup(CatalogState catalog, RestoreRequest request) {
-        ResolvedBackup resolved = BackupResolver.resolveBackup(catalog, request.backup(), request.toSelection());
+    private BackupEntry findBackup(ObjectStore store, CatalogState catalog, RestoreRequest request) {
+        ResolvedBackup resolved = BackupResolver.resolveBackup(store, catalog, request.backup(), request.toSelection());
         resolved.warnings().forEach(findings::addWarning);
         BackupEntry backup = resolved.backup();
         boolean isDataOnly = backup.requireResult().status() == BackupStatus.DATA_ONLY;

@@ -18,7 +18,9 @@ import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.schema.Grants;
+import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.cql.SystemKeyspaces;
 import java.util.List;
 import java.util.Optional;
@@ -45,7 +47,9 @@ final class SavedGrants {
         if (table.isEmpty() || mapping.getSourceKeyspaces().isEmpty()) {
             return CompletableFuture.completedFuture(Grants.getDefaultInstance());
         }
-        if (lacksQuorum(source.root())) {
+        if (lacksQuorum(source.root())
+                || RootManifests.getOmittedTableIds(source.root())
+                        .contains(TableId.fromBytes(table.get().getId()))) {
             findings.addWarning(
                     "The backup lacks a quorum of replicas of system_auth, so some grants on the restored tables may be missing");
         }

@@ -26,6 +26,7 @@ import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.TaskState;
 import io.schemafence.protocol.task.BackgroundTasks;
 import io.schemafence.repository.Repository;
+import io.schemafence.repository.backup.RecoveryWindow;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.ClusterMatch;
@@ -97,6 +98,7 @@ public final class StatusService {
         Instant now = clock.instant();
         StatusProblems problems = new StatusProblems(now);
         Optional<CatalogState> state = Optional.empty();
+        RecoveryWindow window = null;
         List<ManagerLiveness.ManagerStatus> managers = List.of();
         try {
             state = Optional.of(repository.getCatalog().read());
@@ -107,6 +109,8 @@ public final class StatusService {
 
             repository.getCatalog().checkNoFault();
             problems.checkMetadataCopies(repositoryMonitor.findDamagedCopies(state.get()));
+            window = RecoveryWindow.readListing(repository.getStore(), state.get())
+                    .recoveryWindow();
 
         } catch (StoreException e) {
             problems.addRepositoryFailure(e);
@@ -156,6 +160,7 @@ public final class StatusService {
                 repositoryStatus,
                 describeSchedules(ownState, now),
                 continuous,
+                window,
                 tasks);
     }
 

@@ -2,6 +2,7 @@ package io.schemafence.manager.status;
 
 import io.schemafence.manager.continuous.ContinuousStatus;
 import io.schemafence.manager.operation.ManagerLiveness;
+import io.schemafence.repository.backup.RecoveryWindow;
 import io.schemafence.repository.catalog.ReasonCode;
 import java.time.Instant;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param healthy whether {@code problems} is empty
  * @param clusterName null if no agent answers
+ * @param recoveryWindow null if the repository is unreachable or has no recovery point
  */
 public record SystemStatus(
         boolean healthy,
@@ -23,6 +25,7 @@ public record SystemStatus(
         RepositoryStatus repository,
         List<ScheduleStatus> schedules,
         ContinuousStatus continuous,
+        @Nullable RecoveryWindow recoveryWindow,
         List<TaskStatus> tasks) {
 
     /** Something that needs an operator's attention. {@code code} is stable. */

@@ -93,7 +93,7 @@ paths:
   /api/v1/backups/{id}/schema/diff/{to}:
     parameters:
       - {$ref: "#/components/parameters/Backup"}
-      - {name: to, in: path, required: true, description: A backup ID or latest, schema: {type: string}}
+      - {name: to, in: path, required: true, description: "The ID of a backup or a recovery point, latest or latest-point", schema: {type: string}}
     get:
       operationId: compareSchemas
       summary: Compare the schemas of two backups
@@ -128,7 +128,7 @@ paths:
                   type: string
                   pattern: "^restore-[0-9]{8}T[0-9]{6}Z-[0-9a-f]{6}$"
                   description: Makes the request safe to repeat, on any manager
-                backup: {type: string, description: A backup ID or latest}
+                backup: {type: string, description: "The ID of a backup or a recovery point, latest or latest-point"}
                 includes: {$ref: "#/components/schemas/Strings"}
                 excludes: {$ref: "#/components/schemas/Strings"}
                 renames: {type: object, additionalProperties: {type: string}}
@@ -266,6 +266,27 @@ paths:
           description: The records
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/AuditEntry"}}}}
         default: {$ref: "#/components/responses/Failure"}
+  /api/v1/recovery-window:
+    get:
+      operationId: listRecoveryPoints
+      summary: List the recovery points and their gaps
+      responses:
+        "200":
+          description: The window and its points, oldest first
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  recovery_window: {$ref: "#/components/schemas/RecoveryWindow"}
+                  points:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        id: {type: string}
+                        time: {type: string, format: date-time}
+        default: {$ref: "#/components/responses/Failure"}
   /api/v1/status:
     get:
       operationId: getStatus
@@ -310,7 +331,7 @@ components:
     token: {type: http, scheme: bearer}
   parameters:
     Id: {name: id, in: path, required: true, schema: {type: string}}
-    Backup: {name: id, in: path, required: true, description: A backup ID or latest, schema: {type: string}}
+    Backup: {name: id, in: path, required: true, description: "The ID of a backup or a recovery point, latest or latest-point", schema: {type: string}}
     Wait:
       name: wait_ms
       in: query
@@ -533,7 +554,26 @@ components:
         repository: {$ref: "#/components/schemas/RepositoryStatus"}
         schedules: {type: array, items: {$ref: "#/components/schemas/ScheduleStatus"}}
         continuous: {$ref: "#/components/schemas/ContinuousStatus"}
+        recovery_window: {$ref: "#/components/schemas/RecoveryWindow"}
         tasks: {type: array, items: {$ref: "#/components/schemas/TaskStatus"}}
+    RecoveryWindow:
+      type: [object, "null"]
+      properties:
+        earliest: {type: string, format: date-time}
+        latest: {type: string, format: date-time}
+        earliest_id: {type: string}
+        latest_id: {type: string}
+        point_count: {type: integer, format: int64}
+        gaps:
+          type: array
+          description: Consecutive points that are more than a minute apart
+          items:
+            type: object
+            properties:
+              from: {type: string, format: date-time}
+              to: {type: string, format: date-time}
+        omitted_tables: {$ref: "#/components/schemas/Strings"}
+        held: {type: boolean}
     ContinuousStatus:
       type: object
       properties:

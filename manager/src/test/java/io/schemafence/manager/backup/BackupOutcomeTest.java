@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.schemafence.protocol.format.BarrierProof;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.ClusterSchema;
+import io.schemafence.protocol.format.CoverageLevel;
 import io.schemafence.protocol.format.DataGapReport;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.SchemaReference;
@@ -25,6 +26,7 @@ import io.schemafence.protocol.plugin.FinishTransactionsResponse;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.PlacementHistory;
 import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.Reason;
 import io.schemafence.repository.catalog.ReasonCode;
@@ -122,6 +124,22 @@ class BackupOutcomeTest {
         assertThat(decideOutcome(true).status()).isEqualTo(BackupStatus.INCOMPLETE);
         manifests.get(1).setNodeReady(false);
         assertThat(decideOutcome(false).reason().code()).isEqualTo(ReasonCode.CORRUPT_SOURCE_FILE);
+    }
+
+    @Test
+    void tableThatAPointOmitsOnAMajorityIsNamedAndDoesNotLowerTheCoverage() {
+        manifests.get(0).addUnsavedTableIds(ORDERS.getId());
+        assertThat(decideOutcome(false).status()).isEqualTo(BackupStatus.RESTORABLE);
+        assertThat(decideOutcome(false).manifest().getCoverage()).isEqualTo(CoverageLevel.COVERAGE_LEVEL_QUORUM);
+
+        manifests.get(2).addUnsavedTableIds(ORDERS.getId());
+        BackupOutcome outcome = decideOutcome(false);
+
+        assertThat(outcome.unrestorableTables().reasonsByGlob())
+                .isEqualTo(Map.of("shop.orders", ReasonCode.OMITTED_FROM_POINT));
+        assertThat(RootManifests.getOmittedTableIds(outcome.manifest()))
+                .containsExactly(TableId.fromBytes(ORDERS.getId()));
+        assertThat(outcome.isFinal(true)).isTrue();
     }
 
     @Test

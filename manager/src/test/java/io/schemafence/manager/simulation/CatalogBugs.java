@@ -5,6 +5,7 @@ import io.schemafence.repository.catalog.BackupEvents;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.Pins;
+import io.schemafence.repository.catalog.PointEvents;
 import io.schemafence.repository.store.MemoryObjectStore;
 import io.schemafence.repository.store.ObjectStore;
 import java.nio.charset.StandardCharsets;
@@ -12,8 +13,9 @@ import java.time.Clock;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 
-/** Plants the two catalog bugs. */
+/** Plants the catalog bugs. */
 final class CatalogBugs {
     private static final Pattern POSITION = Pattern.compile("\"position\":(\\d+)");
     private static final String CONTENT_FIELD = "\"content\":";
@@ -35,6 +37,19 @@ final class CatalogBugs {
                 copy.append("copy", event);
             }
         }
+        return copy;
+    }
+
+    /** Returns a private copy of {@code catalog} in which no series of recovery points has pins. */
+    static Catalog copyWithoutSeriesPins(Catalog catalog) {
+        Catalog copy = new Catalog(new MemoryObjectStore(), Clock.systemUTC(), checkpoint -> {});
+        LongStream.rangeClosed(1, catalog.read().position())
+                .mapToObj(position -> catalog.readRecord(position).event())
+                .forEach(event -> copy.append(
+                        "copy",
+                        event instanceof PointEvents.SeriesOpened opening
+                                ? new PointEvents.SeriesOpened(opening.id(), opening.selection(), Pins.NONE)
+                                : event));
         return copy;
     }
 

@@ -1,8 +1,11 @@
 package io.schemafence.manager.simulation;
 
+import io.schemafence.repository.catalog.LogPolicy;
 import io.schemafence.repository.store.ObjectStore;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -23,6 +26,9 @@ public final class Environment implements AutoCloseable {
     final Set<String> sentKeys = new HashSet<>();
     /** The keys of the objects that an aborted write has left unreadable. */
     final Set<String> partiallyWrittenKeys = new HashSet<>();
+
+    /** What managers publish to turn continuous backup on. */
+    LogPolicy logPolicy = new LogPolicy(Duration.ofSeconds(2), List.of());
 
     private final Map<String, Long> counts = new TreeMap<>();
     private double faultRate;

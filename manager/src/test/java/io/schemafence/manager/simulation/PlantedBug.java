@@ -40,5 +40,11 @@ public enum PlantedBug {
     /** An agent uses its base and runs although their session has closed. */
     CUT_IGNORES_PINS,
     /** The sessions that an agent needs do not reach the manager. */
-    NEEDED_SESSION_CLOSED
+    NEEDED_SESSION_CLOSED,
+    /** Cleanup reads a catalog in which no series of recovery points has pins. */
+    CLEANUP_IGNORES_SERIES,
+    /** In a recovery point, an agent uses objects that the series has not pinned. */
+    POINT_IGNORES_PINS,
+    /** An agent stores a point's manifest under the point's ID, which no catalog record names. */
+    POINT_OUTSIDE_SERIES
 }

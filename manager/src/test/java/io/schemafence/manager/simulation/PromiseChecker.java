@@ -2,9 +2,11 @@ package io.schemafence.manager.simulation;
 
 import static com.google.common.base.Verify.verify;
 
+import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.OperationId;
+import io.schemafence.protocol.id.SessionId;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupEvents;
@@ -14,7 +16,9 @@ import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.CatalogRecord;
 import io.schemafence.repository.catalog.OwnershipEvents;
+import io.schemafence.repository.catalog.PointEvents;
 import io.schemafence.repository.catalog.ReasonCode;
+import io.schemafence.repository.catalog.RecoveryPoints;
 import io.schemafence.repository.catalog.RestoreEvents;
 import io.schemafence.repository.catalog.RetentionEvents;
 import io.schemafence.repository.catalog.ScheduleSlot;
@@ -49,8 +53,10 @@ public final class PromiseChecker extends ForwardingObjectStore {
     private final Set<BackupId> restorableBackups = new HashSet<>();
     private final Set<BackupId> heldBackups = new HashSet<>();
     private final Set<ScheduleSlot> satisfiedSlots = new HashSet<>();
-    /** For each listed, committed backup and each running restore. */
+    /** For each listed, committed backup, each recovery point and each running restore. */
     private final Map<OperationId, Set<String>> neededKeys = new HashMap<>();
+
+    private final Set<SessionId> retainedSeries = new HashSet<>();
 
     private long position;
     private boolean stopped;
@@ -79,6 +85,9 @@ public final class PromiseChecker extends ForwardingObjectStore {
         boolean isCreated = super.createIfAbsent(key, content);
         if (isCreated && everWritten.putIfAbsent(key, content) == null && key.startsWith("catalog/records/")) {
             runCheck(() -> checkRecord(openCatalog().readRecord(++position)));
+        }
+        if (isCreated && key.startsWith(ObjectKeys.POINTS_PREFIX)) {
+            runCheck(() -> checkPoint(BackupId.parse(key.substring(key.lastIndexOf('/') + 1))));
         }
         return isCreated;
     }
@@ -168,6 +177,14 @@ public final class PromiseChecker extends ForwardingObjectStore {
             if (hold.held()) {
                 heldBackups.add(hold.id());
             }
+        } else if (event instanceof PointEvents.SeriesOpened opening) {
+            retainedSeries.add(opening.id());
+        } else if (event instanceof PointEvents.SeriesExpired expiry) {
+            expiry.ids().forEach(retainedSeries::remove);
+            neededKeys
+                    .keySet()
+                    .removeIf(id -> id instanceof BackupId point
+                            && expiry.ids().stream().anyMatch(point::isPointOf));
         } else if (event instanceof OwnershipEvents.RepositoryAdopted) {
             runningBackups.clear();
         } else if (event instanceof RestoreEvents.RestoreStarted restore) {
@@ -176,6 +193,9 @@ public final class PromiseChecker extends ForwardingObjectStore {
                     "invalid record: %s pins an expired backup",
                     restore.id());
             neededKeys.put(restore.id(), neededKeys.get(restore.backupId()));
+            if (restore.backupId().isPoint()) {
+                environment.incrementCount("restore of a point");
+            }
         } else if (event instanceof RestoreEvents.RestoreEnded restore) {
             neededKeys.remove(restore.id());
         }
@@ -196,6 +216,17 @@ public final class PromiseChecker extends ForwardingObjectStore {
             restorableBackups.add(commit.id());
             ScheduleSlot slot = startedBackups.get(commit.id()).slot();
             verify(slot == null || satisfiedSlots.add(slot), "%s has two restorable backups", slot);
+        }
+    }
+
+    /** An entry that lands after the expiry of its series is no point. */
+    private void checkPoint(BackupId id) {
+        for (SessionId series : Sets.filter(retainedSeries, id::isPointOf)) {
+            Set<String> keys =
+                    checkBackup(new RecoveryPoints(this).readPoint(openCatalog().read(), id));
+            keys.add(ObjectKeys.POINTS_PREFIX + series + "/" + id);
+            neededKeys.put(id, keys);
+            environment.incrementCount("point");
         }
     }
 

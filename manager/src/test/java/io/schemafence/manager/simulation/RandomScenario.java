@@ -9,6 +9,11 @@ import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.LogPolicy;
+import io.schemafence.repository.catalog.Reason;
+import io.schemafence.repository.catalog.ReasonCode;
+import io.schemafence.repository.catalog.RestoreEntry;
+import io.schemafence.repository.catalog.RestoreEvents;
 import io.schemafence.repository.catalog.ScheduleSlot;
 import io.schemafence.repository.store.StoreException;
 import java.time.Duration;
@@ -26,12 +31,17 @@ final class RandomScenario {
     private static final List<Double> FAULT_RATES = List.of(0.0, 0.001, 0.004, 0.02);
     private static final int STEP_COUNT = 100;
 
+    /** Spans more than two windows. */
+    private static final int POINT_STEP_COUNT = 250;
+
     enum Variant {
         PLAIN,
         /** The replication also changes, and disks are rolled back. */
         DATA_GAPS,
         /** Continuous backup is on for most of the time. */
-        CONTINUOUS
+        CONTINUOUS,
+        /** Managers also take recovery points. */
+        POINTS
     }
 
     private interface Operation {
@@ -71,25 +81,35 @@ final class RandomScenario {
     private void runUnderFaults() throws InterruptedException {
         // Cleanup is incremental only in a repository that has more than a few backups.
         SimulatedManager first = startManager();
+        if (variant == Variant.POINTS) {
+            environment.logPolicy = new LogPolicy(Duration.ofSeconds(2), List.of(), Duration.ofSeconds(10));
+        }
         for (int count = random.nextInt(3) == 0 ? 7 : 0; count > 0; count--) {
             environment.cluster.writeRow();
             first.runBackup(TableSelection.ALL, null);
         }
-        if (variant == Variant.CONTINUOUS) {
+        if (isContinuous()) {
             first.runBackup(TableSelection.ALL, null);
             first.publishLogPolicy(true);
         }
         environment.setFaultRate(environment.selectAny(FAULT_RATES).orElseThrow());
-        for (int step = 0; step < STEP_COUNT; step++) {
+        for (int step = 0; step < (variant == Variant.POINTS ? POINT_STEP_COUNT : STEP_COUNT); step++) {
             environment.scheduler.sleep(random.nextInt(200));
             changeCluster();
             if (variant == Variant.DATA_GAPS) {
                 changeReplicas();
-            } else if (variant == Variant.CONTINUOUS) {
+            } else if (isContinuous()) {
                 changeLogs();
+            }
+            if (variant == Variant.POINTS) {
+                startOperation(random.nextInt(30) == 0 ? SimulatedManager::pinPoint : SimulatedManager::takeDuePoint);
             }
             startRandomOperation();
         }
+    }
+
+    private boolean isContinuous() {
+        return variant == Variant.CONTINUOUS || variant == Variant.POINTS;
     }
 
     private void changeCluster() {
@@ -192,6 +212,23 @@ final class RandomScenario {
         });
     }
 
+    /** Cancels the restores of points that crashed managers have left. With continuous backup off, all points then expire. */
+    private static void releasePoints(SimulatedManager manager) throws InterruptedException {
+        for (RestoreEntry restore : manager.catalog.read().restores().values()) {
+            if (restore.isRunning() && restore.backupId().isPoint()) {
+                manager.catalog.append(
+                        "operator",
+                        new RestoreEvents.RestoreEnded(
+                                restore.id(),
+                                null,
+                                new Reason(ReasonCode.CANCELLED, "Cancelled"),
+                                restore.progress(),
+                                true));
+            }
+        }
+        manager.takeDuePoint();
+    }
+
     private SimulatedManager startManager() {
         return new SimulatedManager(
                 environment, SETTINGS, Duration.ofMinutes(random.nextBoolean() ? 0 : random.nextInt(-3_000, 3_000)));
@@ -209,8 +246,11 @@ final class RandomScenario {
         while (manager.catalog.read().listBackups().stream().anyMatch(BackupEntry::isRunning)) {
             manager.takeOverBackup();
         }
-        if (variant == Variant.CONTINUOUS) {
+        if (isContinuous()) {
             new LogRecoveryCheck(environment, manager).checkSessions();
+        }
+        if (variant == Variant.POINTS) {
+            releasePoints(manager);
         }
         BackupId id = manager.runBackup(TableSelection.ALL, null);
         manager.runCleanup(true);

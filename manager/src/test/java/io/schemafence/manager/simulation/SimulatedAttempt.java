@@ -8,6 +8,8 @@ import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.SessionId;
+import io.schemafence.protocol.id.WriterId;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.pack.Blobs;
@@ -43,8 +45,11 @@ final class SimulatedAttempt {
         String series = environment.bug == PlantedBug.KEY_USED_TWICE
                 ? "fixed"
                 : Long.toHexString(environment.random.nextLong());
-        packPrefix = ObjectKeys.getNodePrefix(node.getHostId(), BackupId.parse(request.getBackupId())) + "pack-"
-                + series + "-";
+        packPrefix = ObjectKeys.getNodePrefix(
+                        node.getHostId(),
+                        WriterId.parse(
+                                isPoint() ? request.getLogConfiguration().getSessionId() : request.getBackupId()))
+                + "pack-" + series + "-";
         manifest.setBackupId(request.getBackupId())
                 .setAttemptId(request.getAttemptId())
                 .setHostId(node.getHostId().toBytes())
@@ -87,7 +92,14 @@ final class SimulatedAttempt {
         if (finish.getSaveNodeSchema() || !finish.hasSchema()) {
             finished.getNodeSchemaBuilder().setEpoch(node.epoch);
         }
-        return NodeManifests.write(environment.store, finished.build());
+        return isPoint() && environment.bug != PlantedBug.POINT_OUTSIDE_SERIES
+                ? NodeManifests.writeForPoint(
+                        environment.store, new SessionId(request.getPointSeriesId()), finished.build())
+                : NodeManifests.write(environment.store, finished.build());
+    }
+
+    private boolean isPoint() {
+        return !request.getPointSeriesId().isEmpty();
     }
 
     private void takeSnapshot() {

@@ -74,8 +74,10 @@ final class SimulatedLogStore {
             return Optional.empty();
         }
         applyConfiguration(request.getLogConfiguration());
-        Predicate<BlobReference> isPinned =
-                selectProtected(request.getBaseManifestsList(), request.getSessionIdsList());
+        Predicate<BlobReference> isPinned = environment.bug == PlantedBug.POINT_IGNORES_PINS
+                        && !request.getPointSeriesId().isEmpty()
+                ? object -> true
+                : selectProtected(request.getBaseManifestsList(), request.getSessionIdsList());
         if (!hasValidBase(isPinned) || !request.getSessionIdsList().contains(configuration.getSessionId())) {
             environment.incrementCount("fallback");
             return Optional.empty();

@@ -3,14 +3,17 @@ package io.schemafence.manager.simulation;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.schemafence.manager.backup.BackupDependencies;
+import io.schemafence.manager.backup.BackupFailedException;
 import io.schemafence.manager.backup.BackupLifecycle;
 import io.schemafence.manager.backup.BackupProgress;
 import io.schemafence.manager.backup.BackupRequest;
 import io.schemafence.manager.backup.BackupSettings;
+import io.schemafence.manager.backup.PointLifecycle;
 import io.schemafence.manager.cluster.Cluster;
 import io.schemafence.manager.cluster.ClusterOwnership;
 import io.schemafence.manager.cluster.OwnerRecorder;
 import io.schemafence.manager.continuous.LogController;
+import io.schemafence.manager.continuous.PointService;
 import io.schemafence.manager.continuous.SessionService;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.RestoreId;
@@ -25,6 +28,7 @@ import io.schemafence.repository.catalog.ControlEvents;
 import io.schemafence.repository.catalog.LogPolicy;
 import io.schemafence.repository.catalog.ManagerPolicy;
 import io.schemafence.repository.catalog.OwnershipEvents;
+import io.schemafence.repository.catalog.RecoveryPoints;
 import io.schemafence.repository.catalog.Refusal;
 import io.schemafence.repository.catalog.RestoreEvents;
 import io.schemafence.repository.catalog.RestoreProgress;
@@ -64,7 +68,9 @@ public final class SimulatedManager {
     private final Cluster cluster;
     private final ClusterOwnership ownership;
     private final SessionService sessions;
+    private final PointService points;
     private boolean controllingLogs;
+    private boolean takingPoint;
 
     /** Starts a manager whose wall clock is wrong by {@code clockSkew}. */
     public SimulatedManager(Environment environment, BackupSettings settings, Duration clockSkew) {
@@ -93,6 +99,18 @@ public final class SimulatedManager {
                 catalog, cluster, ownership, network, dependencies.rootManifests()::readManifest, monotonicClock);
         sessions = new SessionService(
                 catalog, CatalogState::managerPolicies, managerId, clock, monotonicClock, environment.random);
+        PointLifecycle pointLifecycle = new PointLifecycle(dependencies, managerId, clock);
+        points = new PointService(
+                catalog,
+                new RecoveryPoints(store),
+                (state, id) -> {
+                    environment.checker.recordRequest(id);
+                    pointLifecycle.takePoint(state, id);
+                },
+                managerId,
+                clock,
+                monotonicClock,
+                environment.random);
     }
 
     /** Starts a backup and runs it in the calling task. {@code slot} is null unless the backup is scheduled. */
@@ -157,7 +175,7 @@ public final class SimulatedManager {
     }
 
     void publishLogPolicy(boolean enabled) {
-        LogPolicy log = enabled ? new LogPolicy(Duration.ofSeconds(2), List.of()) : null;
+        LogPolicy log = enabled ? environment.logPolicy : null;
         catalog.append(
                 managerId,
                 new RetentionEvents.ManagerPolicyPublished(
@@ -194,6 +212,23 @@ public final class SimulatedManager {
         }
     }
 
+    /** Runs one iteration of the task of recovery points, on a state that may be stale. */
+    void takeDuePoint() throws InterruptedException {
+        if (takingPoint) {
+            return;
+        }
+        takingPoint = true;
+        try {
+            if (ownership.ownsRepository(catalog.getCachedState())) {
+                var unused = points.takeDuePoint();
+            }
+        } catch (BackupFailedException e) {
+            environment.incrementCount("failed point");
+        } finally {
+            takingPoint = false;
+        }
+    }
+
     void expireBackup() {
         selectBackup(catalog.read(), backup -> !backup.isRunning())
                 .ifPresent(id -> new Expiry(catalog).expireBackups("operator", List.of(id), false));
@@ -215,8 +250,16 @@ public final class SimulatedManager {
 
     /** Pins a backup for a while, as a restore does. The choice comes from a state that may be stale. */
     void pinBackup() throws InterruptedException {
+        pinForRestore(() -> selectBackup(catalog.getCachedState(), BackupEntry::isCommitted));
+    }
+
+    void pinPoint() throws InterruptedException {
+        pinForRestore(() -> environment.selectAny(new RecoveryPoints(store).listPoints(catalog.getCachedState())));
+    }
+
+    private void pinForRestore(Supplier<Optional<BackupId>> selector) throws InterruptedException {
         ClusterIdentity target = cluster.discoverNodes().getIdentity();
-        selectBackup(catalog.getCachedState(), BackupEntry::isCommitted).ifPresent(backupId -> {
+        selector.get().ifPresent(backupId -> {
             RestoreId id = RestoreId.generate(clock.instant(), environment.random);
             catalog.append(
                     "operator",
@@ -239,7 +282,9 @@ public final class SimulatedManager {
     void runCleanup(boolean full) {
         Catalog view = environment.bug == PlantedBug.CLEANUP_IGNORES_PINS
                 ? CatalogBugs.copyWithoutPins(environment.checker.openCatalog())
-                : catalog;
+                : environment.bug == PlantedBug.CLEANUP_IGNORES_SERIES
+                        ? CatalogBugs.copyWithoutSeriesPins(environment.checker.openCatalog())
+                        : catalog;
         CleanupReport report = new Cleanup(store, view, Runnable::run).run(managerId, new CleanupOptions(false, full));
         environment.incrementCount(report.full() ? "full cleanup" : "incremental cleanup");
     }

@@ -6,7 +6,7 @@ import java.util.regex.Pattern;
 
 /** Identifies an upload session or a series of recovery points: a writer that is not a backup. Of two open sessions, the later one has the higher ID. */
 public record SessionId(String value) implements WriterId {
-    static final String PREFIX = "session-";
+    public static final String PREFIX = "session-";
     private static final Pattern PATTERN = Pattern.compile(PREFIX + IdText.TIMESTAMPED_PATTERN);
 
     public SessionId {

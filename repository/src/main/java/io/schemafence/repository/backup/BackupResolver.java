@@ -7,7 +7,9 @@ import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupHistory;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.RecoveryPoints;
 import io.schemafence.repository.catalog.Refusal;
+import io.schemafence.repository.store.ObjectStore;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -52,15 +54,45 @@ public final class BackupResolver {
         return addWarning(complete.orElseThrow(() -> createNotFound(selection)), newer);
     }
 
+    /** Like {@link #resolveBackup(CatalogState, String, TableSelection)}, but {@code name} can also stand for a recovery point. */
+    public static ResolvedBackup resolveBackup(
+            ObjectStore store, CatalogState state, String name, TableSelection selection) {
+        if (!name.equals(BackupViews.LATEST)) {
+            return PointResolver.findPoint(store, state, name).orElseGet(() -> resolveId(state, name));
+        }
+        ResolvedBackup latest = resolveBackup(state, name, selection);
+        Optional<String> warning = new RecoveryPoints(store)
+                .findNewestPoint(state)
+                .filter(point ->
+                        point.start().position() >= latest.backup().start().position())
+                .map(point -> "latest is backup " + latest.backup().id() + ". Recovery point " + point.id()
+                        + " is newer; name it by its ID or as " + PointResolver.LATEST_POINT);
+        return new ResolvedBackup(
+                latest.backup(),
+                Stream.concat(latest.warnings().stream(), warning.stream()).toList());
+    }
+
     /** Returns the backup to show or hold: for {@code latest}, the newest restorable backup of the cluster. */
     public static ResolvedBackup resolveRestorable(CatalogState state, String idOrLatest) {
         return resolveInCluster(state, idOrLatest, BackupEntry::isRestorable);
+    }
+
+    /** Like {@link #resolveRestorable(CatalogState, String)}, but {@code name} can also stand for a recovery point. */
+    public static ResolvedBackup resolveRestorable(ObjectStore store, CatalogState state, String name) {
+        return PointResolver.findPoint(store, state, name).orElseGet(() -> resolveRestorable(state, name));
     }
 
     /** Returns the backup to inspect: for {@code latest}, the newest backup of the cluster with a restorable table. */
     public static BackupEntry resolveNewest(CatalogState state, String idOrLatest) {
         return resolveInCluster(state, idOrLatest, BackupEntry::hasRestorableTables)
                 .backup();
+    }
+
+    /** Like {@link #resolveNewest(CatalogState, String)}, but {@code name} can also stand for a recovery point. */
+    public static BackupEntry resolveNewest(ObjectStore store, CatalogState state, String name) {
+        return PointResolver.findPoint(store, state, name)
+                .map(ResolvedBackup::backup)
+                .orElseGet(() -> resolveNewest(state, name));
     }
 
     private static ResolvedBackup resolveInCluster(

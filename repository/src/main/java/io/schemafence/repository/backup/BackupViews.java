@@ -20,6 +20,7 @@ import io.schemafence.repository.catalog.BackupResult;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.Coverage;
+import io.schemafence.repository.catalog.PointSeries;
 import io.schemafence.repository.catalog.Reason;
 import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.catalog.RecordHeader;
@@ -103,7 +104,10 @@ public final class BackupViews {
                 Optional.ofNullable(parameters.slot())
                         .map(ScheduleSlot::scheduleName)
                         .orElse(null),
-                state.holds().contains(backup.id()),
+                state.holds().contains(backup.id())
+                        || state.findSeriesOfPoint(backup.id())
+                                .filter(PointSeries::held)
+                                .isPresent(),
                 manifest.filter(RootManifest::hasBarrier)
                         .map(root -> root.getBarrier().getEpoch())
                         .orElse(null),

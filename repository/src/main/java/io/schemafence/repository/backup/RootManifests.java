@@ -3,13 +3,19 @@ package io.schemafence.repository.backup;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.Extent;
 import io.schemafence.protocol.format.RootManifest;
+import io.schemafence.protocol.format.RootManifestOrBuilder;
+import io.schemafence.protocol.format.TableProblem;
 import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.id.WriterId;
 import io.schemafence.repository.pack.Blobs;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoreException;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Reads and writes root manifests. */
@@ -20,7 +26,12 @@ public final class RootManifests {
 
     /** Writes {@code manifest} under a new key. Every object that it references must be stored already. */
     public static BlobReference write(ObjectStore store, RootManifest manifest) {
-        Supplier<String> keyFactory = () -> ObjectKeys.createBackupKey(BackupId.parse(manifest.getBackupId()), "root");
+        return write(store, BackupId.parse(manifest.getBackupId()), manifest);
+    }
+
+    /** Like {@link #write(ObjectStore, RootManifest)}, but under the prefix of {@code writerId}. */
+    public static BlobReference write(ObjectStore store, WriterId writerId, RootManifest manifest) {
+        Supplier<String> keyFactory = () -> ObjectKeys.createBackupKey(writerId, "root");
         return Blobs.writeMessage(
                 store,
                 keyFactory,
@@ -53,6 +64,15 @@ public final class RootManifests {
                 .map(BlobReference::getKey)
                 .distinct()
                 .toList();
+    }
+
+    /** Returns the tables of which a recovery point has saved less than a quorum of replicas, because nodes omitted them. */
+    public static Set<TableId> getOmittedTableIds(RootManifestOrBuilder manifest) {
+        return manifest.getTableProblemsList().stream()
+                .filter(problem ->
+                        problem.getKind() == TableProblem.Kind.OMITTED_FROM_POINT && problem.getPreventsRestore())
+                .map(problem -> TableId.fromBytes(problem.getTableId()))
+                .collect(Collectors.toSet());
     }
 
     /** Returns the objects that hold the role copies. */

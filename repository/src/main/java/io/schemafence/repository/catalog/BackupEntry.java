@@ -105,7 +105,7 @@ public record BackupEntry(
         return new BackupEntry(id, parameters, start, newEnd, newResult, reason, null);
     }
 
-    BackupEntry withDamage(@Nullable Damage newDamage) {
+    public BackupEntry withDamage(@Nullable Damage newDamage) {
         return new BackupEntry(id, parameters, start, end, result, endReason, newDamage);
     }
 }

@@ -101,6 +101,7 @@ final class BackupRules {
         }
         next.partialUploads.forEach(upload -> next.scheduleCleanup(upload.backupId()));
         next.partialUploads.clear();
+        PointRules.closeSeries(next);
     }
 
     /** Refuses unless everything in {@code pins} is still retained. */

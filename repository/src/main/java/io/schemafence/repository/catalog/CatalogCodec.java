@@ -130,6 +130,17 @@ public final class CatalogCodec {
         });
     }
 
+    static byte[] encodePoint(BackupEntry point) {
+        return wrapContent(formatJson(MAPPER.createObjectNode()
+                .put(MIN_READER_VERSION, RecordVersions.CONTINUOUS.minReader())
+                .setAll((ObjectNode) BackupFormat.ENTRY.encode(point))));
+    }
+
+    /** Decodes the entry of a recovery point, with the contract of {@link #decodeRecord}. */
+    static BackupEntry decodePoint(String key, byte[] stored) {
+        return decodeContent(key, unwrapContent(key, stored), BackupFormat.ENTRY::decode);
+    }
+
     static byte[] wrapContent(byte[] content) {
         byte[] head = ("{\"sha256\":\"" + computeSha256(content) + "\",\"content\":").getBytes(StandardCharsets.UTF_8);
         byte[] stored = Arrays.copyOf(head, head.length + content.length + 1);

@@ -2,7 +2,10 @@ package io.schemafence.repository.catalog;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.OperationId;
@@ -34,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param slots by schedule name
  * @param managerPolicies by manager name
  * @param rateLimitBytesPerSecond 0 or null for no cap
+ * @param pointSeries the retained series of recovery points, in the order of their openings
  */
 public record CatalogState(
         long position,
@@ -50,6 +54,7 @@ public record CatalogState(
         ReuseState reuse,
         CleanupState cleanup,
         SessionState sessions,
+        List<PointSeries> pointSeries,
         RepairState repairs,
         RecoveryState recovery,
         LogState log) {
@@ -68,6 +73,7 @@ public record CatalogState(
             ReuseState.EMPTY,
             CleanupState.EMPTY,
             SessionState.EMPTY,
+            List.of(),
             RepairState.EMPTY,
             RecoveryState.EMPTY,
             LogState.EMPTY);
@@ -76,6 +82,7 @@ public record CatalogState(
         backups = copyInOrder(backups);
         expiredBackups = copyInOrder(expiredBackups);
         holds = List.copyOf(holds);
+        pointSeries = List.copyOf(pointSeries);
         restores = copyInOrder(restores);
         leases = copyInOrder(leases);
         slots = copyInOrder(slots);
@@ -110,6 +117,49 @@ public record CatalogState(
         Transition next = Transition.createPreview(this);
         EventTypes.getType(event).applyEvent(next, event);
         return next.toState();
+    }
+
+    /** Returns this state with the recovery point {@code id} as a running backup that has its series' pins. It is never stored. */
+    public CatalogState previewPoint(BackupId id, BackupParameters parameters, RecordHeader start) {
+        Transition next = Transition.createPreview(this);
+        next.backups.put(id, new BackupEntry(id, parameters, start, null, null, null, null));
+        next.pins.put(id, getSeriesOfPoint(id).pins());
+        next.grantLease(id, start.actor());
+        return next.toState();
+    }
+
+    public Optional<PointSeries> findOpenSeries() {
+        return pointSeries.stream().filter(PointSeries::open).findAny();
+    }
+
+    /** Returns the retained series to which {@code id} belongs, which is empty for the ID of a backup. */
+    public Optional<PointSeries> findSeriesOfPoint(BackupId id) {
+        return pointSeries.stream().filter(series -> id.isPointOf(series.id())).findAny();
+    }
+
+    /** Like {@link #findSeriesOfPoint}, but throws {@link CatalogRefusalException} if there is none. */
+    @CanIgnoreReturnValue
+    public PointSeries getSeriesOfPoint(BackupId id) {
+        return findSeriesOfPoint(id).orElseThrow(() -> RecoveryPoints.createNotFound(id));
+    }
+
+    /** Returns the series that are neither held nor read by a running restore. */
+    public List<PointSeries> listExpirableSeries() {
+        return pointSeries.stream()
+                .filter(series -> !series.held()
+                        && restores.values().stream()
+                                .noneMatch(restore -> restore.isRunning()
+                                        && restore.backupId().isPointOf(series.id())))
+                .toList();
+    }
+
+    /** Refuses unless {@code id} names a listed backup, or a recovery point of a retained series. */
+    public void checkRetained(BackupId id) {
+        if (id.isPoint()) {
+            getSeriesOfPoint(id);
+        } else {
+            getBackup(id);
+        }
     }
 
     /** Returns the listed backups of every status, oldest first. */
@@ -218,14 +268,17 @@ public record CatalogState(
         Set<BackupId> ids = new HashSet<>();
         backups.values().stream().filter(BackupEntry::isCommitted).forEach(backup -> ids.add(backup.id()));
         streamPins().forEach(pins -> ids.addAll(pins.backups()));
-        restores.values().stream().filter(RestoreEntry::isRunning).forEach(restore -> ids.add(restore.backupId()));
+        restores.values().stream()
+                .filter(restore -> restore.isRunning() && !restore.backupId().isPoint())
+                .forEach(restore -> ids.add(restore.backupId()));
         return ids;
     }
 
-    /** Returns the upload sessions whose objects cleanup must keep: those that are open or pinned. */
+    /** Returns the upload sessions whose objects cleanup must keep: those that are open or pinned, and the retained series. */
     public Set<SessionId> getProtectedSessions() {
         Set<SessionId> ids = new HashSet<>(sessions.open().keySet());
         streamPins().forEach(pins -> ids.addAll(pins.sessions()));
+        pointSeries.forEach(series -> ids.add(series.id()));
         return ids;
     }
 
@@ -244,13 +297,17 @@ public record CatalogState(
                         cleanup.removedBackups(),
                         sessions.open().keySet(),
                         sessions.closed().keySet(),
-                        sessions.removed())
+                        sessions.removed(),
+                        Lists.transform(pointSeries, PointSeries::id))
                 .flatMap(Collection::stream)
                 .collect(Collectors.toCollection(HashSet::new));
     }
 
     private Stream<Pins> streamPins() {
-        return Stream.concat(reuse.pins().values().stream(), sessions.open().values().stream());
+        return Streams.concat(
+                reuse.pins().values().stream(),
+                sessions.open().values().stream(),
+                pointSeries.stream().map(PointSeries::pins));
     }
 
     static <K, V> Map<K, V> copyInOrder(Map<K, V> map) {

@@ -15,6 +15,7 @@ final class EventTypes {
                     ControlFormat.EVENT_TYPES,
                     DamageFormat.EVENT_TYPES,
                     OwnershipFormat.EVENT_TYPES,
+                    PointFormat.EVENT_TYPES,
                     RepairFormat.EVENT_TYPES,
                     RestoreFormat.EVENT_TYPES,
                     RetentionFormat.EVENT_TYPES,

@@ -8,7 +8,7 @@ public final class OwnershipEvents {
     private OwnershipEvents() {}
 
     /**
-     * Gives the repository to {@code cluster}, fails the running backups and holds the newest restorable one.
+     * Gives the repository to {@code cluster}, fails the running backups and holds the newest restorable one and the recovery points.
      *
      * @param unrestoredBackupId the former owner's last backup, if {@code cluster} has not restored it
      */

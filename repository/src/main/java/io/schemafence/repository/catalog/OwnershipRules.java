@@ -42,6 +42,7 @@ final class OwnershipRules {
                 .flatMap(selection -> next.before.findNewestRestorable(selection).stream())
                 .forEach(backup -> next.holds.add(backup.id()));
         new BackupHistory(next.before).listNewestOfEachTable().forEach(backup -> next.holds.add(backup.id()));
+        PointRules.applyHold(next, true);
         next.owner = owner;
         Map<String, ManagerPolicy> policies = Map.copyOf(next.managerPolicies);
         next.managerPolicies.clear();

@@ -11,10 +11,11 @@ record RecordVersions(int minReader, int minWriter) {
     private static final RecordVersions RECOVERY_HOLD = new RecordVersions(2, 3);
 
     /** Format 2 cannot read a backup with log. */
-    private static final RecordVersions CONTINUOUS = new RecordVersions(3, 3);
+    static final RecordVersions CONTINUOUS = new RecordVersions(3, 3);
 
     static RecordVersions ofEvent(CatalogEvent event) {
         if (event instanceof SessionEvents.SessionOpened
+                || event instanceof PointEvents.SeriesOpened
                 || (event instanceof RetentionEvents.ManagerPolicyPublished published
                         && published.policy().log() != null)) {
             return CONTINUOUS;

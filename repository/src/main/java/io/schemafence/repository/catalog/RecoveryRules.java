@@ -2,9 +2,11 @@ package io.schemafence.repository.catalog;
 
 import com.google.common.collect.Maps;
 import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.protocol.selection.TableSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -32,17 +34,25 @@ final class RecoveryRules {
                 .flatMap(state::findBackup)
                 .filter(last -> restore.scope().loadsAllTables()
                         && state.acceptsCluster(restore.cluster())
-                        && canSubstitute(state.getBackupIncludingExpired(restore.backupId()), last))
+                        && canSubstitute(state, restore.backupId(), last))
                 .isPresent();
         if (recoversRows) {
             endRecovery(next);
         }
     }
 
-    private static boolean canSubstitute(BackupEntry restored, BackupEntry last) {
-        return restored.start().position() <= last.start().position()
-                && TableSet.of(last.parameters().selection())
-                        .isSubsetOf(List.of(TableSet.of(restored.parameters().selection())));
+    /** A series pins only backups of the cluster that opened it. */
+    private static boolean canSubstitute(CatalogState state, BackupId restoredId, BackupEntry last) {
+        Optional<PointSeries> series = state.findSeriesOfPoint(restoredId);
+        List<BackupId> originIds = series.map(found -> found.pins().backups()).orElse(List.of(restoredId));
+        TableSelection selection = series.map(PointSeries::selection)
+                .orElseGet(() ->
+                        state.getBackupIncludingExpired(restoredId).parameters().selection());
+        return originIds.stream()
+                        .anyMatch(id ->
+                                state.getBackupIncludingExpired(id).start().position()
+                                        <= last.start().position())
+                && TableSet.of(last.parameters().selection()).isSubsetOf(List.of(TableSet.of(selection)));
     }
 
     /** Holds the last backups from before each loss that no earlier backup of the keyspace reported. */

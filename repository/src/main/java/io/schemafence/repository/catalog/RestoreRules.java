@@ -14,7 +14,8 @@ final class RestoreRules {
         if (state.restores().containsKey(event.id())) {
             throw new CatalogRefusalException(Refusal.DUPLICATE_ID, "Restore " + event.id() + " already exists");
         }
-        state.getBackup(event.backupId()).requireResult();
+        state.checkRetained(event.backupId());
+        state.findBackup(event.backupId()).ifPresent(BackupEntry::requireResult);
     }
 
     static void applyStart(Transition next, RestoreEvents.RestoreStarted event) {

@@ -14,7 +14,7 @@ public final class RetentionEvents {
         }
     }
 
-    /** Protects a listed backup from expiry, or releases it. */
+    /** Protects a listed backup from expiry, or releases it. The ID of a recovery point stands for all points. */
     public record HoldChanged(BackupId id, boolean held) implements CatalogEvent {}
 
     /**

@@ -25,11 +25,13 @@ final class RetentionRules {
     }
 
     static void validateHold(CatalogState state, RetentionEvents.HoldChanged event) {
-        state.getBackup(event.id());
+        state.checkRetained(event.id());
     }
 
     static void applyHold(Transition next, RetentionEvents.HoldChanged event) {
-        if (event.held()) {
+        if (event.id().isPoint()) {
+            PointRules.applyHold(next, event.held());
+        } else if (event.held()) {
             next.holds.add(event.id());
         } else {
             next.holds.remove(event.id());

@@ -6,6 +6,7 @@ import static io.schemafence.repository.catalog.StoredType.LONG;
 import static io.schemafence.repository.catalog.StoredType.listOf;
 import static io.schemafence.repository.catalog.StoredType.mapOf;
 
+import java.time.Duration;
 import java.util.List;
 
 /** The stored form of upload sessions and their events. */
@@ -21,10 +22,12 @@ final class SessionFormat {
 
     static final StoredType<LogPolicy> LOG_POLICY = StoredType.ofObject(
             (policy, fields) -> fields.put("base_age", CommonFormat.DURATION, policy.baseAge())
-                    .put("selections", listOf(CommonFormat.SELECTION), policy.selections()),
+                    .put("selections", listOf(CommonFormat.SELECTION), policy.selections())
+                    .put("window", CommonFormat.DURATION, policy.window().isZero() ? null : policy.window()),
             fields -> new LogPolicy(
                     fields.get("base_age", CommonFormat.DURATION),
-                    fields.get("selections", listOf(CommonFormat.SELECTION))));
+                    fields.get("selections", listOf(CommonFormat.SELECTION)),
+                    fields.getOrDefault("window", CommonFormat.DURATION, Duration.ZERO)));
 
     static final List<EventType<?>> EVENT_TYPES = List.of(
             new EventType<>(

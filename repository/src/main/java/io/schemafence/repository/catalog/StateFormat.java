@@ -14,6 +14,7 @@ import static io.schemafence.repository.catalog.StoredType.TEXT;
 import static io.schemafence.repository.catalog.StoredType.listOf;
 import static io.schemafence.repository.catalog.StoredType.mapOf;
 
+import java.util.List;
 import java.util.Map;
 
 /** The stored form of the catalog's state, which is the content of a checkpoint. */
@@ -74,6 +75,10 @@ final class StateFormat {
                     .put("reuse", REUSE, state.reuse())
                     .put("cleanup", CLEANUP, state.cleanup())
                     .put("sessions", SessionFormat.STATE, state.sessions())
+                    .put(
+                            "point_series",
+                            listOf(PointFormat.SERIES),
+                            state.pointSeries().isEmpty() ? null : state.pointSeries())
                     .put("repairs", RepairFormat.STATE, state.repairs())
                     .put("recovery", RecoveryFormat.STATE, state.recovery())
                     .put("log", LOG, state.log()),
@@ -92,6 +97,7 @@ final class StateFormat {
                     fields.get("reuse", REUSE),
                     fields.get("cleanup", CLEANUP),
                     fields.getOrDefault("sessions", SessionFormat.STATE, SessionState.EMPTY),
+                    fields.getOrDefault("point_series", listOf(PointFormat.SERIES), List.of()),
                     fields.getOrDefault("repairs", RepairFormat.STATE, RepairState.EMPTY),
                     fields.getOrDefault("recovery", RecoveryFormat.STATE, RecoveryState.EMPTY),
                     fields.get("log", LOG)));

@@ -32,6 +32,7 @@ final class Transition {
     final Map<String, Long> damagedKeys;
     final Map<BackupId, Long> pendingBackups;
     final List<BackupId> removedBackups;
+    final List<PointSeries> pointSeries;
 
     @Nullable
     ClusterIdentity owner;
@@ -69,6 +70,7 @@ final class Transition {
         damagedKeys = new TreeMap<>(before.reuse().damagedKeys());
         pendingBackups = new TreeMap<>(before.cleanup().pendingBackups());
         removedBackups = new ArrayList<>(before.cleanup().removedBackups());
+        pointSeries = new ArrayList<>(before.pointSeries());
         owner = before.owner();
         graph = before.cleanup().graph();
         endedSinceFullCleanup = before.cleanup().endedSinceFullCleanup();
@@ -101,6 +103,7 @@ final class Transition {
                 new ReuseState(pins, memberSince, partialUploads, damagedKeys),
                 new CleanupState(pendingBackups, graph, endedSinceFullCleanup, removedBackups),
                 sessions,
+                pointSeries,
                 repairs,
                 recovery,
                 log);

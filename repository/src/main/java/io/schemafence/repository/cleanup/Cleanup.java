@@ -2,6 +2,7 @@ package io.schemafence.repository.cleanup;
 
 import com.google.common.collect.Lists;
 import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.SessionId;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.RetentionEvents;
@@ -134,6 +135,7 @@ public final class Cleanup {
                                 .stream())
                 .flatMap(Optional::stream)
                 .toList();
+        CleanupReport pointReport = deleteExpiredPoints(plan, deleter);
         Sweep rootSweep = new Sweep(store, plan, ObjectKeys.BACKUPS_PREFIX, plan.runningWriters(), deleter);
         backups.forEach(backup -> backup.markRoot(rootSweep));
         rootSweep.findGarbage();
@@ -147,6 +149,16 @@ public final class Cleanup {
                     return sweep.deleteGarbage();
                 });
         // Root manifests go last, because they name the node manifests.
-        return nodeReports.stream().reduce(rootSweep.deleteGarbage(), CleanupReport::add);
+        return nodeReports.stream().reduce(rootSweep.deleteGarbage().add(pointReport), CleanupReport::add);
+    }
+
+    /** Reads no point: a series protects its pins and its prefixes whole. */
+    private CleanupReport deleteExpiredPoints(CleanupPlan plan, Consumer<List<String>> deleter) {
+        if (plan.endedWriters().stream().noneMatch(SessionId.class::isInstance)) {
+            return new CleanupReport(plan.options().dryRun(), plan.options().full(), 0, 0, 0, 0);
+        }
+        Sweep sweep = new Sweep(store, plan, ObjectKeys.POINTS_PREFIX, plan.runningWriters(), deleter);
+        sweep.findGarbage();
+        return sweep.deleteGarbage();
     }
 }

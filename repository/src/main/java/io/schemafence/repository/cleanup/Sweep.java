@@ -1,5 +1,6 @@
 package io.schemafence.repository.cleanup;
 
+import io.schemafence.protocol.id.SessionId;
 import io.schemafence.protocol.id.WriterId;
 import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.store.MetadataCopies;
@@ -78,8 +79,7 @@ final class Sweep {
     void deleteManifestsEarly(boolean keepsOneCopy) {
         if (!options.dryRun()) {
             deleter.accept(garbageKeys.stream()
-                    .filter(this::isReleasedManifest)
-                    .filter(key -> !keepsOneCopy || hasOriginal(key))
+                    .filter(key -> isPointRoot(key) || (isReleasedManifest(key) && (!keepsOneCopy || hasOriginal(key))))
                     .toList());
         }
     }
@@ -97,6 +97,10 @@ final class Sweep {
         }
         return new CleanupReport(
                 options.dryRun(), options.full(), garbageKeys.size(), garbageBytes, unmeasuredCount, unknownCount);
+    }
+
+    private boolean isPointRoot(String key) {
+        return key.startsWith(prefix + SessionId.PREFIX) && ObjectKeys.hasKind(key, "root");
     }
 
     private boolean hasOriginal(String key) {

@@ -10,6 +10,7 @@ import io.schemafence.repository.catalog.CatalogRepair;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.Damage;
 import io.schemafence.repository.catalog.DamageEvents;
+import io.schemafence.repository.catalog.RecoveryPoints;
 import io.schemafence.repository.catalog.RepairEvents;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.ObjectWrites;
@@ -70,6 +71,7 @@ public final class RepositoryRepair {
         damaged.retainAll(catalog.read().backups().keySet());
         if (!dryRun) {
             new DamageRecorder(store, catalog).recordDamage(actor, manifests.getLostObjects());
+            new RecoveryPoints(store).deletePointsWithoutRoot(state, executor);
             markRemainingBackups(actor, manifests.getFirstMissingKeys());
             fault.ifPresent(description -> catalogRepair.acceptLoss(actor, description));
         }

@@ -8,7 +8,7 @@ import io.schemafence.protocol.format.SchemaLayer;
 import io.schemafence.protocol.format.SchemaLayerReference;
 import io.schemafence.protocol.format.SchemaLayers;
 import io.schemafence.protocol.format.SchemaReference;
-import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.WriterId;
 import io.schemafence.repository.cql.SchemaScript;
 import io.schemafence.repository.pack.Blobs;
 import io.schemafence.repository.store.CorruptObjectException;
@@ -101,9 +101,9 @@ public final class SchemaStore {
     /**
      * Stores {@code schema} with at most one request.
      *
-     * @param previous the intact schema of a backup that {@code backupId} has pinned, whose layers may be reused
+     * @param previous the intact schema of a backup that {@code writerId} has pinned, whose layers may be reused
      */
-    public SchemaReference write(BackupId backupId, ClusterSchema schema, @Nullable SchemaReference previous) {
+    public SchemaReference write(WriterId writerId, ClusterSchema schema, @Nullable SchemaReference previous) {
         SchemaReference.Builder reference = SchemaReference.newBuilder().setEpoch(schema.getEpoch());
         // Layers carry no epoch, so that a log entry that changes no definition needs no new layer.
         ClusterSchema definitions = schema.toBuilder().clearEpoch().build();
@@ -121,13 +121,13 @@ public final class SchemaStore {
                     <= MAX_DELTA_SHARE * schema.getTablesCount()) {
                 return reference
                         .addLayers(base)
-                        .addLayers(writeLayer(backupId, delta, schema))
+                        .addLayers(writeLayer(writerId, delta, schema))
                         .build();
             }
         }
         return reference
                 .addLayers(writeLayer(
-                        backupId,
+                        writerId,
                         SchemaLayer.newBuilder().setSchema(definitions).build(),
                         schema))
                 .build();
@@ -143,7 +143,7 @@ public final class SchemaStore {
     }
 
     /** The definitions follow the CQL inside a skippable frame, so {@code zstd -d} on the object prints only the CQL. */
-    private SchemaLayerReference writeLayer(BackupId backupId, SchemaLayer layer, ClusterSchema schema) {
+    private SchemaLayerReference writeLayer(WriterId writerId, SchemaLayer layer, ClusterSchema schema) {
         byte[] cql = Blobs.compress(renderCql(layer.getSchema(), schema).getBytes(StandardCharsets.UTF_8));
         byte[] definitions = Blobs.compress(layer.toByteArray());
         int definitionsOffset = cql.length + 2 * Integer.BYTES;
@@ -155,7 +155,7 @@ public final class SchemaStore {
                 .put(definitions)
                 .array();
         String key = ObjectWrites.writeWithCopy(
-                store, () -> ObjectKeys.createBackupKey(backupId, "schema"), unused -> content);
+                store, () -> ObjectKeys.createBackupKey(writerId, "schema"), unused -> content);
         SchemaLayerReference reference = SchemaLayerReference.newBuilder()
                 .setCql(Blobs.createReference(key, 0, cql))
                 .setDefinitions(Blobs.createReference(key, definitionsOffset, definitions))

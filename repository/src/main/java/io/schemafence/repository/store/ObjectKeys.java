@@ -9,6 +9,7 @@ import java.util.regex.Pattern;
 /** The key layout of a repository. Every key outside the catalog names its writer. */
 public final class ObjectKeys {
     public static final String CATALOG_PREFIX = "catalog/";
+    public static final String POINTS_PREFIX = CATALOG_PREFIX + "points/";
     public static final String NODES_PREFIX = "nodes/";
     public static final String BACKUPS_PREFIX = "backups/";
 

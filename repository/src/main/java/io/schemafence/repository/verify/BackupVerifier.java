@@ -14,6 +14,7 @@ import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.manifest.NodeManifests;
+import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.pack.Blobs;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoreException;
@@ -48,8 +49,11 @@ public final class BackupVerifier {
         DamageRecorder recorder = new DamageRecorder(store, catalog);
         try {
             if (!report.intact()) {
-                catalog.read().getBackup(backup.id());
-                recorder.recordDamage(actor, Lists.transform(report.problems(), DamagedObject::key));
+                catalog.read().checkRetained(backup.id());
+                recorder.recordDamage(
+                        actor,
+                        ReferencedObjects.ofKeys(Lists.transform(report.problems(), DamagedObject::key)),
+                        backup.id().isPoint() ? List.of(backup) : List.of());
             } else if (backup.damage() != null && options.readsEverything()) {
                 VerifyOptions presenceCheck = new VerifyOptions(false, 100, Optional.empty());
                 recorder.clearRecoveredBackups(

@@ -2,6 +2,7 @@ package io.schemafence.repository.verify;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupEvents;
@@ -9,6 +10,7 @@ import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.Damage;
 import io.schemafence.repository.catalog.DamageEvents;
+import io.schemafence.repository.catalog.RecoveryPoints;
 import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.store.CorruptObjectException;
 import io.schemafence.repository.store.ObjectNotFoundException;
@@ -50,23 +52,33 @@ public final class DamageRecorder {
 
     /** Like {@link #recordDamage(String, Collection)}. */
     public void recordDamage(String actor, ReferencedObjects suspects) {
+        recordDamage(actor, suspects, List.of());
+    }
+
+    /** Also records the objects that only {@code points} or the newest recovery point need, so that no later point reuses them. */
+    void recordDamage(String actor, ReferencedObjects suspects, List<BackupEntry> points) {
         if (suspects.streamKeys().findAny().isEmpty()) {
             return;
         }
         DamageScanner scanner = new DamageScanner(store, suspects);
         // After a lost race, only the backups that were committed meanwhile are scanned.
         catalog.appendIfPresent(actor, state -> {
-            Map<BackupId, Damage> found = scanner.findDamage(state.listBackups().stream()
-                    .filter(BackupEntry::isCommitted)
+            Map<BackupId, Damage> found = scanner.findDamage(Streams.concat(
+                            state.listBackups().stream().filter(BackupEntry::isCommitted),
+                            points.stream()
+                                    .filter(point ->
+                                            state.findSeriesOfPoint(point.id()).isPresent()),
+                            new RecoveryPoints(store).findNewestPoint(state).stream())
                     .toList());
             List<String> keys = Stream.concat(
                             scanner.listDamagedKeys().stream(),
                             found.values().stream().map(Damage::firstKey))
                     .toList();
-            Map<BackupId, Damage> changed = Maps.filterEntries(found, entry -> {
-                Damage recorded = state.getBackup(entry.getKey()).damage();
-                return !entry.getValue().merge(recorded).equals(recorded);
-            });
+            Map<BackupId, Damage> changed =
+                    Maps.filterEntries(Map.copyOf(Maps.filterKeys(found, id -> !id.isPoint())), entry -> {
+                        Damage recorded = state.getBackup(entry.getKey()).damage();
+                        return !entry.getValue().merge(recorded).equals(recorded);
+                    });
             return found.isEmpty()
                             || (changed.isEmpty()
                                     && state.reuse().damagedKeys().keySet().containsAll(keys))

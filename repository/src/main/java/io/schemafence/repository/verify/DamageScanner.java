@@ -62,6 +62,16 @@ public final class DamageScanner {
         return scanner.scanBackup(backup.requireResult().rootManifest()).damage();
     }
 
+    /** Returns a recovery point with the present effect of the recorded damage, which no catalog record states for it. */
+    public static BackupEntry addRecordedDamage(ObjectStore store, CatalogState state, BackupEntry point) {
+        Set<String> keys = state.reuse().damagedKeys().keySet();
+        return keys.isEmpty()
+                ? point
+                : point.withDamage(new DamageScanner(store, ReferencedObjects.ofKeys(keys))
+                        .findDamage(point.requireResult().rootManifest())
+                        .orElse(null));
+    }
+
     /** Returns the damage of each of the committed {@code backups} that has any. A backup is scanned only once. */
     Map<BackupId, Damage> findDamage(List<BackupEntry> backups) {
         scanBackups(backups.stream()

@@ -97,7 +97,7 @@ final class BackupChecks {
             reportIncomplete(description);
         } else if (request.hasOption(RestoreOption.OWN_FILES)) {
             findings.addProblem(description + "; restore it without --own-files");
-        } else {
+        } else if (problem.getKind() != TableProblem.Kind.OMITTED_FROM_POINT) {
             findings.addWarning(description);
         }
     }

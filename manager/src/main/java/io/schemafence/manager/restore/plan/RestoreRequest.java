@@ -4,6 +4,7 @@ import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.backup.BackupViews;
+import io.schemafence.repository.backup.PointResolver;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,7 +38,7 @@ public record RestoreRequest(
     private static final Pattern RENAME = Pattern.compile("\\w+=\\w+|\\w+\\.\\w+=\\w+\\.\\w+");
 
     public RestoreRequest {
-        if (!backup.equals(BackupViews.LATEST)) {
+        if (!backup.equals(BackupViews.LATEST) && !PointResolver.isPointName(backup)) {
             backup = BackupId.parse(backup).value();
         }
         TableSelection selection = new TableSelection(includes, excludes);

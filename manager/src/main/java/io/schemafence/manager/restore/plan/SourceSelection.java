@@ -4,9 +4,11 @@ import io.schemafence.protocol.format.KeyspaceDefinition;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.StandaloneTable;
 import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.schema.TableDependencies;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.protocol.selection.TableSet;
+import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.cql.SystemKeyspaces;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -23,6 +25,8 @@ public final class SourceSelection {
     private final TableSelection saved;
     private final SchemaIndex schema;
     private final Findings findings;
+    private final Set<TableId> omittedIds;
+    private final List<TableName> skippedNames = new ArrayList<>();
     private final Map<String, KeyspaceDefinition> keyspacesByTargetName = new TreeMap<>();
     private final List<SelectedTable> tables = new ArrayList<>();
     private final Set<TableName> targetNames = new HashSet<>();
@@ -40,11 +44,15 @@ public final class SourceSelection {
         requested = request.toSelection();
         saved = getSavedSelection(source.root());
         schema = new SchemaIndex(source.schema());
+        omittedIds = request.hasOption(RestoreOption.SCHEMA_ONLY)
+                ? Set.of()
+                : RootManifests.getOmittedTableIds(source.root());
         source.schema().getKeyspacesList().stream()
                 .filter(this::isWholeKeyspaceSelected)
                 .forEach(keyspace -> addKeyspace(renameKeyspace(keyspace.getName()), keyspace));
         List<StandaloneTable> candidates = listCandidates(source);
         candidates.forEach(this::considerTable);
+        reportSkippedTables(source);
         checkEveryArgumentIsUsed(source, candidates);
     }
 
@@ -65,9 +73,9 @@ public final class SourceSelection {
         return tables.stream().map(SelectedTable::source).toList();
     }
 
-    /** Returns whether the request's globs select every table that the backup's did. */
+    /** Returns whether the request's globs select every table that the backup's did, and none is skipped. */
     public boolean includesAllTables() {
-        return TableSet.of(saved).isSubsetOf(List.of(TableSet.of(requested)));
+        return skippedNames.isEmpty() && TableSet.of(saved).isSubsetOf(List.of(TableSet.of(requested)));
     }
 
     List<KeyspaceDefinition> getKeyspaces() {
@@ -126,9 +134,31 @@ public final class SourceSelection {
                 tables.add(new SelectedTable(table, table, List.of()));
             }
         } else if (requested.matches(table.getKeyspace(), table.getName()) && !table.hasView()) {
+            if (omittedIds.contains(TableId.fromBytes(table.getId()))) {
+                skippedNames.add(TableName.of(table));
+                return;
+            }
             TableDefinition target = renameTable(table, renameKeyspace(table.getKeyspace()));
             addKeyspace(target.getKeyspace(), TableDependencies.retainUsed(candidate.getKeyspace(), List.of(table)));
             tables.add(new SelectedTable(table, target, selectViews(table, target)));
+        }
+    }
+
+    /** A table that a recovery point omits is neither created nor replaced, because it would look empty. */
+    private void reportSkippedTables(RestoreSource source) {
+        if (skippedNames.isEmpty()) {
+            return;
+        }
+        String description = "Recovery point " + source.id() + " omits the tables " + skippedNames;
+        if (tables.isEmpty()) {
+            findings.addProblem(description + "; restore them from a backup or another point");
+        } else if (request.hasOption(RestoreOption.ALLOW_INCOMPLETE)) {
+            findings.addWarning(
+                    description + ", so they are not restored; restore them from a backup or another point");
+        } else {
+            findings.addProblem(
+                    description
+                            + "; --exclude or --allow-incomplete restores the others, and a backup or another point restores these");
         }
     }
 

@@ -1,0 +1,126 @@
+package io.schemafence.manager.backup;
+
+import com.google.common.collect.Comparators;
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.RootManifest;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.Epoch;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.plugin.ClusterMember;
+import io.schemafence.protocol.plugin.NodeState;
+import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.backup.RootManifests;
+import io.schemafence.repository.catalog.BackupEntry;
+import io.schemafence.repository.catalog.BackupParameters;
+import io.schemafence.repository.catalog.Catalog;
+import io.schemafence.repository.catalog.CatalogRefusalException;
+import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.PointSeries;
+import io.schemafence.repository.catalog.Reason;
+import io.schemafence.repository.catalog.RecordHeader;
+import io.schemafence.repository.catalog.RecoveryPoints;
+import io.schemafence.repository.catalog.Refusal;
+import io.schemafence.repository.cql.SystemKeyspaces;
+import io.schemafence.repository.verify.DamageRecorder;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Steps 1 and 7 of a recovery point, which needs no catalog record: its series has pinned what it may reference. */
+public final class PointLifecycle {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PointLifecycle.class);
+
+    /** After this, a point goes on without the slow nodes that coverage does not need. */
+    private static final Duration DEADLINE = Duration.ofSeconds(12);
+
+    private final BackupDependencies dependencies;
+    private final String managerId;
+    private final Clock clock;
+    private Optional<BackupEntry> previousPoint = Optional.empty();
+
+    public PointLifecycle(BackupDependencies dependencies, String managerId, Clock clock) {
+        this.dependencies = dependencies;
+        this.managerId = managerId;
+        this.clock = clock;
+    }
+
+    /** Runs the backup procedure and publishes the point {@code id} of the open series of {@code state}. For one thread only.
+     *
+     * @throws RuntimeException if no point results. Nothing resumes it, and its objects are deleted with its series.
+     */
+    public void takePoint(CatalogState state, BackupId id) throws InterruptedException {
+        PointSeries series = state.getSeriesOfPoint(id);
+        RecordHeader start = createHeader(state);
+        NodeState contact = dependencies.cluster().readMembers();
+        BackupSettings settings = dependencies.settings();
+        Duration deadline = Comparators.min(DEADLINE, settings.deadline());
+        BackupParameters parameters = new BackupParameters(
+                series.selection(), settings.requireAllReplicas(), deadline, null, new Epoch(contact.getEpoch()));
+        BackupContext context = new BackupContext(
+                dependencies,
+                id,
+                state.previewPoint(id, parameters, start),
+                deadline,
+                previousPoint.filter(point -> point.id().isPointOf(series.id())));
+        NodeGroup nodes = new NodeGroup(context);
+        BackupProgress progress = new BackupProgress();
+        progress.trackNodes(context.loop, nodes);
+        try {
+            BackupOutcome outcome = new BackupProcedure(context, nodes, progress).runBackup(contact.getMembersList());
+            progress.beginStep("commit");
+            previousPoint = Optional.of(publishPoint(context, series, start, outcome));
+            progress.beginStep("done");
+            LOGGER.debug("Recovery point {} is {} ({})", id, outcome.status(), progress.formatStepDurations());
+        } finally {
+            List<ClusterMember> members = nodes.getMembers();
+            dependencies.storeExecutor().execute(() -> BackupLifecycle.releaseNodes(dependencies, id, members));
+        }
+    }
+
+    private BackupEntry publishPoint(
+            BackupContext context, PointSeries series, RecordHeader start, BackupOutcome outcome) {
+        Reason reason = outcome.reason();
+        if (reason != null
+                && (outcome.lacksCoverage(context.parameters.requireAllReplicas())
+                        || omitsAllTables(outcome.manifest(), series.selection()))) {
+            throw new BackupFailedException(reason.code(), reason.message());
+        }
+        Catalog catalog = dependencies.catalog();
+        new DamageRecorder(dependencies.store(), catalog).recordDamage(managerId, context.getSuspectObjects());
+        BlobReference root = dependencies.rootManifests().writeManifest(series.id(), outcome.manifest());
+        CatalogState state = catalog.read();
+        catalog.checkNoFault();
+        catalog.checkOwner(state);
+        if (!state.getSeriesOfPoint(context.id).open()) {
+            throw new CatalogRefusalException(
+                    Refusal.NOT_RUNNING, "Series " + series.id() + " was closed during recovery point " + context.id);
+        }
+        BackupEntry point = new BackupEntry(
+                context.id,
+                context.parameters,
+                start,
+                createHeader(state),
+                outcome.createCommit(managerId, root, List.of()).result(),
+                reason,
+                null);
+        new RecoveryPoints(dependencies.store()).writePoint(series.id(), point);
+        return point;
+    }
+
+    private boolean omitsAllTables(RootManifest root, TableSelection selection) {
+        Set<TableId> omittedIds = RootManifests.getOmittedTableIds(root);
+        return dependencies.schemas().read(root.getSchema()).getTablesList().stream()
+                .filter(table -> !SystemKeyspaces.contains(table.getKeyspace())
+                        && selection.matches(table.getKeyspace(), table.getName()))
+                .allMatch(table -> omittedIds.contains(TableId.fromBytes(table.getId())));
+    }
+
+    private RecordHeader createHeader(CatalogState state) {
+        return new RecordHeader(state.position(), clock.instant().truncatedTo(ChronoUnit.MILLIS), managerId);
+    }
+}

@@ -1,0 +1,144 @@
+package io.schemafence.manager.continuous;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.SessionId;
+import io.schemafence.repository.catalog.Catalog;
+import io.schemafence.repository.catalog.CatalogEvent;
+import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.PointEvents;
+import io.schemafence.repository.catalog.PointSeries;
+import io.schemafence.repository.catalog.RecoveryPoints;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** Takes and expires recovery points. Every manager of the owner runs one, and stands by while another's points appear. Two that take points at once only duplicate work. For one thread only. */
+public final class PointService {
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+    private static final int STANDBY_POLLS_PER_INTERVAL = 6;
+
+    /** Takes and publishes one point, or throws. */
+    @FunctionalInterface
+    public interface PointTaker {
+        void takePoint(CatalogState state, BackupId id) throws InterruptedException;
+    }
+
+    private final Catalog catalog;
+    private final RecoveryPoints points;
+    private final PointTaker taker;
+    private final String managerId;
+    private final Clock clock;
+    private final Supplier<Duration> monotonicClock;
+    private final RandomGenerator random;
+    private final Set<BackupId> knownIds = new HashSet<>();
+    private Optional<Duration> dueTime = Optional.empty();
+
+    public PointService(
+            Catalog catalog,
+            RecoveryPoints points,
+            PointTaker taker,
+            String managerId,
+            Clock clock,
+            Supplier<Duration> monotonicClock,
+            RandomGenerator random) {
+        this.catalog = catalog;
+        this.points = points;
+        this.taker = taker;
+        this.managerId = managerId;
+        this.clock = clock;
+        this.monotonicClock = monotonicClock;
+        this.random = random;
+    }
+
+    /** Does what is due, and returns the delay after which to call this again. A failed point is thrown, and remains due. */
+    public Duration takeDuePoint() throws InterruptedException {
+        expireSeries(state ->
+                SeriesRotation.findExpiryWindow(state).filter(Duration::isZero).isPresent()
+                        ? Lists.transform(state.pointSeries(), PointSeries::id)
+                        : List.of());
+        Optional<Duration> interval = SeriesRotation.findPointInterval(catalog.getCachedState());
+        if (interval.isEmpty()) {
+            return POLL_INTERVAL;
+        }
+        Duration pollInterval = interval.get().dividedBy(STANDBY_POLLS_PER_INTERVAL);
+        boolean hasForeignPoint = pollForeignPoints();
+        Duration time = monotonicClock.get();
+        // A manager that has just started cannot tell how old the existing points are.
+        if (hasForeignPoint && dueTime.isPresent()) {
+            // The random part keeps two managers that have seen each other's points from resuming together.
+            dueTime = Optional.of(
+                    time.plus(interval.get()).plus(pollInterval).plusMillis(random.nextLong(pollInterval.toMillis())));
+        }
+        dueTime = dueTime.or(() -> Optional.of(time));
+        if (time.compareTo(dueTime.orElseThrow()) >= 0) {
+            Optional<BackupId> id = takePoint();
+            dueTime = Optional.of(time.plus(interval.get()));
+            id.ifPresent(newest -> expireSeries(state -> SeriesRotation.selectOutsideWindow(state, newest)));
+        }
+        return Comparators.min(
+                pollInterval,
+                Comparators.max(Duration.ZERO, dueTime.orElseThrow().minus(monotonicClock.get())));
+    }
+
+    /** Returns whether the open series has a point that this manager has neither taken nor seen. */
+    private boolean pollForeignPoints() {
+        List<BackupId> ids = catalog.getCachedState()
+                .findOpenSeries()
+                .map(points::listPoints)
+                .orElse(List.of());
+        knownIds.retainAll(Set.copyOf(ids));
+        return knownIds.addAll(ids);
+    }
+
+    private Optional<BackupId> takePoint() throws InterruptedException {
+        SessionId newSeriesId = SessionId.generate(clock.instant(), random);
+        CatalogState state = catalog.appendIfPresent(
+                managerId,
+                current -> SeriesRotation.findOpening(current, newSeriesId).map(CatalogEvent.class::cast));
+        Optional<PointSeries> series =
+                SeriesRotation.findPointInterval(state).flatMap(interval -> state.findOpenSeries());
+        if (series.isEmpty()) {
+            return Optional.empty();
+        }
+        catalog.checkOwner(state);
+        if (series.get().id().equals(newSeriesId)) {
+            expireEmptyPredecessor(state);
+        }
+        BackupId id = BackupId.generatePoint(series.get().id(), clock.instant(), random);
+        knownIds.add(id);
+        taker.takePoint(state, id);
+        return Optional.of(id);
+    }
+
+    /** While points fail, the window does not advance, and each series would pin another hour of log. */
+    private void expireEmptyPredecessor(CatalogState state) {
+        List<SessionId> emptyIds = Lists.reverse(state.pointSeries()).stream()
+                .skip(1)
+                .limit(1)
+                .filter(series -> points.listPoints(series).isEmpty())
+                .map(PointSeries::id)
+                .toList();
+        expireSeries(current -> emptyIds);
+    }
+
+    private void expireSeries(Function<CatalogState, List<SessionId>> selector) {
+        Function<CatalogState, Optional<CatalogEvent>> eventFactory =
+                state -> Optional.of(state.listExpirableSeries().stream()
+                                .map(PointSeries::id)
+                                .filter(Set.copyOf(selector.apply(state))::contains)
+                                .toList())
+                        .filter(ids -> !ids.isEmpty())
+                        .map(PointEvents.SeriesExpired::new);
+        if (eventFactory.apply(catalog.getCachedState()).isPresent()) {
+            catalog.appendIfPresent(managerId, eventFactory);
+        }
+    }
+}

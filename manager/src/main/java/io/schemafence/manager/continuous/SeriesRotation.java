@@ -1,0 +1,112 @@
+package io.schemafence.manager.continuous;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.SessionId;
+import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.catalog.BackupEntry;
+import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.LogPolicy;
+import io.schemafence.repository.catalog.ManagerPolicy;
+import io.schemafence.repository.catalog.Pins;
+import io.schemafence.repository.catalog.PointEvents;
+import io.schemafence.repository.catalog.PointSeries;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Decides when a series of recovery points opens and expires. A wrong clock can change the window's length, but no retained point's content. */
+final class SeriesRotation {
+    private static final Duration MAX_POINT_INTERVAL = Duration.ofSeconds(30);
+    private static final int MIN_POINT_COUNT = 10;
+
+    /** A series lasts an hour at most unless points stop. Neither that nor a clock jump may count as a whole window. */
+    private static final Duration MAX_SERIES_DURATION = Duration.ofHours(2);
+
+    private SeriesRotation() {}
+
+    /** Returns the time between two points, or empty if none is to be taken. */
+    static Optional<Duration> findPointInterval(CatalogState state) {
+        return findActivePolicy(state)
+                .map(policy ->
+                        Comparators.min(MAX_POINT_INTERVAL, policy.window().dividedBy(MIN_POINT_COUNT)));
+    }
+
+    /** Returns the opening of series {@code id}, unless the open one has pinned what a backup would pin now. */
+    static Optional<PointEvents.SeriesOpened> findOpening(CatalogState state, SessionId id) {
+        return findActivePolicy(state)
+                .map(LogPolicy::getLoggedSelections)
+                .map(selections -> new PointEvents.SeriesOpened(
+                        id,
+                        uniteSelections(selections),
+                        new Pins(
+                                Lists.transform(state.selectBaseBackups(selections), BackupEntry::id),
+                                List.of(),
+                                List.copyOf(state.sessions().open().keySet()))))
+                .filter(opening -> state.findOpenSeries()
+                        .filter(open -> open.selection().equals(opening.selection())
+                                && open.pins()
+                                        .backups()
+                                        .containsAll(opening.pins().backups())
+                                && open.pins()
+                                        .sessions()
+                                        .containsAll(opening.pins().sessions()))
+                        .isEmpty());
+    }
+
+    /** Returns the series that ended at least a window before {@code newestPoint}, which must be in the open series. */
+    static List<SessionId> selectOutsideWindow(CatalogState state, BackupId newestPoint) {
+        Optional<Duration> window = findExpiryWindow(state);
+        if (window.isEmpty()
+                || state.findSeriesOfPoint(newestPoint)
+                        .filter(PointSeries::open)
+                        .isEmpty()) {
+            return List.of();
+        }
+        List<SessionId> ids = new ArrayList<>();
+        Instant end = newestPoint.parseTime();
+        Duration age = Duration.ZERO;
+        for (PointSeries series : Lists.reverse(state.pointSeries())) {
+            if (age.compareTo(window.get()) > 0) {
+                ids.add(series.id());
+            }
+            age = age.plus(Comparators.min(
+                    MAX_SERIES_DURATION, Comparators.max(Duration.ZERO, Duration.between(series.openedAt(), end))));
+            end = series.openedAt();
+        }
+        return ids;
+    }
+
+    /** Returns the retained window, or empty while nothing may expire. */
+    static Optional<Duration> findExpiryWindow(CatalogState state) {
+        return LogPolicies.findRetainedWindow(state.managerPolicies())
+                .filter(window ->
+                        !state.schedulePaused() && !state.managerPolicies().containsKey(ManagerPolicy.REPAIR_NAME));
+    }
+
+    /** Returns a selection of at least the tables of all {@code selections}. Points omit the other ones that it has. */
+    private static TableSelection uniteSelections(List<TableSelection> selections) {
+        boolean includesAll =
+                selections.stream().anyMatch(selection -> selection.includes().isEmpty());
+        return new TableSelection(
+                includesAll
+                        ? List.of()
+                        : selections.stream()
+                                .flatMap(selection -> selection.includes().stream())
+                                .distinct()
+                                .toList(),
+                selections.get(0).excludes().stream()
+                        .filter(glob -> selections.stream()
+                                .allMatch(selection -> selection.excludes().contains(glob)))
+                        .toList());
+    }
+
+    private static Optional<LogPolicy> findActivePolicy(CatalogState state) {
+        return LogPolicies.findPointPolicy(state.managerPolicies())
+                .filter(policy ->
+                        !state.schedulePaused() && !state.sessions().open().isEmpty());
+    }
+}

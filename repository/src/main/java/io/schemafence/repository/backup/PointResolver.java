@@ -1,0 +1,71 @@
+package io.schemafence.repository.backup;
+
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.repository.catalog.BackupEntry;
+import io.schemafence.repository.catalog.BackupHistory;
+import io.schemafence.repository.catalog.CatalogRefusalException;
+import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.RecoveryPoints;
+import io.schemafence.repository.catalog.Refusal;
+import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.verify.DamageScanner;
+import java.util.List;
+import java.util.Optional;
+
+/** Resolves the ID of a recovery point, or {@code latest-point}. */
+public final class PointResolver {
+    public static final String LATEST_POINT = "latest-point";
+
+    private PointResolver() {}
+
+    public static boolean isPointName(String name) {
+        return name.equals(LATEST_POINT)
+                || (BackupId.isValid(name) && BackupId.parse(name).isPoint());
+    }
+
+    /** Returns the point with its present damage, or empty if {@code name} stands for a backup.
+     *
+     * @throws CatalogRefusalException if there is no such point, or the newest is of a cluster that lacks the former owner's data
+     */
+    public static Optional<ResolvedBackup> findPoint(ObjectStore store, CatalogState state, String name) {
+        if (!isPointName(name)) {
+            return Optional.empty();
+        }
+        BackupEntry point = name.equals(LATEST_POINT)
+                ? readNewestPoint(store, state)
+                : new RecoveryPoints(store).readPoint(state, BackupId.parse(name));
+        return Optional.of(new ResolvedBackup(
+                DamageScanner.addRecordedDamage(store, state, point),
+                name.equals(LATEST_POINT) ? describeNewerBackup(state, point) : List.of()));
+    }
+
+    private static BackupEntry readNewestPoint(ObjectStore store, CatalogState state) {
+        BackupEntry point = new RecoveryPoints(store)
+                .findNewestPoint(state)
+                .orElseThrow(
+                        () -> new CatalogRefusalException(Refusal.NOT_FOUND, "The repository holds no recovery point"));
+        BackupHistory history = new BackupHistory(state);
+        // The former owner's points also follow its last backup, but they pin one of its backups.
+        if (history.findUnrestoredPredecessor(point).isPresent()
+                && state.getSeriesOfPoint(point.id()).pins().backups().stream()
+                        .allMatch(id -> history.findUnrestoredPredecessor(state.getBackupIncludingExpired(id))
+                                .isPresent())) {
+            throw new CatalogRefusalException(
+                    Refusal.AMBIGUOUS_LATEST,
+                    "Recovery point " + point.id()
+                            + " is of a cluster that had adopted the repository without restoring all tables; name a point from `schemafence list --recovery-window` by its ID");
+        }
+        return point;
+    }
+
+    private static List<String> describeNewerBackup(CatalogState state, BackupEntry point) {
+        return new BackupHistory(state)
+                        .findNewestOfCluster(BackupEntry::isRestorable)
+                        .filter(backup ->
+                                backup.start().position() > point.start().position())
+                        .map(backup ->
+                                "Backup " + backup.id() + " is newer than the newest recovery point, " + point.id())
+                        .stream()
+                        .toList();
+    }
+}
