@@ -41,12 +41,6 @@ import org.slf4j.LoggerFactory;
 final class Refresh {
     private static final Logger LOG = LoggerFactory.getLogger(Refresh.class);
 
-    /** The upload is paced to end within this fraction of the maximum age of a base. */
-    private static final int DEADLINE_DIVISOR = 4;
-
-    /** Until added SSTables are stored, each cut must upload them. */
-    private static final Duration MAX_ADDITION_TIMEOUT = Duration.ofMinutes(15);
-
     private final BaseContext context;
     private final RefreshKind kind;
     private final ReuseScope scope;
@@ -73,9 +67,7 @@ final class Refresh {
         this.kind = kind;
         this.tableIds = Set.copyOf(tableIds);
         this.previous = previous;
-        Duration baseTimeout =
-                Duration.ofMillis(configuration.getMaxBaseAgeMillis()).dividedBy(DEADLINE_DIVISOR);
-        this.timeout = extendsBases() ? Comparators.min(baseTimeout, MAX_ADDITION_TIMEOUT) : baseTimeout;
+        this.timeout = RefreshPolicy.computeUploadTimeout(kind, Duration.ofMillis(configuration.getMaxBaseAgeMillis()));
         this.scope = new ReuseScope(
                 HostId.fromBytes(configuration.getHostId()),
                 new SessionId(configuration.getSessionId()),

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Delays the renewals of a table that needs one again and again, as during a repair. Not thread-safe. */
+/** Delays the renewals of a table that needs one again and again, as during a cleanup. Not thread-safe. */
 final class RefreshBackoff {
     private static final Duration MIN_DELAY = Duration.ofSeconds(1);
 

@@ -9,6 +9,9 @@ public enum RefreshKind {
     /** Replacements for valid bases that are old or have much log. */
     BASE_RENEWAL,
 
+    /** Replacements for valid bases that will soon be older than gc_grace_seconds. */
+    EXPIRING_BASES,
+
     /** The SSTables that streams and imports have added to tables with valid bases. */
     ADDED_SSTABLES,
     /** The new SSTables of the tables that can have no base. */

@@ -2,6 +2,7 @@ package io.schemafence.agent.base;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import io.schemafence.protocol.format.TableBase;
 import io.schemafence.protocol.id.TableId;
@@ -19,10 +20,23 @@ final class RefreshPolicy {
     static final long MIN_LARGE_LOG_BYTES = 64 << 20;
 
     /** Each refresh lists the repository, so tables are renewed in this many groups for each maximum age. */
-    static final int SLOT_COUNT = 12;
+    private static final int SLOT_COUNT = 12;
 
     /** A base that could not be renewed, as during a pause, is discarded at this multiple of the maximum age. */
     private static final int EXPIRY_FACTOR = 24;
+
+    /** Bounds the retained runs at any maximum age. */
+    private static final Duration MAX_EXPIRY_AGE = Duration.ofDays(2);
+
+    /** An upload is paced to end within this fraction of the maximum age, and within {@link #MAX_UPLOAD_TIMEOUT}. */
+    private static final int TIMEOUT_DIVISOR = 4;
+
+    private static final Duration MAX_UPLOAD_TIMEOUT = Duration.ofMinutes(15);
+
+    /** Half of the lowest gc_grace_seconds of a table with a base. */
+    private static final Duration EXPIRING_UPLOAD_TIMEOUT = Duration.ofMinutes(5);
+
+    private static final Duration MAX_BACKOFF = Duration.ofMinutes(5);
 
     /** The agent's heap and the time of a cut grow with the entries. This is about the SSTable count of a large node. */
     static final int MAX_ADDED_SSTABLE_COUNT = 50_000;
@@ -44,7 +58,23 @@ final class RefreshPolicy {
     }
 
     static boolean isExpired(TableBase base, long nowNanos, Duration maxAge) {
-        return (nowNanos - base.getPinnedAtNanos()) / EXPIRY_FACTOR >= maxAge.toNanos();
+        return nowNanos - base.getPinnedAtNanos()
+                >= Comparators.min(maxAge.multipliedBy(EXPIRY_FACTOR), MAX_EXPIRY_AGE).toNanos();
+    }
+
+    /** Returns the time within which an upload is paced to end. No cut depends on a renewal, so that can take its whole slot. */
+    static Duration computeUploadTimeout(RefreshKind kind, Duration maxAge) {
+        Duration timeout = Comparators.min(maxAge.dividedBy(TIMEOUT_DIVISOR), MAX_UPLOAD_TIMEOUT);
+        return switch (kind) {
+            case BASE_RENEWAL -> Comparators.max(timeout, maxAge.dividedBy(SLOT_COUNT));
+            case EXPIRING_BASES -> Comparators.min(timeout, EXPIRING_UPLOAD_TIMEOUT);
+            case MISSING_BASES, ADDED_SSTABLES, INELIGIBLE_TABLES -> timeout;
+        };
+    }
+
+    /** Returns the longest delay for a table that needs a new base again and again. */
+    static Duration computeMaxBackoff(Duration maxAge) {
+        return Comparators.min(maxAge.dividedBy(SLOT_COUNT), MAX_BACKOFF);
     }
 
     /** Returns whether applying the log would be a large part of a restore. */

@@ -62,6 +62,7 @@ final class RefreshTask {
                         survey.listDueTables(
                                 context.log().getTableUsage(survey.state().listReplayPositions()), maxAge),
                         maxAge);
+            case EXPIRING_BASES -> storeBases(survey, survey.listExpiringTables(), maxAge);
             case ADDED_SSTABLES -> storeAddedSstables(survey.listExtendedTables());
             case INELIGIBLE_TABLES -> storeSstables(survey.listIneligibleTables());
         };
@@ -83,7 +84,7 @@ final class RefreshTask {
         List<TableId> batch = batches.selectBatch(readyIds);
         try {
             if (storeBatch(batch, PinnedSnapshot.getDefaultInstance()).isPresent()) {
-                backoff.recordRenewals(batch, context.ticker().read(), maxAge.dividedBy(RefreshPolicy.SLOT_COUNT));
+                backoff.recordRenewals(batch, context.ticker().read(), RefreshPolicy.computeMaxBackoff(maxAge));
                 readyIds.removeAll(Set.copyOf(batch));
             }
         } finally {

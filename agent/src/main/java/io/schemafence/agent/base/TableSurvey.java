@@ -62,6 +62,10 @@ record TableSurvey(SavedState state, FallbackTables fallbacks) {
                 .toList();
     }
 
+    List<TableId> listExpiringTables() {
+        return Lists.transform(fallbacks.getExpiringTableIdsList(), TableId::fromBytes);
+    }
+
     /** Returns the tables whose valid bases lack SSTables that a stream or an import has added. */
     List<TableId> listExtendedTables() {
         return Lists.transform(fallbacks.getExtendedTableIdsList(), TableId::fromBytes);

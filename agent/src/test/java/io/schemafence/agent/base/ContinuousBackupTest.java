@@ -286,6 +286,28 @@ class ContinuousBackupTest {
     }
 
     @Test
+    void expiringBaseIsRenewedBeforeTheMaximumAge() {
+        node.expiringTables.addAll(node.tables);
+
+        fixture.refreshAfter(SHORT_INTERVAL);
+
+        assertThat(listRuns()).isEmpty();
+        assertThat(fixture.configureAgent().getStatus().getBaseCount()).isEqualTo(2);
+    }
+
+    @Test
+    void pauseRetainsDailyBasesForTwoDays() {
+        fixture.configuration.setPaused(true).setMaxBaseAgeMillis(Duration.ofDays(1).toMillis());
+        fixture.configureAgent();
+        fixture.refreshAfter(Duration.ofHours(47));
+        assertThat(listRuns()).isNotEmpty();
+
+        fixture.refreshAfter(Duration.ofHours(1));
+
+        assertThat(listRuns()).isEmpty();
+    }
+
+    @Test
     void longPauseDiscardsBasesAndRuns() throws Exception {
         fixture.configuration.setPaused(true);
         fixture.configureAgent();

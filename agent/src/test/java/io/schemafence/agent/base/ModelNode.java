@@ -59,6 +59,9 @@ final class ModelNode {
 
     final AtomicInteger surveyCount = new AtomicInteger();
 
+    /** The base of each of these tables is reported as about to expire. */
+    final Set<Table> expiringTables = ConcurrentHashMap.newKeySet();
+
     /** A planted fault: each extension of a base lacks its newest SSTable. */
     volatile boolean omitsAddedSstable;
 
@@ -227,6 +230,9 @@ final class ModelNode {
                 FallbackTables.newBuilder().setEnd(log.getEnd().toBuilder().setMonotonicNanos(ticker.read()));
         for (Table table : tables) {
             Optional<TableBase> base = table.findValidBase(request);
+            if (base.isPresent() && expiringTables.contains(table)) {
+                fallbacks.addExpiringTableIds(table.id.toBytes());
+            }
             if (base.isPresent() && base.get().getGeneration() != table.generation) {
                 fallbacks.addExtendedTableIds(table.id.toBytes());
             } else if (base.isEmpty()) {

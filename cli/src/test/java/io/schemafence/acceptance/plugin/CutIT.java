@@ -454,6 +454,9 @@ class CutIT {
                                 .setPinnedAtNanos(base.getPinnedAtNanos()
                                         - Duration.ofHours(1).toNanos())
                                 .build());
+        assertThat(cuts.listFallbacks().getExpiringTableIdsList()).isEmpty();
+        cluster.executeDdl("ALTER TABLE shop.aged WITH gc_grace_seconds = 5400");
+        assertThat(cuts.listFallbacks().getExpiringTableIdsList()).containsExactly(tableId);
         cuts.assertReused("shop.aged");
 
         cluster.executeDdl("ALTER TABLE shop.aged WITH gc_grace_seconds = 3600");

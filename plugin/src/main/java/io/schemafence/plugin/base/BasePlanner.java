@@ -71,10 +71,7 @@ public final class BasePlanner implements AutoCloseable {
                             .forEach(fallback -> result.addTablesBuilder()
                                     .setTableId(SchemaConverter.convertId(fallback.table().id))
                                     .setCause(fallback.cause()));
-                    plan.reusedTables().stream()
-                            .filter(reused -> !reused.addedSstables().isEmpty())
-                            .forEach(
-                                    reused -> result.addExtendedTableIds(SchemaConverter.convertId(reused.table().id)));
+                    plan.reusedTables().forEach(reused -> describeDueWork(reused, plan.cut(), result));
                 });
         return result.build();
     }
@@ -144,6 +141,16 @@ public final class BasePlanner implements AutoCloseable {
         }
         // Otherwise isSelected may have answered for another log.
         return log.getLogId().filter(cut.getLogId()::equals).map(unused -> new BasePlan(cut, reusedTables, fallbacks));
+    }
+
+    private static void describeDueWork(BasePlan.ReusedTable reused, LogCut cut, FallbackTables.Builder result) {
+        if (!reused.addedSstables().isEmpty()) {
+            result.addExtendedTableIds(SchemaConverter.convertId(reused.table().id));
+        }
+        Duration age = Duration.ofNanos(cut.getMonotonicNanos() - reused.base().getPinnedAtNanos());
+        if (BaseRules.isExpiring(reused.table(), age)) {
+            result.addExpiringTableIds(SchemaConverter.convertId(reused.table().id));
+        }
     }
 
     private static BasePlan.ReusedTable extendBase(

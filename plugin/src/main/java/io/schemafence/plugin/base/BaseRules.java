@@ -1,5 +1,6 @@
 package io.schemafence.plugin.base;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import io.schemafence.protocol.log.FallbackCause;
 import java.time.Duration;
@@ -22,6 +23,9 @@ import org.apache.cassandra.schema.TableMetadata;
 final class BaseRules {
     /** A base expires at gc_grace_seconds. Below this, its renewals would cost more than the snapshots that they save. */
     private static final Duration MIN_GC_GRACE = Duration.ofMinutes(10);
+
+    /** The time for a renewal and for the one that precedes it. */
+    private static final Duration RENEWAL_MARGIN = Duration.ofMinutes(30);
 
     /** These leave the result of every read unchanged. */
     private static final Set<OperationType> NEUTRAL_OPERATIONS = Set.of(
@@ -61,6 +65,11 @@ final class BaseRules {
     /** Returns whether the node may have purged a tombstone that was written after a base of age {@code baseAge}. */
     static boolean isExpired(TableMetadata table, Duration baseAge) {
         return baseAge.compareTo(Duration.ofSeconds(table.params.gcGraceSeconds)) > 0;
+    }
+
+    /** Returns whether a renewal must start, so that it ends before a base of age {@code baseAge} expires. */
+    static boolean isExpiring(TableMetadata table, Duration baseAge) {
+        return isExpired(table, baseAge.plus(Comparators.min(baseAge, RENEWAL_MARGIN)));
     }
 
     /** Returns whether {@code notification} reports a change of the table's rows that neither the log nor an added SSTable describes. */
