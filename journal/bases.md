@@ -58,7 +58,7 @@ a cut rarely has any to merge. It adopts no pack copies, because no pin protects
 My first version limited a refresh to 3 of the 16 workers. But a paced worker holds a pack buffer for seconds, and a node
 with many SSTables has only two of those. Refreshes now have their own readers, encoders and buffers.
 
-It also ran one refresh at a time. A large renewal is paced to take a quarter of `base_age`, and during that time a new
+It also ran one refresh at a time. A large renewal is paced to take 15 minutes or more, and during that time a new
 table got no base and a counter table's SSTables were left to the cut. Missing bases, renewals and ineligible tables now
 have a task each. They replace a table's entries only as a whole, so their order cannot mix two bases. I found both by reading.
 

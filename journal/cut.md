@@ -9,7 +9,8 @@ rows silently. A wrong "invalid" costs one ordinary snapshot.
 ## One comparison
 
 Each table has a random generation, which listeners on its tracker and on the metadata log replace. Operations are allowed by name
-(flush, compaction, anticompaction, index summaries), so an unknown one invalidates.
+(flush, compaction, anticompaction, index summaries), so an unknown one invalidates. Streamed and imported files
+[join the base](added-sstables.md).
 
 | Option | Why not |
 | --- | --- |

@@ -6,6 +6,7 @@ import static io.schemafence.protocol.log.FallbackCause.FALLBACK_CAUSE_NO_BASE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.Empty;
 import io.schemafence.acceptance.AcceptanceFixture;
@@ -78,6 +79,25 @@ class AddedSstablesIT {
                 .isEqualTo(2);
         cuts.assertReused("shop.joined");
         assertThat(listPinnedFiles(cuts.describeCut("shop.joined"), "joined")).isEmpty();
+    }
+
+    @Test
+    void recoveryPointOmitsTableUntilLargeAdditionIsStored() {
+        ByteString tableId = tables.createTable("shop.large", 0);
+        cluster.executeDdl("ALTER TABLE shop.large WITH compression = {'enabled': false}");
+        tables.insertRows("shop.large", 0, 900);
+        Path files = TableFiles.exportTable(node, "shop", "large");
+        cuts.takeCut("shop.large");
+        importFiles("large", files);
+
+        for (boolean isStored : List.of(false, true)) {
+            CreateSnapshotRequest.Builder request = cuts.describeCut("shop.large").toBuilder();
+            request.getCutBuilder().setPoint(true);
+            try (OpenSnapshot point = plugin.openSnapshot(request.build())) {
+                assertThat(point.pinned().getTableIdsList().contains(tableId)).isEqualTo(isStored);
+            }
+            assertThat(cuts.takeCut("shop.large").getReusedTableIdsList()).containsExactly(tableId);
+        }
     }
 
     @Test
