@@ -59,7 +59,8 @@ final class RefreshPolicy {
 
     static boolean isExpired(TableBase base, long nowNanos, Duration maxAge) {
         return nowNanos - base.getPinnedAtNanos()
-                >= Comparators.min(maxAge.multipliedBy(EXPIRY_FACTOR), MAX_EXPIRY_AGE).toNanos();
+                >= Comparators.min(maxAge.multipliedBy(EXPIRY_FACTOR), MAX_EXPIRY_AGE)
+                        .toNanos();
     }
 
     /** Returns the time within which an upload is paced to end. No cut depends on a renewal, so that can take its whole slot. */

@@ -297,7 +297,9 @@ class ContinuousBackupTest {
 
     @Test
     void pauseRetainsDailyBasesForTwoDays() {
-        fixture.configuration.setPaused(true).setMaxBaseAgeMillis(Duration.ofDays(1).toMillis());
+        fixture.configuration
+                .setPaused(true)
+                .setMaxBaseAgeMillis(Duration.ofDays(1).toMillis());
         fixture.configureAgent();
         fixture.refreshAfter(Duration.ofHours(47));
         assertThat(listRuns()).isNotEmpty();

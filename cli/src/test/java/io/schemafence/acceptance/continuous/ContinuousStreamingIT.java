@@ -105,17 +105,23 @@ class ContinuousStreamingIT {
         cluster.getNodes().forEach(node -> node.compactTables("repaired", "items"));
     }
 
-    /** Requires that each node has kept its {@code initial} base, has added little to it, and alone restores every row. */
+    /** Requires that each node has kept its {@code initial} base, has added only streamed bytes, and alone restores every row. */
     private void assertExtended(List<StoredTable> initial, String backupId) {
         List<StoredTable> extended = ContinuousBackups.readTable(cluster, backupId, "repaired.items");
+        // Both nodes send each differing range, which can include the large row.
+        long maxBytes = BASE_BYTES / 10
+                + cluster.executeOnNode(
+                                1, ConsistencyLevel.ONE, "SELECT sum(bytes_received) FROM system_views.streaming")
+                        .one()
+                        .getLong(0);
         for (int index = 0; index < initial.size(); index++) {
             TableBase base = extended.get(index).base().orElseThrow();
             assertThat(base.getReplayFrom())
                     .isEqualTo(initial.get(index).base().orElseThrow().getReplayFrom());
             assertThat(base.getAddedSstableCount()).isPositive();
-            assertThat(extended.get(index).manifest().getUploadedBytes()).isLessThan(BASE_BYTES / 10);
+            assertThat(extended.get(index).manifest().getUploadedBytes()).isLessThan(maxBytes);
             assertThat(sumBytes(extended.get(index)) - sumBytes(initial.get(index)))
-                    .isBetween(1L, BASE_BYTES / 10L);
+                    .isBetween(1L, maxBytes);
         }
         Path output = FIXTURE.createDirectory();
         cluster.runJson("download", backupId, "--output-directory", output.toString(), "--include", "repaired.items");

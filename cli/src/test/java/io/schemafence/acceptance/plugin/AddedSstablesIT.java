@@ -6,8 +6,8 @@ import static io.schemafence.protocol.log.FallbackCause.FALLBACK_CAUSE_NO_BASE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.ByteString;
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
