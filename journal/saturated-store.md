@@ -42,7 +42,10 @@ The run does not separate the changes. The 132 MB saved are eight packs, one hed
 
 `SaturatedStoreIT` failed in one of three full builds (106cd5e): at 2 MiB/s, a pack was hedged after 29.5 s, and the slowest
 took 36 s. The hedger had seen no write send a byte for its delay. We infer that all remaining bytes were in socket buffers.
-The time that a write has spent sending now extends its delay. A write that stalls early is hedged as before.
+So a write counts as sending for as long again as it took to hand over its bytes.
+
+The first fix (1ea3c40) extended each write's delay by the time from its start to the last byte of any write. A pack that
+stalled at once, while others were sent for 10 s, then waited 10 s longer for its hedge. `HedgingObjectStoreTest` has both cases.
 
 ## Bases yield to everything else
 

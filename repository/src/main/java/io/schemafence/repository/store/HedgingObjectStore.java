@@ -1,6 +1,8 @@
 package io.schemafence.repository.store;
 
 import com.google.common.collect.Lists;
+import java.util.concurrent.atomic.AtomicLong;
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.time.Duration;
 import java.util.List;
@@ -17,28 +19,42 @@ import java.util.stream.Stream;
  */
 public final class HedgingObjectStore extends ForwardingObjectStore {
     private static final int LARGE_READ_BYTES = 1 << 20;
+    /** An S3 request fails if its response takes longer. */
+    private static final Duration MAX_DRAIN_TIME = Duration.ofSeconds(30);
 
     private final ExecutorService executor = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
             .setDaemon(true)
             .setNameFormat("store-request-%d")
             .build());
-    private final RequestHedger smallReads = new RequestHedger(executor, Duration.ofMillis(200), 8);
-    private final RequestHedger smallWrites = new RequestHedger(executor, Duration.ofMillis(300), 4);
-    private final RequestHedger listings = new RequestHedger(executor, Duration.ofSeconds(1), 2);
-    private final RequestHedger largeReads = new RequestHedger(executor, Duration.ofSeconds(2), 1);
-    private final RequestHedger largeWrites = new RequestHedger(executor, Duration.ofSeconds(2), 1);
-    private volatile long lastLargeSendNanos;
+    private final Ticker ticker;
+    private final RequestHedger smallReads;
+    private final RequestHedger smallWrites;
+    private final RequestHedger listings;
+    private final RequestHedger largeReads;
+    private final RequestHedger largeWrites;
+    /** The estimated time at which the bytes of all large writes have left the socket buffers. */
+    private final AtomicLong drainedNanos;
 
     public HedgingObjectStore(ObjectStore delegate) {
+        this(delegate, Ticker.systemTicker());
+    }
+
+    HedgingObjectStore(ObjectStore delegate, Ticker ticker) {
         super(delegate);
+        this.ticker = ticker;
+        smallReads = new RequestHedger(executor, ticker, Duration.ofMillis(200), 8);
+        smallWrites = new RequestHedger(executor, ticker, Duration.ofMillis(300), 4);
+        listings = new RequestHedger(executor, ticker, Duration.ofSeconds(1), 2);
+        largeReads = new RequestHedger(executor, ticker, Duration.ofSeconds(2), 1);
+        largeWrites = new RequestHedger(executor, ticker, Duration.ofSeconds(2), 1);
+        drainedNanos = new AtomicLong(ticker.read());
     }
 
     @Override
     public void put(String key, ObjectContent content) {
         boolean isLarge = content.getLength() >= UploadLimiter.LARGE_WRITE_BYTES;
-        super.put(
-                key,
-                isLarge ? new ObservedContent(content, byteCount -> lastLargeSendNanos = System.nanoTime()) : content);
+        long startNanos = ticker.read();
+        super.put(key, isLarge ? new ObservedContent(content, byteCount -> recordSend(startNanos)) : content);
     }
 
     /** Hedges a large write only after a time in which none has sent a byte. A second copy of a slow write only adds load. */
@@ -47,8 +63,14 @@ public final class HedgingObjectStore extends ForwardingObjectStore {
         if (byteCount < UploadLimiter.LARGE_WRITE_BYTES) {
             return smallWrites.executeWrite(firstKey, write::get);
         }
-        lastLargeSendNanos = System.nanoTime();
-        return largeWrites.executeWrite(firstKey, write::get, () -> lastLargeSendNanos);
+        recordSend(ticker.read());
+        return largeWrites.executeWrite(firstKey, write::get, drainedNanos::get);
+    }
+
+    /** Socket buffers can hold half of a pack, so they may need as long to drain as the write has taken since {@code startNanos}. */
+    private void recordSend(long startNanos) {
+        long nowNanos = ticker.read();
+        drainedNanos.accumulateAndGet(nowNanos + Math.min(nowNanos - startNanos, MAX_DRAIN_TIME.toNanos()), Math::max);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.schemafence.repository.store;
 
+import com.google.common.base.Ticker;
 import com.google.common.base.Throwables;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,20 +25,22 @@ final class RequestHedger {
     private static final int LATENCY_MULTIPLE = 4;
 
     private final ExecutorService executor;
+    private final Ticker ticker;
     private final long minDelayNanos;
     private final Semaphore hedgePermits;
     private final AtomicLong averageLatencyNanos;
 
     /** {@code maxConcurrentHedges} bounds the load that is added to a store that is slow for every request. */
-    RequestHedger(ExecutorService executor, Duration minDelay, int maxConcurrentHedges) {
+    RequestHedger(ExecutorService executor, Ticker ticker, Duration minDelay, int maxConcurrentHedges) {
         this.executor = executor;
+        this.ticker = ticker;
         this.minDelayNanos = minDelay.toNanos();
         this.hedgePermits = new Semaphore(maxConcurrentHedges);
         this.averageLatencyNanos = new AtomicLong(minDelayNanos);
     }
 
     <T> T executeRead(String key, Callable<T> request) {
-        long startNanos = System.nanoTime();
+        long startNanos = ticker.read();
         try {
             return execute(key, request, () -> startNanos);
         } catch (InterruptedException e) {
@@ -47,11 +50,11 @@ final class RequestHedger {
     }
 
     <T> T executeWrite(String key, Callable<T> request) {
-        long startNanos = System.nanoTime();
+        long startNanos = ticker.read();
         return executeWrite(key, request, () -> startNanos);
     }
 
-    /** Measures the delay from {@code lastProgressNanos}, a value of {@link System#nanoTime}. */
+    /** Measures the delay from {@code lastProgressNanos}, a time of the ticker, which may be in the future. */
     <T> T executeWrite(String key, Callable<T> request, LongSupplier lastProgressNanos) {
         try {
             return execute(key, request, lastProgressNanos);
@@ -62,7 +65,7 @@ final class RequestHedger {
     }
 
     private <T> T execute(String key, Callable<T> request, LongSupplier lastProgressNanos) throws InterruptedException {
-        long startNanos = System.nanoTime();
+        long startNanos = ticker.read();
         CompletionService<T> completions = new ExecutorCompletionService<>(executor);
         List<Future<T>> attempts = new ArrayList<>(List.of(completions.submit(request)));
         try {
@@ -70,27 +73,22 @@ final class RequestHedger {
             while ((first = completions.poll(minDelayNanos / 4, TimeUnit.NANOSECONDS)) == null) {
                 // The average may have risen during the wait, in which case this request is no outlier.
                 if (attempts.size() == 1
-                        && isStalled(startNanos, lastProgressNanos.getAsLong())
+                        && ticker.read() - lastProgressNanos.getAsLong() >= getDelayNanos()
                         && hedgePermits.tryAcquire()) {
                     LOGGER.info(
                             "Hedging the request for {} after {} ms",
                             key,
-                            TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+                            TimeUnit.NANOSECONDS.toMillis(ticker.read() - startNanos));
                     attempts.add(completions.submit(request));
                 }
             }
-            long latencyNanos = System.nanoTime() - startNanos;
+            long latencyNanos = ticker.read() - startNanos;
             averageLatencyNanos.updateAndGet(average -> average + (latencyNanos - average) / 8);
             return attempts.size() == 1 ? getResult(first) : getEitherResult(first, completions);
         } finally {
             attempts.forEach(attempt -> attempt.cancel(true));
             hedgePermits.release(attempts.size() - 1);
         }
-    }
-
-    /** The time spent sending extends the delay, because the socket buffers of a slow link take long to drain. */
-    private boolean isStalled(long startNanos, long lastProgressNanos) {
-        return System.nanoTime() - lastProgressNanos >= getDelayNanos() + Math.max(0, lastProgressNanos - startNanos);
     }
 
     private long getDelayNanos() {

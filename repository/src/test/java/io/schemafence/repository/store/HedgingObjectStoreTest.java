@@ -2,6 +2,11 @@ package io.schemafence.repository.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Timeout;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.schemafence.repository.encryption.EncryptingObjectStore;
 import io.schemafence.repository.encryption.Keysets;
@@ -15,6 +20,94 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class HedgingObjectStoreTest {
+    private static final Duration INITIAL_HEDGE_DELAY = Duration.ofSeconds(8);
+
+    private static final class ManualTicker extends Ticker {
+        private final AtomicLong nanos = new AtomicLong();
+
+        @Override
+        public long read() {
+            return nanos.get();
+        }
+
+        void advanceTime(Duration duration) {
+            nanos.addAndGet(duration.toNanos());
+        }
+    }
+
+    /** Takes {@code sendDuration} to read the content of the key "stalled", and never acknowledges it. */
+    private static final class StallingStore extends ForwardingObjectStore {
+        final ManualTicker ticker = new ManualTicker();
+        final CountDownLatch contentSent = new CountDownLatch(1);
+        private final CountDownLatch closed = new CountDownLatch(1);
+        private final Duration sendDuration;
+
+        StallingStore(Duration sendDuration) {
+            super(new MemoryObjectStore());
+            this.sendDuration = sendDuration;
+        }
+
+        @Override
+        public void put(String key, ObjectContent content) {
+            if (key.equals("stalled")) {
+                ticker.advanceTime(sendDuration);
+                super.put(key, content);
+                contentSent.countDown();
+                Uninterruptibles.awaitUninterruptibly(closed);
+            } else {
+                super.put(key, content);
+            }
+        }
+
+        @Override
+        public void close() {
+            closed.countDown();
+        }
+    }
+
+    @Test
+    @Timeout(60)
+    void slowWriteIsNotHedgedWhileItsSocketBuffersDrain() throws Exception {
+        Duration sendDuration = Duration.ofSeconds(20);
+        StallingStore stalling = new StallingStore(sendDuration);
+        try (ObjectStore store = new HedgingObjectStore(stalling, stalling.ticker)) {
+            Future<String> key = CompletableFuture.supplyAsync(() -> writeLargeObject(store, "stalled"));
+            stalling.contentSent.await();
+            while (!key.isDone()) {
+                stalling.ticker.advanceTime(Duration.ofSeconds(1));
+                Thread.sleep(50);
+            }
+
+            assertThat(key.get()).isEqualTo("stalled-hedge");
+            assertThat(Duration.ofNanos(stalling.ticker.read()))
+                    .isGreaterThanOrEqualTo(sendDuration.multipliedBy(2).plus(INITIAL_HEDGE_DELAY));
+        }
+    }
+
+    @Test
+    @Timeout(60)
+    void fastWritesDoNotExtendTheDelayOfAStalledWrite() throws Exception {
+        StallingStore stalling = new StallingStore(Duration.ZERO);
+        try (ObjectStore store = new HedgingObjectStore(stalling, stalling.ticker)) {
+            Future<String> key = CompletableFuture.supplyAsync(() -> writeLargeObject(store, "stalled"));
+            stalling.contentSent.await();
+            for (int index = 0; index < 10; index++) {
+                stalling.ticker.advanceTime(Duration.ofSeconds(1));
+                assertThat(writeLargeObject(store, "fast-" + index)).isEqualTo("fast-" + index);
+            }
+            assertThat(key).isNotDone();
+
+            stalling.ticker.advanceTime(INITIAL_HEDGE_DELAY);
+
+            assertThat(key.get()).isEqualTo("stalled-hedge");
+        }
+    }
+
+    private static String writeLargeObject(ObjectStore store, String key) {
+        return ObjectWrites.writeObject(
+                store, key, () -> key + "-hedge", ObjectContent.of(new byte[UploadLimiter.LARGE_WRITE_BYTES]));
+    }
+
     @Test
     void abandonedWriteCannotStoreAReusedBuffer() throws InterruptedException {
         CountDownLatch bufferReused = new CountDownLatch(1);
