@@ -62,5 +62,9 @@ memtables to the heap, committed or not. We scan the memtables once, and keep on
 One run of `PaxosCommitIT` on an overloaded machine (f6c71db) gave `incomplete`: one node had 13 of 30 proposals left after
 20 s, while the other node, which repaired the same keys at the same time, had finished all. No node logged an error. The
 other node's commits would have ended each remaining wait at once, so we infer that one repair never completed. We did not
-find out why, and could not reproduce it. A repair that takes over 5 s is now cancelled. The proposal is then checked
-again, and repaired again unless it has been committed.
+find out why, and could not reproduce it. A guess, that the local replica's answer arrives before the repair has entered
+the state that expects it, was wrong: Cassandra runs the local step on another thread, which waits for the repair's monitor.
+
+A repair is cancelled when one step has taken 5 s. The proposal is then checked again, and repaired again with twice that
+timeout unless it has been committed. With Cassandra's default `write_request_timeout` of 2 s, a working step ends sooner.
+The first fix (106cd5e) limited the whole repair to 5 s, so one with four slow round trips could be restarted forever.

@@ -40,9 +40,6 @@ final class PaxosCompletion implements TableCompletion {
     private static final int OVERHEAD_BYTES_PER_KEY = 200;
     private static final Duration MAX_COORDINATOR_WAIT = Duration.ofSeconds(10);
 
-    /** Cassandra's repair of one key has no timeout, and the table's other proposals wait for it. */
-    private static final Duration REPAIR_TIMEOUT = Duration.ofSeconds(5);
-
     private record Proposal(DecoratedKey key, Ballot ballot) {}
 
     private final TableMetadata table;
@@ -51,6 +48,7 @@ final class PaxosCompletion implements TableCompletion {
     private final Queue<Proposal> proposals = new ArrayDeque<>();
     private final long startMillis = System.currentTimeMillis();
     private @Nullable AbstractPaxosRepair repair;
+    private RepairStepTimeout stepTimeout = new RepairStepTimeout();
     private Optional<String> failure = Optional.empty();
 
     private PaxosCompletion(TableMetadata table, AtomicLong totalKeyBytes) {
@@ -119,6 +117,7 @@ final class PaxosCompletion implements TableCompletion {
             while (!proposals.isEmpty() && pollProposal(proposals.element())) {
                 proposals.remove();
                 repair = null;
+                stepTimeout = new RepairStepTimeout();
             }
         } catch (RuntimeException | IOError e) {
             recordFailure("a Paxos proposal cannot be finished: " + e);
@@ -127,9 +126,7 @@ final class PaxosCompletion implements TableCompletion {
     }
 
     private boolean pollProposal(Proposal proposal) {
-        if (repair != null
-                && !repair.isComplete()
-                && System.nanoTime() - repair.startedNanos() > REPAIR_TIMEOUT.toNanos()) {
+        if (repair != null && !repair.isComplete() && stepTimeout.pollExpiry(repair.state(), System.nanoTime())) {
             repair.cancelUnexceptionally();
             repair = null;
         }
