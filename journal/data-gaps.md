@@ -91,10 +91,30 @@ Its anticompaction raised none even before the change, so that case rests on rea
 The tombstones count only if they explain every doubtful file; otherwise they would free a compaction's input bytes to explain a
 lost one. These cases cannot be told from a loss, and remain `files_lost`:
 
-- **Sequential SSTable IDs**, Cassandra's default, unless a recorded file with a higher ID remains. If the newest file is lost, the
+- **Sequential SSTable IDs**, Cassandra's default, unless a recorded file with a higher ID remains or has a successor. If the newest file is lost, the
   next flush takes its ID, and a compaction then writes the same tombstone.
 - **A rewrite by an earlier process**, whose output may have been lost since, or one whose tombstone has been purged.
-- **`best_effort`**, which deletes unreadable files in the same way.
+
+## An anticompaction that merges duplicates
+
+At 1ea3c40, `DiskLossIT` got a false `files_lost` now and then. We suspected `cleanup`, or a race with a background compaction.
+A loop over 18 copies of the test's keyspace in one cluster gave six false losses, all in the table that was repaired
+incrementally. It had imported files of 2,011 and 734 bytes with the same rows, which the anticompaction merged into 2,025 bytes:
+too few to explain them. Cassandra anticompacts files in pairs, in the order of their first tokens, so the result depends on the
+ring: three other clusters with random tokens had no false loss in 18 keyspaces.
+
+The tombstones were exact, but two rules discarded them:
+
+| Rule | Now |
+| --- | --- |
+| None counted under `best_effort` | Removed. Cassandra deletes unreadable files only after it has marked their directory, and that mark opens the gap |
+| Only a remaining file proved that lower IDs had not been used again | So does a file with a copy or a successor, since the process must have loaded it |
+
+On a ring like the failing one, both rules then judged the same 18 keyspaces: the old one found 12 false losses, and the new one none.
+The loop is not committed. The keyspaces `duplicated` and `reused_id` of `DiskLossIT` test the two directions on any ring.
+
+Not built: adding `BytesAnticompacted` to the compacted bytes of files that have a tombstone. It would cover the newest files too,
+but hide a lost one whose ID a flush has taken before a repair.
 
 Rejected by reading: `BytesAnticompacted`, which counts flushes and repeated repairs too, and so would hide a streamed file; and
 recording each file's owned bytes, which takes index lookups for every range of every file after each ring change.

@@ -86,6 +86,7 @@ class DiskLossIT {
         node.blockVerbs("MUTATION_REQ");
         int rowCount = streamed.appendRows(100, 8);
         cluster.clearMessageFilters();
+        createTableWithDuplicates("duplicated", "streamed");
         checks.runNodetool(2, "repair", "--full", "streamed");
         Path foreignDataFile = RewrittenTables.listDataFiles(cluster.getNode(1), "streamed", "numbers")
                 .get(0);
@@ -98,6 +99,11 @@ class DiskLossIT {
         cluster.awaitConnectivity();
         node.compactTables("streamed");
         unobserved.rewriteFiles();
+        // The first row goes to its own file, so that no output has the token range of an input.
+        long firstToken = cluster.executeCql("SELECT token(id) FROM streamed.numbers LIMIT 1")
+                .one()
+                .getLong(0);
+        checks.runNodetool(2, "repair", "--start-token=" + (firstToken - 1), "--end-token=" + firstToken, "duplicated");
         cluster.getAgent(2).start();
         checks.awaitNodes();
 
@@ -172,6 +178,7 @@ class DiskLossIT {
         SequenceTable intact = createTable("intact");
         SequenceTable lostAll = createTable("lost_all");
         SequenceTable lostOne = createTable("lost_one");
+        SequenceTable reusedId = createTable("reused_id");
         SequenceTable lostLog = createTable("lost_log");
         SequenceTable compacted = new SequenceTable(cluster, "compacted", 3);
         compacted.appendRows(100, 8);
@@ -179,7 +186,7 @@ class DiskLossIT {
         node.compactTables("compacted");
         compacted.appendRows(100, 8);
         SequenceTable flushedLater = createTable("flushed_later");
-        List.of("intact", "lost_all").forEach(node::flushTables);
+        List.of("intact", "lost_all", "reused_id").forEach(node::flushTables);
         awaitWitnesses();
         List<Path> olderFiles = listFiles(node.getDataDirectory().resolve("lost_one"));
         node.flushTables("lost_one");
@@ -189,19 +196,30 @@ class DiskLossIT {
         listFiles(node.getDataDirectory().resolve("lost_one")).stream()
                 .filter(file -> !olderFiles.contains(file))
                 .forEach(file -> Unchecked.run(() -> Files.delete(file)));
+        listFiles(node.getDataDirectory().resolve("reused_id")).stream()
+                .filter(file -> file.getFileName().toString().contains("-2-"))
+                .forEach(file -> Unchecked.run(() -> Files.delete(file)));
         Directories.deleteRecursively(node.getStorageDirectory().resolve("commitlog"));
         node.start();
         cluster.awaitConnectivity();
         flushedLater.appendRows(100, 8);
         flushedLater.flushMemtables();
+        // The flush takes the lost file's ID, and the compaction makes Cassandra record a deletion for that ID.
+        reusedId.appendRows(100, 8);
+        reusedId.flushMemtables();
+        node.compactTables("reused_id");
         cluster.getAgent(2).start();
         checks.awaitNodes();
 
-        JsonNode backup = checks.backUpWithoutAgent(3, intact, lostAll, lostOne, lostLog, compacted, flushedLater);
+        JsonNode backup =
+                checks.backUpWithoutAgent(3, intact, lostAll, lostOne, reusedId, lostLog, compacted, flushedLater);
         checks.assertUncounted(backup, 2, "files_lost");
         assertThat(backup.path("reason").asText())
                 .contains("lost_all", "lost_one", "lost_log", "compacted", "flushed_later")
                 .doesNotContain("intact");
+        assertThat(backup.path("uncounted_replicas").toString()).contains("reused_id");
+        assertThat(node.readLog())
+                .contains("table reused_id.numbers has lost one or more of the SSTables with the IDs 2 (");
         GapChecks.assertQuorum(checks.backUpWithoutAgent(2, lostAll));
 
         checks.runNodetool(2, "repair", "lost_all");
@@ -260,6 +278,21 @@ class DiskLossIT {
         table.appendRows(100, 8);
         cluster.clearMessageFilters();
         return table;
+    }
+
+    /** Gives node 2 three copies of node 1's file, and then a flush. An anticompaction merges two of the copies. */
+    private static void createTableWithDuplicates(String keyspace, String sourceKeyspace) {
+        SequenceTable table = new SequenceTable(cluster, keyspace, 3);
+        cluster.executeDdl("ALTER TABLE " + table.getName()
+                + " WITH compaction = {'class': 'SizeTieredCompactionStrategy', 'enabled': false}");
+        cluster.getNode(1).flushTables(sourceKeyspace);
+        Path dataFile = RewrittenTables.listDataFiles(cluster.getNode(1), sourceKeyspace, "numbers")
+                .get(0);
+        for (int index = 0; index < 3; index++) {
+            RewrittenTables.importFile(node, keyspace, "numbers", dataFile);
+        }
+        table.appendRows(20, 0);
+        node.flushTables(keyspace);
     }
 
     /** Waits until node 3 has received five more gossip states of node 2, which publishes a disk mark each second. */

@@ -20,12 +20,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import org.apache.cassandra.config.Config;
-import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.cql3.QueryProcessor;
 import org.apache.cassandra.cql3.UntypedResultSet;
 import org.apache.cassandra.db.ColumnFamilyStore;
@@ -42,6 +40,7 @@ import org.apache.cassandra.schema.TableId;
 import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.utils.FBUtilities;
+import org.slf4j.LoggerFactory;
 
 /** Compares the SSTable inventory that the previous plugin instance left with the node's live SSTables. */
 final class InventoryCheck {
@@ -89,17 +88,24 @@ final class InventoryCheck {
         // Read after the files of all tables, so that it has each compaction that has replaced one of them.
         Supplier<ListMultimap<String, TableInventory.Compaction>> compactions =
                 Suppliers.memoize(() -> readCompactions(file.toFile().lastModified()));
-        return tables.stream()
-                .filter(table -> table.recorded().hasLostData(table.live(), () -> {
-                    TableMetadata schema = metadata.schema.getTableMetadata(table.id());
-                    return compactions.get().get(schema.keyspace + "." + schema.name);
-                }))
-                .collect(Collectors.toMap(
-                        TableState::id,
-                        table -> TableGap.forLoss(
+        Map<TableId, TableGap> gaps = new HashMap<>();
+        for (TableState table : tables) {
+            TableMetadata schema = metadata.schema.getTableMetadata(table.id());
+            String name = schema.keyspace + "." + schema.name;
+            Optional<String> loss = table.recorded()
+                    .findLoss(table.live(), () -> compactions.get().get(name));
+            if (loss.isPresent()) {
+                LoggerFactory.getLogger(InventoryCheck.class)
+                        .warn("schemafence reports files_lost: table {} has lost {}", name, loss.get());
+                gaps.put(
+                        table.id(),
+                        TableGap.forLoss(
                                 DataGap.Cause.FILES_LOST,
-                                sharedRanges.apply(metadata.schema.getTableMetadata(table.id()).keyspace),
-                                table.recorded().hasRepairedData())));
+                                sharedRanges.apply(schema.keyspace),
+                                table.recorded().hasRepairedData()));
+            }
+        }
+        return gaps;
     }
 
     /** Ignores a last record that a crash or a full disk has cut short. */
@@ -140,12 +146,9 @@ final class InventoryCheck {
 
     /**
      * Cassandra writes a tombstone to system.sstable_activity_v2 for each SSTable that it deletes. Under
-     * {@code best_effort}, those include unreadable ones.
+     * {@code best_effort}, those include unreadable ones, whose loss {@link UnreadableDirectories} reports.
      */
     private static long readDeletionMillis(ColumnFamilyStore store, String sstableId) {
-        if (DatabaseDescriptor.getDiskFailurePolicy() == Config.DiskFailurePolicy.best_effort) {
-            return 0;
-        }
         ColumnFamilyStore activity = Keyspace.open(SchemaConstants.SYSTEM_KEYSPACE_NAME)
                 .getColumnFamilyStore(SystemKeyspace.SSTABLE_ACTIVITY_V2);
         ByteBuffer key = ((CompositeType) activity.metadata().partitionKeyType)

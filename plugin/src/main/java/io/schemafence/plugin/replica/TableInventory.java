@@ -10,8 +10,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.apache.cassandra.db.commitlog.CommitLogPosition;
 import org.apache.cassandra.db.commitlog.IntervalSet;
 
@@ -74,14 +77,14 @@ final class TableInventory {
     }
 
     /**
-     * Returns whether recorded data is gone although no truncation, expiry or rewrite since the last record explains
+     * Describes the recorded data that is gone although no truncation, expiry or rewrite since the last record explains
      * it. Those go unrecorded from the node's start until the plugin is attached.
      *
      * @param history called only if the files leave a doubt
      */
-    boolean hasLostData(LiveTable table, Supplier<List<Compaction>> history) {
+    Optional<String> findLoss(LiveTable table, Supplier<List<Compaction>> history) {
         if (table.truncatedAtMillis() >= lastChange.getTimeMillis()) {
-            return false;
+            return Optional.empty();
         }
         Supplier<List<Compaction>> compactions = () -> history.get().stream()
                 .filter(compaction -> compaction.timeMillis() >= lastChange.getTimeMillis())
@@ -90,10 +93,18 @@ final class TableInventory {
                 .filter(live ->
                         !sstablesByFingerprint.containsKey(live.summary().getFingerprint()))
                 .toList();
-        return (lastChange.getUnflushed()
+        List<SstableSummary> lostFiles = findUnexplainedFiles(table, unrecorded, compactions);
+        if (!lostFiles.isEmpty()) {
+            return Optional.of(lostFiles.stream()
+                    .map(sstable -> "%s (%d bytes)".formatted(sstable.getId(), sstable.getSize()))
+                    .sorted()
+                    .collect(Collectors.joining(", ", "one or more of the SSTables with the IDs ", "")));
+        }
+        return lastChange.getUnflushed()
                         && !hasReplayedCommitLog(unrecorded, compactions)
-                        && unrecorded.stream().noneMatch(live -> isRewrittenReplay(live, table)))
-                || hasLostFiles(table, unrecorded, compactions);
+                        && unrecorded.stream().noneMatch(live -> isRewrittenReplay(live, table))
+                ? Optional.of("unflushed writes, which the commit log did not replay")
+                : Optional.empty();
     }
 
     /** Returns whether an incremental repair had marked any recorded SSTable. */
@@ -132,25 +143,35 @@ final class TableInventory {
                         .noneMatch(position::equals);
     }
 
-    private boolean hasLostFiles(LiveTable table, List<LiveSstable> unrecorded, Supplier<List<Compaction>> history) {
+    /** Returns an empty list if Cassandra's rewrites explain all missing files, and otherwise those that may be lost. */
+    private List<SstableSummary> findUnexplainedFiles(
+            LiveTable table, List<LiveSstable> unrecorded, Supplier<List<Compaction>> history) {
         Map<Long, SstableSummary> missing = new HashMap<>(sstablesByFingerprint);
         table.sstables().forEach(live -> missing.remove(live.summary().getFingerprint()));
+        Predicate<SstableSummary> hasCopy =
+                sstable -> unrecorded.stream().anyMatch(live -> isCopy(live, sstable, table.ownedRanges()));
+        Predicate<SstableSummary> hasSuccessor = sstable ->
+                unrecorded.stream().anyMatch(live -> hasIntervalOf(live, sstable) && overlaps(live.summary(), sstable));
         List<SstableSummary> inputs = missing.values().stream()
                 .filter(sstable ->
                         !isPurgeable(sstable, table) && table.ownedRanges().intersects(getTokens(sstable)))
-                .filter(sstable -> unrecorded.stream().noneMatch(live -> isCopy(live, sstable, table.ownedRanges())))
+                .filter(hasCopy.negate())
                 .toList();
-        List<SstableSummary> withoutSuccessor = inputs.stream()
-                .filter(sstable -> unrecorded.stream()
-                        .noneMatch(live -> hasIntervalOf(live, sstable) && overlaps(live.summary(), sstable)))
-                .toList();
+        List<SstableSummary> withoutSuccessor =
+                inputs.stream().filter(hasSuccessor.negate()).toList();
+        // A file that was rewritten also existed when the node started.
         long maxLoadedNumber = sstablesByFingerprint.values().stream()
-                .filter(sstable -> !missing.containsKey(sstable.getFingerprint()))
+                .filter(sstable -> !missing.containsKey(sstable.getFingerprint())
+                        || hasCopy.test(sstable)
+                        || hasSuccessor.test(sstable))
                 .mapToLong(TableInventory::getSequenceNumber)
                 .max()
                 .orElse(0);
-        if (withoutSuccessor.stream().allMatch(sstable -> isDeletedByCassandra(sstable, table, maxLoadedNumber))) {
-            return false;
+        List<SstableSummary> unexplained = withoutSuccessor.stream()
+                .filter(sstable -> !isDeletedByCassandra(sstable, table, maxLoadedNumber))
+                .toList();
+        if (unexplained.isEmpty()) {
+            return unexplained;
         }
         List<Compaction> compactions = history.get();
         long inputBytes = inputs.stream()
@@ -158,10 +179,11 @@ final class TableInventory {
                 .sum();
         long compactedBytes =
                 compactions.stream().mapToLong(Compaction::inputBytes).sum();
-        return inputBytes > compactedBytes + estimateAnticompactedBytes(unrecorded)
-                || (compactions.stream().noneMatch(compaction -> compaction.outputBytes() == 0)
-                        && !withoutSuccessor.stream()
+        boolean isCompacted = inputBytes <= compactedBytes + estimateAnticompactedBytes(unrecorded)
+                && (compactions.stream().anyMatch(compaction -> compaction.outputBytes() == 0)
+                        || withoutSuccessor.stream()
                                 .allMatch(sstable -> mayLackSuccessor(sstable, missing.values(), unrecorded, table)));
+        return isCompacted ? List.of() : unexplained;
     }
 
     /** A restarted node numbers new files from its highest existing one, so the deletion of a higher number can be another file's. */

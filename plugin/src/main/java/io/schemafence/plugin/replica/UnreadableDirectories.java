@@ -7,6 +7,7 @@ import java.util.Set;
 import org.apache.cassandra.db.DisallowedDirectories;
 import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.utils.FBUtilities;
+import org.slf4j.LoggerFactory;
 
 /**
  * Opens a gap in each table whose directory {@code disk_failure_policy: best_effort} has marked as unreadable. Cassandra
@@ -45,6 +46,8 @@ final class UnreadableDirectories {
                             .anyMatch(directory -> directory.getName().endsWith(table.id.toHexString())),
                     DataGap.Cause.FILES_LOST,
                     System.currentTimeMillis());
+            LoggerFactory.getLogger(UnreadableDirectories.class)
+                    .warn("schemafence reports files_lost: the table directories {} are unreadable", unreadable);
             recordedCount = unreadable.size();
         }
     }

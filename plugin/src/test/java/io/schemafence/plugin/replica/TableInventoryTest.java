@@ -12,6 +12,7 @@ import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.plugin.InventoryChange;
 import io.schemafence.protocol.plugin.SstableSummary;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.cassandra.db.commitlog.CommitLogPosition;
 import org.apache.cassandra.db.commitlog.IntervalSet;
@@ -142,11 +143,13 @@ class TableInventoryTest {
 
         assertThat(hasLostData(inventory, createWithoutIntervals(2, 0, 50))).isFalse();
         assertThat(hasLostData(inventory, part)).isTrue();
-        assertThat(inventory.hasLostData(
-                        createTable(List.of(part), ImmutableRangeSet.of(Range.atMost(30L)), 0, 0), List::of))
+        assertThat(inventory
+                        .findLoss(createTable(List.of(part), ImmutableRangeSet.of(Range.atMost(30L)), 0, 0), List::of)
+                        .isPresent())
                 .isFalse();
-        assertThat(inventory.hasLostData(
-                        createTable(List.of(), ImmutableRangeSet.of(Range.atLeast(51L)), 0, 0), List::of))
+        assertThat(inventory
+                        .findLoss(createTable(List.of(), ImmutableRangeSet.of(Range.atLeast(51L)), 0, 0), List::of)
+                        .isPresent())
                 .isFalse();
     }
 
@@ -185,10 +188,10 @@ class TableInventoryTest {
         LiveSstable scrubbed = createWithoutIntervals(2, 0, 50);
         LiveTable rewritten = new LiveTable(List.of(scrubbed), TokenRanges.WHOLE_RING, 0, 0, true, id -> 0);
 
-        assertThat(inventory.hasLostData(rewritten, List::of)).isFalse();
+        assertThat(inventory.findLoss(rewritten, List::of).isPresent()).isFalse();
         assertThat(hasLostData(inventory, scrubbed)).isTrue();
         inventory.applyChange(change.addAdded(FIRST.summary()).build());
-        assertThat(inventory.hasLostData(rewritten, List::of)).isTrue();
+        assertThat(inventory.findLoss(rewritten, List::of).isPresent()).isTrue();
     }
 
     @Test
@@ -200,6 +203,28 @@ class TableInventoryTest {
         assertThat(hasLostDeletedFile("6", RECORD_MILLIS + 1)).isTrue();
     }
 
+    @Test
+    void rewrittenFileProvesThatOnlyLowerIdsWereNotUsedAgain() {
+        for (LiveSstable output : List.of(createSstable(3, 0, 100, 0, 50), createWithoutIntervals(3, 0, 50))) {
+            assertThat(findLossAfterRewrite(output, "4", RECORD_MILLIS + 1)).isEmpty();
+            assertThat(findLossAfterRewrite(output, "4", 0))
+                    .contains("one or more of the SSTables with the IDs 4 (1000 bytes)");
+            assertThat(findLossAfterRewrite(output, "6", RECORD_MILLIS + 1)).isPresent();
+        }
+    }
+
+    /** {@code output} has replaced the file with ID 5, and a streamed file is gone without a successor. */
+    private static Optional<String> findLossAfterRewrite(LiveSstable output, String streamedId, long deletionMillis) {
+        TableInventory inventory = new TableInventory();
+        inventory.applyChange(InventoryChange.newBuilder()
+                .setTimeMillis(RECORD_MILLIS)
+                .addAdded(FIRST.summary().toBuilder().setId("5"))
+                .addAdded(createWithoutIntervals(2, 0, 99).summary().toBuilder().setId(streamedId))
+                .build());
+        return inventory.findLoss(
+                new LiveTable(List.of(output), TokenRanges.WHOLE_RING, 0, 0, false, id -> deletionMillis), List::of);
+    }
+
     /** The file with ID 5 remains. */
     private static boolean hasLostDeletedFile(String deletedId, long deletionMillis) {
         TableInventory inventory = new TableInventory();
@@ -208,8 +233,11 @@ class TableInventoryTest {
                 .addAdded(FIRST.summary().toBuilder().setId("5"))
                 .addAdded(SECOND.summary().toBuilder().setId(deletedId))
                 .build());
-        return inventory.hasLostData(
-                new LiveTable(List.of(FIRST), TokenRanges.WHOLE_RING, 0, 0, false, id -> deletionMillis), List::of);
+        return inventory
+                .findLoss(
+                        new LiveTable(List.of(FIRST), TokenRanges.WHOLE_RING, 0, 0, false, id -> deletionMillis),
+                        List::of)
+                .isPresent();
     }
 
     private static LiveTable createTable(
@@ -218,19 +246,24 @@ class TableInventoryTest {
     }
 
     private static boolean hasLostData(TableInventory inventory, LiveSstable... live) {
-        return inventory.hasLostData(createTable(List.of(live), TokenRanges.WHOLE_RING, 0, 0), List::of);
+        return inventory
+                .findLoss(createTable(List.of(live), TokenRanges.WHOLE_RING, 0, 0), List::of)
+                .isPresent();
     }
 
     private static boolean hasLostAllFiles(TableInventory inventory, long truncatedAtMillis, long purgeableSeconds) {
-        return inventory.hasLostData(
-                createTable(List.of(), TokenRanges.WHOLE_RING, truncatedAtMillis, purgeableSeconds), List::of);
+        return inventory
+                .findLoss(createTable(List.of(), TokenRanges.WHOLE_RING, truncatedAtMillis, purgeableSeconds), List::of)
+                .isPresent();
     }
 
     private static boolean hasLostDataAfterCompaction(
             TableInventory inventory, long inputBytes, long outputBytes, LiveSstable... live) {
-        return inventory.hasLostData(
-                createTable(List.of(live), TokenRanges.WHOLE_RING, 0, 0),
-                () -> List.of(new Compaction(RECORD_MILLIS + 1, inputBytes, outputBytes)));
+        return inventory
+                .findLoss(
+                        createTable(List.of(live), TokenRanges.WHOLE_RING, 0, 0),
+                        () -> List.of(new Compaction(RECORD_MILLIS + 1, inputBytes, outputBytes)))
+                .isPresent();
     }
 
     private static LiveSstable createWithoutIntervals(long fingerprint, long firstToken, long lastToken) {

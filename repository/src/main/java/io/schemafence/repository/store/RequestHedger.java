@@ -1,7 +1,7 @@
 package io.schemafence.repository.store;
 
-import com.google.common.base.Ticker;
 import com.google.common.base.Throwables;
+import com.google.common.base.Ticker;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
