@@ -30,6 +30,10 @@ final class LogSessions {
             this.keys = keys;
         }
 
+        SessionId getSessionId() {
+            return keys.sessionId();
+        }
+
         String createPackKey() {
             return keys.packs().createKey();
         }

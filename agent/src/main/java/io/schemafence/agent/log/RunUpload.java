@@ -28,6 +28,7 @@ final class RunUpload {
     private final RunBuffer buffer;
     private final Duration readDuration;
     private final CompletableFuture<Boolean> expedited = new CompletableFuture<>();
+    private final RunWriter.Attempts attempts = new RunWriter.Attempts();
     private final Semaphore retrySignal = new Semaphore(0);
     private final FutureTask<Boolean> task = new FutureTask<>(this::uploadRun, true);
     private volatile @Nullable StoreException lastFailure;
@@ -81,7 +82,7 @@ final class RunUpload {
     private boolean tryStoreRun(EncodedRun run, RunPacer pacer) throws InterruptedException, IOException {
         queue.checkNotEnded();
         try (LogSessions.Write write = context.sessions().startWrite()) {
-            RetainedRun stored = context.writer().writeRun(run, write, pacer);
+            RetainedRun stored = context.writer().writeRun(run, attempts, write, pacer);
             lastFailure = null;
             queue.awaitEarlierRuns(this);
             write.checkOpen();

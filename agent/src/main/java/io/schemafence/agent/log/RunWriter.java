@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import io.schemafence.agent.rate.RunPacer;
+import io.schemafence.protocol.id.SessionId;
 import io.schemafence.protocol.log.RetainedRun;
 import io.schemafence.repository.store.ForwardingObjectStore;
 import io.schemafence.repository.store.ObjectContent;
@@ -11,6 +12,8 @@ import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.ObjectWrites;
 import io.schemafence.repository.store.StoreTasks;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -30,31 +33,45 @@ final class RunWriter {
         this.executor = executor;
     }
 
-    /** Writes the packs and the segment concurrently. If a pack ends up under another key, it writes another segment. */
-    RetainedRun writeRun(EncodedRun run, LogSessions.Write write, RunPacer pacer) throws InterruptedException {
+    /** What the earlier attempts to write one run have stored. For one thread. */
+    static final class Attempts {
+        private final Map<SessionId, Map<String, RunSegment.Pack>> acknowledgedPacks = new HashMap<>();
+    }
+
+    /**
+     * Writes the packs and the segment concurrently. If a pack ends up under another key, it writes another segment.
+     *
+     * <p>An agent may not delete, and a run is retried without limit. So a later attempt writes only the packs that its
+     * session lacks, and the segment only after them.
+     */
+    RetainedRun writeRun(EncodedRun run, Attempts attempts, LogSessions.Write write, RunPacer pacer)
+            throws InterruptedException {
         if (run.entries().isEmpty() && run.marks().isEmpty()) {
             return RetainedRun.newBuilder().setRun(run.range()).build();
         }
         pacer.acquireBytes(run.getPackBytes());
         ObjectStore sessionStore = openSessionStore(write, pacer::paceContent);
+        boolean isFirstAttempt = attempts.acknowledgedPacks.isEmpty();
+        Map<String, RunSegment.Pack> acknowledged =
+                attempts.acknowledgedPacks.computeIfAbsent(write.getSessionId(), id -> new ConcurrentHashMap<>());
+        Map<String, ObjectContent> missingPacks = new LinkedHashMap<>(run.packs());
+        missingPacks.keySet().removeAll(acknowledged.keySet());
         Map<String, RunSegment.Pack> planned = Map.copyOf(Maps.transformValues(
-                run.packs(), pack -> new RunSegment.Pack(write.createPackKey(), pack.getLength())));
-        Map<String, RunSegment.Pack> acknowledged = new ConcurrentHashMap<>();
+                missingPacks, pack -> new RunSegment.Pack(write.createPackKey(), pack.getLength())));
         CompletableFuture<RetainedRun> plannedRun = new CompletableFuture<>();
         List<Runnable> writes = new ArrayList<>();
-        run.packs()
-                .forEach((provisionalKey, pack) -> writes.add(() -> {
-                    String key = ObjectWrites.writeObject(
-                            sessionStore,
-                            requireNonNull(planned.get(provisionalKey)).key(),
-                            write::createPackKey,
-                            pack);
-                    acknowledged.put(provisionalKey, new RunSegment.Pack(key, pack.getLength()));
-                }));
-        writes.add(() -> plannedRun.complete(writeSegment(run, planned, sessionStore, write)));
+        missingPacks.forEach((provisionalKey, pack) -> writes.add(() -> {
+            String key = ObjectWrites.writeObject(
+                    sessionStore, requireNonNull(planned.get(provisionalKey)).key(), write::createPackKey, pack);
+            acknowledged.put(provisionalKey, new RunSegment.Pack(key, pack.getLength()));
+        }));
+        if (isFirstAttempt) {
+            writes.add(() -> plannedRun.complete(writeSegment(run, planned, sessionStore, write)));
+        }
         StoreTasks.runConcurrently(executor, writes, Runnable::run);
-        RetainedRun stored =
-                acknowledged.equals(planned) ? plannedRun.join() : writeSegment(run, acknowledged, sessionStore, write);
+        RetainedRun stored = isFirstAttempt && acknowledged.equals(planned)
+                ? plannedRun.join()
+                : writeSegment(run, Map.copyOf(acknowledged), sessionStore, write);
         pacer.chargeBytes(RunSegment.getStoredBytes(stored));
         return stored;
     }

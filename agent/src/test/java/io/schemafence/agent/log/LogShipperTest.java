@@ -2,6 +2,7 @@ package io.schemafence.agent.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
@@ -28,6 +30,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class LogShipperTest {
@@ -127,6 +131,34 @@ class LogShipperTest {
         endOutage();
 
         assertThat(fixture.takeCut().get(0).run().getEnd()).isEqualTo(firstEnd);
+        fixture.assertCutIsComplete();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"pack, segment, 2", "segment, pack, 1"})
+    void retriesDoNotRepeatTheWritesThatTheStoreAccepts(String refusedKind, String acceptedKind, int objectCount)
+            throws Exception {
+        Callable<Long> acceptedCount = () -> fixture.objects
+                .list("")
+                .filter(object -> object.key().contains("/" + acceptedKind + "-"))
+                .count();
+        fixture.writeInterceptor = key -> {
+            if (key.contains("/" + refusedKind + "-")) {
+                // An earlier failure would cancel the other writes.
+                assertThatNoException()
+                        .isThrownBy(() -> LogFixture.waitUntil(() -> acceptedCount.call() >= objectCount));
+                LogFixture.failWrite(key);
+            }
+        };
+        addRecord(0, 100);
+
+        for (int attempt = 0; attempt < 20; attempt++) {
+            assertThatThrownBy(fixture::takeCut).isInstanceOf(StoreException.class);
+        }
+
+        // The second attempt can begin before the acknowledgement of the first one's write.
+        assertThat(acceptedCount.call()).isLessThan(10);
+        endOutage();
         fixture.assertCutIsComplete();
     }
 
