@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.acceptance.continuous.ContinuousBackups;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.repository.s3.S3ObjectStore;
@@ -82,6 +83,36 @@ class FullRepositoryIT {
             cluster.runJson("cleanup");
 
             assertThat(store.list(prefix)).isEmpty();
+        }
+    }
+
+    @Test
+    void cleanupFreesWhatTheLogHasFilled() throws IOException {
+        Path repository = mountFileSystem("12m").resolve("repository");
+        try (TestCluster cluster = FIXTURE.startCluster(
+                settings -> settings.nodeCount(1).continuous(true).repository(repository.toUri()))) {
+            Orders.createTable(cluster);
+            Orders.takeBackup(cluster);
+            ContinuousBackups.awaitBases(cluster);
+            Orders.writeRows(cluster, 0, 5);
+            String retained = Orders.takeBackup(cluster);
+            ContinuousBackups.assertUsedLog(cluster, retained, "shop.orders");
+            awaitReserve(new FileObjectStore(repository));
+            Orders.writeRows(cluster, 5, 400);
+            String large = Orders.takeBackup(cluster);
+            Orders.writeRows(cluster, 400, 600);
+            assertThat(cluster.runCli("backup").exitCode()).isEqualTo(1);
+            cluster.executeCql("TRUNCATE shop.orders");
+
+            cluster.runJson("expire", large, "--yes");
+
+            assertThat(cluster.runJson("cleanup").path("deleted_bytes").asLong())
+                    .isGreaterThan(395L * Orders.ROW_SIZE);
+            cluster.runJson("restore", retained, "--include", "shop.orders", "--rename", "shop.orders=shop.retained");
+            Orders.checkRows(cluster, "shop.retained", 5);
+            ContinuousBackups.awaitBases(cluster);
+            Orders.writeRows(cluster, 0, 10);
+            assertNewBackupRestores(cluster);
         }
     }
 

@@ -45,8 +45,8 @@ final class CleanupRoute implements AutoCloseable {
     private JsonNode awaitCleanup(ApiRequest request) throws IOException, InterruptedException, ExecutionException {
         CleanupKey key = new CleanupKey(request.getId(), request.parseBody(CleanupOptions.class));
         Duration waitTimeout = request.getWaitTimeout();
-        Future<CleanupReport> report =
-                cleanups.get(key, () -> cleanupQueue.submit(() -> cleanup.run(request.actor(), key.options())));
+        Future<CleanupReport> report = cleanups.get(
+                key, () -> cleanupQueue.submit(() -> cleanup.runOnRequest(request.actor(), key.options())));
         ObjectNode view = JsonNodeFactory.instance.objectNode().put("id", key.id());
         try {
             return view.put("status", "completed")

@@ -1,5 +1,6 @@
 package io.schemafence.repository.catalog;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.repository.store.ObjectContent;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
@@ -33,10 +34,20 @@ public final class SpaceReserve {
             store.createIfAbsent(MARKER_KEY, new byte[0]);
         }
         for (long count = keys.stream().filter(key -> !key.equals(MARKER_KEY)).count(); count < PIECE_COUNT; count++) {
-            byte[] content = new byte[PIECE_BYTES];
-            ThreadLocalRandom.current().nextBytes(content);
-            ObjectWrites.writeObject(
-                    store, () -> PREFIX + "piece-" + ObjectKeys.createToken(), ObjectContent.of(content));
+            writePiece(PIECE_BYTES);
+        }
+    }
+
+    /** Returns whether the store accepts an object of {@code byteCount} bytes, which it deletes again. */
+    public boolean hasFreeSpace(int byteCount) {
+        try {
+            store.delete(List.of(writePiece(byteCount)));
+            return true;
+        } catch (StoreException e) {
+            if (e.getKind() != StoreErrorKind.FULL) {
+                throw e;
+            }
+            return false;
         }
     }
 
@@ -60,6 +71,14 @@ public final class SpaceReserve {
                         .orElseThrow(() -> e)));
             }
         }
+    }
+
+    @CanIgnoreReturnValue
+    private String writePiece(int byteCount) {
+        byte[] content = new byte[byteCount];
+        ThreadLocalRandom.current().nextBytes(content);
+        return ObjectWrites.writeObject(
+                store, () -> PREFIX + "piece-" + ObjectKeys.createToken(), ObjectContent.of(content));
     }
 
     private List<String> listKeys() {

@@ -6,7 +6,9 @@ import io.schemafence.protocol.id.SessionId;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.RetentionEvents;
+import io.schemafence.repository.catalog.SessionEvents;
 import io.schemafence.repository.catalog.SpaceReserve;
+import io.schemafence.repository.pack.Extents;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoreErrorKind;
@@ -72,6 +74,26 @@ public final class Cleanup {
             // The backup has expired since, and a concurrent cleanup has deleted it.
             return run(actor, options);
         }
+    }
+
+    /**
+     * Runs an operator's cleanup. If the store then has no space for a pack, it closes every upload session and runs another.
+     * No session would close by itself: the agents need it until a backup references its objects, and no backup fits.
+     */
+    public CleanupReport runOnRequest(String actor, CleanupOptions options) {
+        CleanupReport report = run(actor, options);
+        Set<SessionId> openIds = catalog.getCachedState().sessions().open().keySet();
+        if (options.dryRun() || openIds.isEmpty() || new SpaceReserve(store).hasFreeSpace(Extents.MAX_LENGTH)) {
+            return report;
+        }
+        for (SessionId id : openIds) {
+            catalog.appendIfPresent(
+                    actor,
+                    state -> Optional.of(id)
+                            .filter(state.sessions().open()::containsKey)
+                            .map(SessionEvents.SessionClosed::new));
+        }
+        return run(actor, options).addDeletions(report);
     }
 
     /**

@@ -15,6 +15,12 @@ public record CleanupReport(
         long deletedBytes,
         long unmeasuredObjectCount,
         long unknownObjectCount) {
+    /** Adds an earlier cleanup of the same objects, which has counted the same unknown ones. */
+    CleanupReport addDeletions(CleanupReport earlier) {
+        return add(new CleanupReport(
+                dryRun, full, earlier.deletedObjectCount, earlier.deletedBytes, earlier.unmeasuredObjectCount, 0));
+    }
+
     CleanupReport add(CleanupReport other) {
         return new CleanupReport(
                 dryRun,
