@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.schemafence.manager.restore.plan.Findings;
 import io.schemafence.manager.restore.plan.TableName;
 import io.schemafence.protocol.format.ClusterSchema;
+import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.SavedNode;
@@ -15,6 +16,7 @@ import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.cql.SystemKeyspaces;
+import io.schemafence.repository.manifest.LogRuns;
 import io.schemafence.repository.manifest.NodeManifestReader;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.pack.PackReader;
@@ -88,14 +90,26 @@ public final class BackupReader {
 
     private Set<String> findMismatches(SavedNode node, Map<TableId, TableDefinition> tablesById) {
         Set<String> mismatches = new LinkedHashSet<>();
-        NodeManifestReader.open(store, node.getManifest()).forEachEntry(tablesById::containsKey, entry -> {
+        NodeManifestReader reader = NodeManifestReader.open(store, node.getManifest());
+        reader.forEachEntry(tablesById::containsKey, entry -> {
             TableDefinition table = Objects.requireNonNull(tablesById.get(TableId.fromBytes(entry.getTableId())));
-            if (entry.getIndexName().isEmpty()) {
-                HeaderCheck.findMismatches(entry.getHeader(), table)
-                        .forEach(mismatch -> mismatches.add("Table " + TableName.of(table) + ": " + mismatch));
+            List<String> found =
+                    entry.getIndexName().isEmpty() ? HeaderCheck.findMismatches(entry.getHeader(), table) : List.of();
+            if (!found.isEmpty() && (!entry.hasBase() || hasLog(reader.getManifest(), entry))) {
+                found.forEach(mismatch -> mismatches.add("Table " + TableName.of(table) + ": " + mismatch));
             }
         });
         return mismatches;
+    }
+
+    /** Returns whether a restore reads records after {@code baseEntry}, whose header describes nothing else. */
+    private boolean hasLog(NodeManifest manifest, DataEntry baseEntry) {
+        TableId tableId = TableId.fromBytes(baseEntry.getTableId());
+        return manifest.getLogRunsList().stream()
+                .filter(run -> LogRuns.isReplayed(run, baseEntry.getBase(), manifest.getCut()))
+                .anyMatch(run -> !NodeManifestReader.forRun(store, run)
+                        .listEntries(tableId::equals)
+                        .isEmpty());
     }
 
     private List<NodeManifest> readManifestsWithSchema(RootManifest root) {
