@@ -122,13 +122,13 @@ groups:
           description: "Each gap costs new bases. Run 'schemafence status' for the cause of the last one."
 
       - alert: SchemafenceTablesFallBack
-        expr: min by (job, host_id, address, cause) (schemafence_log_fallback_tables{cause=~"no_base|log_gap|generation_changed"}) > 0
+        expr: min by (job, host_id, address) (sum without (cause) (schemafence_log_fallback_tables{cause=~"no_base|log_gap|generation_changed"})) > 0
         for: 2h
         labels:
           severity: warning
         annotations:
-          summary: "Node {{ $labels.address }} has had tables without a valid base for two hours ({{ $labels.cause }})"
-          description: "Backups take their snapshots. Run 'schemafence status' for the tables and for failing tasks."
+          summary: "Node {{ $labels.address }} has had tables without a valid base for two hours"
+          description: "Backups take their snapshots. Run 'schemafence status' for the tables, the cause and failing tasks."
 
       - alert: SchemafenceContinuousMismatch
         expr: max by (job) (schemafence_problems{code="continuous_mismatch"}) > 0

@@ -23,7 +23,9 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -104,11 +106,7 @@ class LogControlIT {
         assertThat(node.path("base_count").asInt()).isPositive();
         assertThat(node.path("gap_count").asInt(-1)).isZero();
         String rules = Files.readString(Path.of("src/main/distribution/prometheus/alerts.yaml"));
-        assertThat(RestClient.create(
-                                cluster.getCli().configFile().path(),
-                                cluster.getManager(1).getUrl())
-                        .sendGet("/metrics")
-                        .body())
+        assertThat(readMetrics())
                 .containsPattern("schemafence_log_fallback_tables\\{.*cause=\"counter\".*} 1.0")
                 .contains(Pattern.compile("schemafence_log_\\w+")
                         .matcher(rules)
@@ -164,6 +162,38 @@ class LogControlIT {
 
     @Test
     @Order(5)
+    void metricsFollowAGapAFallbackAndALag() {
+        String temporaryCause = "cause=\"(no_base|log_gap|generation_changed)\",";
+        assertThat(findMetric("log_gaps", "")).contains(0.0);
+        cluster.runJson("schedule", "pause");
+        takeBackup();
+
+        // Other selections start a new log.
+        restartManager(
+                1,
+                "schedules",
+                List.of(Map.of("name", "yearly", "cron", "0 0 1 1 *", "exclude", List.of(SECRETS, "shop.counters"))));
+
+        awaitMetric("log_gaps", "", value -> value == 1);
+        int tableCount = cluster.executeCql("SELECT id FROM system_schema.tables WHERE keyspace_name = 'shop'")
+                        .all()
+                        .size()
+                - 2;
+        awaitMetric("log_fallback_tables", temporaryCause, value -> value == tableCount);
+        awaitMetric("log_base_tables", "", value -> value == 0);
+        cluster.runJson("schedule", "resume");
+        awaitMetric("log_base_tables", "", value -> value == tableCount);
+        assertThat(findMetric("log_fallback_tables", temporaryCause)).isEmpty();
+
+        awaitMetric("log_lag_seconds", "", value -> value < 5);
+        cluster.getAgent(1).kill();
+        awaitMetric("log_lag_seconds", "", value -> value > 5);
+        cluster.getAgent(1).start();
+        awaitMetric("log_lag_seconds", "", value -> value < 5);
+    }
+
+    @Test
+    @Order(6)
     void oneManagerTurnsItOffAndCleanupKeepsOnlyWhatBackupsNeed() {
         cluster.runJson("schedule", "pause");
         takeBackup();
@@ -192,6 +222,37 @@ class LogControlIT {
         cluster.getManager(number).stop();
         cluster.getManager(number).putConfig(key, value);
         cluster.getManager(number).start();
+    }
+
+    private static String readMetrics() {
+        return RestClient.create(
+                        cluster.getCli().configFile().path(),
+                        cluster.getManager(1).getUrl())
+                .sendGet("/metrics")
+                .body();
+    }
+
+    /** Finds the node's series that has exactly the labels of the alert rules, with {@code causePattern} among them. */
+    private static Optional<Double> findMetric(String name, String causePattern) {
+        return Pattern.compile("(?m)^schemafence_%s\\{address=\"%s[:0-9]*\",%shost_id=\"%s\"} (\\S+)$"
+                        .formatted(
+                                name,
+                                cluster.getNode(1).getAddress(),
+                                causePattern,
+                                cluster.getNode(1).getHostId()))
+                .matcher(readMetrics())
+                .results()
+                .findFirst()
+                .map(series -> Double.valueOf(series.group(series.groupCount())));
+    }
+
+    private static void awaitMetric(String name, String causePattern, Predicate<Double> condition) {
+        await(name)
+                .atMost(TIMEOUT)
+                .pollInterval(Duration.ofMillis(500))
+                .until(
+                        () -> findMetric(name, causePattern),
+                        value -> value.filter(condition).isPresent());
     }
 
     private static String takeBackup() {

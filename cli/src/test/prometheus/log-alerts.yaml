@@ -1,0 +1,71 @@
+# Input of `promtool test rules`. LogControlIT checks that a manager exports these names, labels and values.
+rule_files: [../../main/distribution/prometheus/alerts.yaml]
+evaluation_interval: 1m
+tests:
+  - name: a lag alerts once it has lasted for every manager, and resolves
+    interval: 1m
+    input_series:
+      - series: schemafence_log_lag_seconds{job="j", instance="m1", host_id="lagging", address="a1"}
+        values: 30x9 121x19 30x10
+      - series: schemafence_log_lag_seconds{job="j", instance="m2", host_id="lagging", address="a1"}
+        values: 30x9 121x19 30x10
+      - series: schemafence_log_lag_seconds{job="j", instance="m1", host_id="unreachable-for-m2", address="a2"}
+        values: 30x40
+      - series: schemafence_log_lag_seconds{job="j", instance="m2", host_id="unreachable-for-m2", address="a2"}
+        values: 0+60x40
+    alert_rule_test:
+      - {alertname: SchemafenceLogLagging, eval_time: 24m}
+      - alertname: SchemafenceLogLagging
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: j, host_id: lagging, address: a1, severity: warning}
+            exp_annotations:
+              summary: The stored log of node a1 is over two minutes behind
+              description: Backups take longer. Run 'schemafence status', and read the agent's log.
+      - {alertname: SchemafenceLogLagging, eval_time: 30m}
+
+  - name: four gaps in six hours alert, also across a restart of the agent, and three do not
+    interval: 1m
+    input_series:
+      - series: schemafence_log_gaps{job="j", instance="m1", host_id="four", address="a1"}
+        values: 0x400 1x9 2x9 0x9 1x9 2x400
+      - series: schemafence_log_gaps{job="j", instance="m1", host_id="three", address="a2"}
+        values: 7x400 8x9 9x9 10x420
+      - series: schemafence_log_gaps{job="j", instance="m1", host_id="three-on-a-new-node", address="a3"}
+        values: _x400 0 1x9 2x9 3x420
+    promql_expr_test:
+      - expr: &gaps count by (host_id) (ALERTS{alertname="SchemafenceLogGaps", alertstate="firing"})
+        eval_time: 450m
+        exp_samples: [{labels: '{host_id="four"}', value: 1}]
+      - {expr: *gaps, eval_time: 800m}
+
+  - name: two hours without a base alert whatever the cause is meanwhile, and an ineligible table does not
+    interval: 1m
+    input_series:
+      - series: schemafence_log_fallback_tables{job="j", instance="m1", host_id="constant", address="a1", cause="generation_changed"}
+        values: 1x130 stale
+      - series: schemafence_log_fallback_tables{job="j", instance="m1", host_id="changing", address="a2", cause="log_gap"}
+        values: 9x59 stale
+      - series: schemafence_log_fallback_tables{job="j", instance="m1", host_id="changing", address="a2", cause="no_base"}
+        values: _x60 9x70 stale
+      - series: schemafence_log_fallback_tables{job="j", instance="m1", host_id="recurring", address="a3", cause="no_base"}
+        values: 1x59 stale 1x100
+      - series: schemafence_log_fallback_tables{job="j", instance="m1", host_id="ineligible", address="a4", cause="counter"}
+        values: 5x160
+    promql_expr_test:
+      - expr: &fallbacks count by (host_id) (ALERTS{alertname="SchemafenceTablesFallBack", alertstate="firing"})
+        eval_time: 119m
+      - expr: *fallbacks
+        eval_time: 120m
+        exp_samples: [{labels: '{host_id="constant"}', value: 1}, {labels: '{host_id="changing"}', value: 1}]
+      - {expr: *fallbacks, eval_time: 135m}
+
+  - name: managers that disagree for an hour alert
+    interval: 1m
+    input_series:
+      - series: schemafence_problems{job="j", instance="m1", code="continuous_mismatch"}
+        values: 1x60
+    promql_expr_test:
+      - expr: &mismatch count(ALERTS{alertname="SchemafenceContinuousMismatch", alertstate="firing"})
+        eval_time: 59m
+      - {expr: *mismatch, eval_time: 60m, exp_samples: [{labels: '{}', value: 1}]}
