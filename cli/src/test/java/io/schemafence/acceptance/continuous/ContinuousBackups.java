@@ -1,5 +1,7 @@
 package io.schemafence.acceptance.continuous;
 
+import io.schemafence.repository.manifest.DataEntries;
+import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -60,7 +62,13 @@ public final class ContinuousBackups {
 
     /** What one node's manifest holds of a table. {@code logEntries} are those of the runs that end after its base. */
     public record StoredTable(
-            NodeManifest manifest, List<DataEntry> dataEntries, Optional<TableBase> base, List<DataEntry> logEntries) {}
+            NodeManifest manifest, List<DataEntry> dataEntries, Optional<TableBase> base, List<DataEntry> logEntries) {
+/** Returns the packs that hold the table's files and log. */
+public Set<String> listPackKeys() {
+return Stream.concat(dataEntries.stream(), logEntries.stream()).flatMap(entry -> DataEntries.listExtents(entry).stream())
+.map(extent -> extent.getBlob().getKey()).collect(Collectors.toSet());
+}
+}
 
     /** Returns the agent's status at this moment. The manager's copy can be seconds old. */
     public static LogStatus readLogStatus(TestCluster cluster, ServiceProcess agent) {

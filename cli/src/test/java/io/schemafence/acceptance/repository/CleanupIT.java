@@ -48,7 +48,8 @@ class CleanupIT {
                         "schedules",
                         List.of(Map.of("name", "roles", "cron", "0 0 1 1 *", "include", List.of("system_auth.*")))));
         store = new FileObjectStore(cluster.getRepositoryDirectory());
-        Orders.createTable(cluster);
+        cluster.pauseRenewals();
+Orders.createTable(cluster);
         Orders.writeRows(cluster, 0, 200);
     }
 
@@ -64,6 +65,7 @@ class CleanupIT {
     void cleanupKeepsWhatARunningBackupUploadsAndReuses() {
         String base = Orders.takeBackup(cluster);
         Orders.writeRows(cluster, 200, 1_200);
+cluster.invalidateBases("shop.orders");
         cluster.runJson("rate-limit", "1KiB/s");
         String running = cluster.runJson("backup", "--detach").path("id").asText();
 
@@ -85,6 +87,7 @@ class CleanupIT {
     void nextCleanupFinishesAnInterruptedOne() {
         Orders.takeBackup(cluster);
         expireBackups(id -> true);
+cluster.closeSessions();
         ObjectStore crashing = new ForwardingObjectStore(store) {
             @Override
             public void delete(Collection<String> keys) {

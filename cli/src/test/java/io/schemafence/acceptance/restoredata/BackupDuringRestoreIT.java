@@ -41,8 +41,8 @@ class BackupDuringRestoreIT {
                 "DROP TABLE created.items",
                 TableRows.createKeyspace("bulk", 2),
                 "CREATE TABLE bulk.items (k int PRIMARY KEY, v blob)");
-        TableRows.insertBlobs(cluster, "bulk.items", 1, 1500, 100_000);
         cluster.runJson("rate-limit", "500KB/s");
+TableRows.insertBlobs(cluster, "bulk.items", 1, 1500, 100_000);
         String backupId = cluster.runJson("backup", "--detach", "--exclude", "*.copy")
                 .get("id")
                 .asText();

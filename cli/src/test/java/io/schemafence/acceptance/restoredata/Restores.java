@@ -45,7 +45,7 @@ final class Restores {
                 "CREATE KEYSPACE " + keyspace + " WITH replication = {'class': 'SimpleStrategy', 'replication_factor': "
                         + replicationFactor + "}",
                 "CREATE TABLE " + keyspace
-                        + ".items (k int PRIMARY KEY, v blob) WITH compression = {'enabled': false} AND gc_grace_seconds = 0 AND read_repair = 'NONE'");
+                        + ".items (k int PRIMARY KEY, v blob) WITH compression = {'enabled': false} AND read_repair = 'NONE'");
         TableRows.insertBlobs(cluster, keyspace + ".items", 0, 100, 2000);
         cluster.getRunningNodes().forEach(node -> node.flushTables(keyspace));
     }

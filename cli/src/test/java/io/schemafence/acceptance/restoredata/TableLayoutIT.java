@@ -86,6 +86,7 @@ class TableLayoutIT {
             node.flushTables("saved", "events");
         }
         flushTable("events");
+cluster.renewBases("saved.events");
 
         restoreTable("events");
 
@@ -152,7 +153,8 @@ class TableLayoutIT {
                                 false,
                                 "saved",
                                 new ArrayList<>(List.of("repaired"))));
-        TableRows.insertBlobs(cluster, "saved.repaired", 300, 100, 1000);
+        cluster.renewBases("saved.repaired");
+TableRows.insertBlobs(cluster, "saved.repaired", 300, 100, 1000);
 
         restoreTable("repaired");
 

@@ -52,7 +52,7 @@ class UnreachableNodeRestoreIT {
 
     @Test
     void nodeThatWasDownIsFilledOnItsReturnWithoutTheRowsDeletedMeanwhile() {
-        createAndBackUpItems(cluster, "saved", 3);
+        createAndBackUpPurgeableItems("saved");
         cluster.executeDdl(
                 "CREATE TABLE saved.people (k int PRIMARY KEY, city int)",
                 "CREATE INDEX ON saved.people (city) USING 'sai'");
@@ -120,7 +120,7 @@ class UnreachableNodeRestoreIT {
 
     @Test
     void agentThatWasPausedDuringTheImportBringsBackNoDeletedRow() throws IOException {
-        String backupId = createAndBackUpItems(cluster, "paused", 3);
+        String backupId = createAndBackUpPurgeableItems("paused");
         cluster.executeDdl("DROP TABLE paused.items");
         String restoreId = startRestoreWithFault(FIXTURE, cluster, cluster.getAgent(3)::pause, backupId);
         assertCompleted(awaitEnd(cluster, restoreId));
@@ -161,7 +161,13 @@ class UnreachableNodeRestoreIT {
                 .isEqualTo("quorum");
     }
 
-    /** Deletes the keys below 50, and leaves no tombstone of them. */
+    private static String createAndBackUpPurgeableItems(String keyspace) {
+Restores.createItems(cluster, keyspace, 3);
+cluster.executeDdl("ALTER TABLE " + keyspace + ".items WITH gc_grace_seconds = 0");
+return Restores.backUpKeyspace(cluster, keyspace);
+}
+
+/** Deletes the keys below 50, and leaves no tombstone of them. */
     private static void deleteAndPurgeRows(String keyspace) {
         cluster.executeOnNode(
                 1,

@@ -1,5 +1,8 @@
 package io.schemafence.acceptance.restoredata;
 
+import io.schemafence.protocol.id.HostId;
+import java.util.ArrayList;
+import io.schemafence.acceptance.continuous.ContinuousBackups;
 import static io.schemafence.acceptance.restoredata.TableRows.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -67,9 +70,13 @@ class UnreadableReplicaIT {
         });
         restore.join().requireSuccess();
 
-        assertThat(cluster.getAgent(1).readLog()).contains("The SSTable worker ran out of memory");
+        // The log is merged through temporary files, so it need not exhaust the first heap.
+if (!cluster.hasImplicitLog()) {
+assertThat(cluster.getAgent(1).readLog()).contains("The SSTable worker ran out of memory");
+assertThat(peakKibibytes.get()).isGreaterThanOrEqualTo(1L << 19);
+}
         System.out.printf("Peak resident memory of a worker: %d KiB%n", peakKibibytes.get());
-        assertThat(peakKibibytes.get()).isBetween(1L << 19, 2L << 20);
+        assertThat(peakKibibytes.get()).isBetween(1L, 2L << 20);
         for (int row = 0; row < 40; row++) {
             ByteBuffer restored = cluster.executeOnNode(
                             row % 3 + 1,
@@ -92,6 +99,7 @@ class UnreadableReplicaIT {
         byte[] content = Files.readAllBytes(info);
         content[content.length - 10 * Long.BYTES - 4] ^= 0x40;
         Files.write(info, content);
+cluster.renewBases("shop.offsets");
 
         restoreCopy(backUpTable("offsets"), "offsets", "offsets_copy").requireSuccess();
 
@@ -104,13 +112,14 @@ class UnreadableReplicaIT {
         List<String> expected = createTable(objectKind);
         String backupId = backUpTable(objectKind);
 
-        for (Path object : listObjects(backupId, 1, objectKind)) {
+        List<Path> secondObjects = listObjects(backupId, 2, objectKind, objectKind);
+for (Path object : listObjects(backupId, 1, objectKind, objectKind)) {
             Files.delete(object);
         }
         restoreCopy(backupId, objectKind, objectKind + "_copy").requireSuccess();
         assertEveryReplicaHolds(objectKind + "_copy", expected);
 
-        for (Path object : listObjects(backupId, 2, objectKind)) {
+        for (Path object : secondObjects) {
             Files.write(object, new byte[Math.toIntExact(Files.size(object))]);
         }
         CommandResult refusal = restoreCopy(backupId, objectKind, objectKind + "_uncovered");
@@ -129,7 +138,7 @@ class UnreadableReplicaIT {
     void aNodeWhoseOwnFilesAreLostReadsTheOtherReplicas() throws IOException {
         List<String> expected = createTable("own");
         String backupId = backUpTable("own");
-        for (Path object : listObjects(backupId, 3, "pack")) {
+        for (Path object : listObjects(backupId, 3, "own", "pack")) {
             Files.delete(object);
         }
 
@@ -141,6 +150,7 @@ class UnreadableReplicaIT {
     @Test
     void aRestoreObeysTheRateLimitAndSurvivesAKilledWorker() {
         List<String> expected = createTable("killed");
+cluster.renewBases("shop.killed");
         String backupId = backUpTable("killed");
         cluster.runJson("rate-limit", "500KiB/s");
         Stopwatch stopwatch = Stopwatch.createStarted();
@@ -228,10 +238,18 @@ class UnreadableReplicaIT {
         return restore.join();
     }
 
-    private static List<Path> listObjects(String backupId, int nodeNumber, String kind) {
-        String prefix = cluster.getNode(nodeNumber).getHostId() + "/" + backupId + "/" + kind;
+    /** Returns the node's objects of one kind that the backup wrote or that hold the table's log, with their copies. */
+private static List<Path> listObjects(String backupId, int nodeNumber, String table, String kind) {
+HostId hostId = HostId.parse(cluster.getNode(nodeNumber).getHostId());
+List<String> prefixes = new ArrayList<>(List.of(hostId + "/" + backupId + "/"));
+for (ContinuousBackups.StoredTable stored : ContinuousBackups.readTable(cluster, backupId, "shop." + table)) {
+if (stored.manifest().getHostId().equals(hostId.toBytes())) {
+prefixes.addAll(stored.listPackKeys());
+stored.manifest().getLogRunsList().stream().filter(run -> run.hasIndex()).forEach(run -> prefixes.add(run.getIndex().getKey()));
+}
+}
         List<Path> objects = TableFiles.listFiles(cluster.getRepositoryDirectory()).stream()
-                .filter(file -> file.toString().contains(prefix))
+                .filter(file -> file.getFileName().toString().startsWith(kind) && prefixes.stream().anyMatch(file.toString()::contains))
                 .toList();
         assertThat(objects).isNotEmpty();
         return objects;

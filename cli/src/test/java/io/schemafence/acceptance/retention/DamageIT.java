@@ -1,5 +1,8 @@
 package io.schemafence.acceptance.retention;
 
+import com.google.common.collect.Sets;
+import java.util.Set;
+import io.schemafence.acceptance.continuous.ContinuousBackups;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -32,7 +35,8 @@ class DamageIT {
     @BeforeAll
     static void startCluster() {
         cluster = FIXTURE.startCluster(settings -> settings.nodeCount(1));
-        operator = new ClusterOperator(cluster);
+        cluster.pauseRenewals();
+operator = new ClusterOperator(cluster);
     }
 
     /** The packs of the second backup hold rows of shop.orders only, and the third backup reuses them. */
@@ -133,12 +137,14 @@ class DamageIT {
     @CanIgnoreReturnValue
     private Map<Path, byte[]> deleteSharedPacks() throws IOException {
         Map<Path, byte[]> contents = new HashMap<>();
-        for (Path pack : operator.listObjects(writerId, "pack")) {
+        for (String key : Sets.difference(listOrderPacks(writerId), listOrderPacks(intactId))) {
+Path pack = cluster.getRepositoryDirectory().resolve(key);
             contents.put(pack, Files.readAllBytes(pack));
             Files.delete(pack);
         }
-        return contents;
-    }
+        assertThat(contents).isNotEmpty(); return contents; }
+
+private static Set<String> listOrderPacks(String backupId) { return ContinuousBackups.readTable(cluster, backupId, "shop.orders").get(0).listPackKeys(); }
 
     private void assertBothAreDamaged() {
         assertThat(operator.readStatuses())
