@@ -3,6 +3,7 @@ package io.schemafence.plugin.base;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Collections2;
 import io.schemafence.plugin.log.MutationLog;
+import io.schemafence.plugin.node.TableStores;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.format.LogCut;
 import io.schemafence.protocol.format.TableBase;
@@ -130,6 +131,7 @@ public final class BasePlanner implements AutoCloseable {
                     .setGeneration(initialValue)
                     .setReplayFrom(cut.getPosition())
                     .setPinnedAtNanos(cut.getMonotonicNanos())
+                    .setDictionaryId(readDictionaryId(table))
                     .build();
             Optional<AddedSstables.Extension> extension = baseCount.flatMap(additions::findExtension);
             findInvalidity(table, knownBase, newBase, cut.getLogId().equals(request.getLogId()), extension.isPresent())
@@ -176,7 +178,7 @@ public final class BasePlanner implements AutoCloseable {
             return Optional.of(FallbackCause.FALLBACK_CAUSE_NO_BASE);
         } else if (!isSameLog || knownBase.get().getReplayFrom() > newBase.getReplayFrom()) {
             return Optional.of(FallbackCause.FALLBACK_CAUSE_LOG_GAP);
-        } else if (!isExtensible) {
+        } else if (!isExtensible || newBase.getDictionaryId() > knownBase.get().getDictionaryId()) {
             return Optional.of(FallbackCause.FALLBACK_CAUSE_GENERATION_CHANGED);
         } else if (BaseRules.isExpired(
                 table,
@@ -184,6 +186,15 @@ public final class BasePlanner implements AutoCloseable {
             return Optional.of(FallbackCause.FALLBACK_CAUSE_GC_GRACE);
         }
         return Optional.empty();
+    }
+
+    private static long readDictionaryId(TableMetadata table) {
+        return Optional.of(table)
+                .filter(found -> found.params.compression.isDictionaryCompressionEnabled())
+                .map(found -> TableStores.findStore(found.keyspace, found.id))
+                .map(store -> store.compressionDictionaryManager().getCurrent())
+                .map(dictionary -> dictionary.dictId().id)
+                .orElse(0L);
     }
 
     /** Cassandra assigns consecutive table IDs, whose hash codes as ByteString collide. */
