@@ -46,6 +46,12 @@ final class LogClient {
         call.whenComplete(this::recordOutcome);
     }
 
+    /** Notes that the agent cannot be called, so that its lag grows. */
+    synchronized void recordError(String error) {
+        log = log.withError(error);
+        nextCallTime = monotonicClock.get();
+    }
+
     private synchronized void recordOutcome(ConfigureLogResponse answer, @Nullable Throwable failure) {
         Duration time = monotonicClock.get();
         calling = false;

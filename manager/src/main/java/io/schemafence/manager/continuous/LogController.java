@@ -77,6 +77,7 @@ public final class LogController {
             try {
                 refreshRequests(state);
             } catch (ClusterUnavailableException e) {
+                clients.values().forEach(client -> client.recordError(String.valueOf(e.getMessage())));
                 // The status reports an unreachable cluster, and a backoff would miss the first node that returns.
                 return POLL_INTERVAL.multipliedBy(4);
             }
