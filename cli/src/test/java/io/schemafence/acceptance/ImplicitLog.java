@@ -1,14 +1,14 @@
 package io.schemafence.acceptance;
 
-import io.schemafence.repository.catalog.SessionEvents;
-import io.schemafence.repository.catalog.ClusterMatch;
-import io.schemafence.repository.catalog.Catalog;
-import io.schemafence.repository.Repository;
-import com.google.common.base.Splitter;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Splitter;
 import io.schemafence.acceptance.continuous.ContinuousBackups;
 import io.schemafence.acceptance.continuous.LogReplay;
+import io.schemafence.repository.Repository;
+import io.schemafence.repository.catalog.Catalog;
+import io.schemafence.repository.catalog.ClusterMatch;
+import io.schemafence.repository.catalog.SessionEvents;
 import io.schemafence.repository.store.StoreException;
 import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.ManagedProcess;
@@ -27,7 +27,7 @@ final class ImplicitLog {
 
     private final TestCluster cluster;
     private boolean started;
-private boolean paused;
+    private boolean paused;
 
     ImplicitLog(TestCluster cluster) {
         this.cluster = cluster;
@@ -46,31 +46,40 @@ private boolean paused;
     }
 
     /** Replaces the generation of each eligible table, as a higher {@code gc_grace_seconds} does. */
-void invalidateBases(String... tables) {
-for (String table : tables) {
-int seconds = cluster.executeCql("SELECT gc_grace_seconds FROM system_schema.tables WHERE keyspace_name = ? AND table_name = ?", Splitter.on('.').splitToList(table).toArray()).one().getInt(0);
-if (seconds > 0) {
-cluster.executeDdl("ALTER TABLE " + table + " WITH gc_grace_seconds = " + (seconds + 1));
-}
-}
-}
+    void invalidateBases(String... tables) {
+        for (String table : tables) {
+            int seconds = cluster.executeCql(
+                            "SELECT gc_grace_seconds FROM system_schema.tables WHERE keyspace_name = ? AND table_name = ?",
+                            Splitter.on('.').splitToList(table).toArray())
+                    .one()
+                    .getInt(0);
+            if (seconds > 0) {
+                cluster.executeDdl("ALTER TABLE " + table + " WITH gc_grace_seconds = " + (seconds + 1));
+            }
+        }
+    }
 
-/** Returns once the agents know of the pause, which only a backup guarantees. */
-synchronized void pauseRenewals() { paused = true;
-cluster.runJson("schedule", "pause");
-takeAndRemoveBackup();
-}
+    /** Returns once the agents know of the pause, which only a backup guarantees. */
+    synchronized void pauseRenewals() {
+        paused = true;
+        cluster.runJson("schedule", "pause");
+        takeAndRemoveBackup();
+    }
 
-/** Closes the open sessions, as the managers would after an hour. The caller's cleanup then examines their objects. */
-void closeSessions() {
-try (Repository repository = ContinuousBackups.openRepository(cluster)) {
-Catalog catalog = repository.getCatalog();
-catalog.restrictWriter(owner -> ClusterMatch.SAME);
-catalog.read().sessions().open().keySet().forEach(id -> catalog.append("test", new SessionEvents.SessionClosed(id)));
-}
-}
+    /** Closes the open sessions, as the managers would after an hour. The caller's cleanup then examines their objects. */
+    void closeSessions() {
+        try (Repository repository = ContinuousBackups.openRepository(cluster)) {
+            Catalog catalog = repository.getCatalog();
+            catalog.restrictWriter(owner -> ClusterMatch.SAME);
+            catalog.read()
+                    .sessions()
+                    .open()
+                    .keySet()
+                    .forEach(id -> catalog.append("test", new SessionEvents.SessionClosed(id)));
+        }
+    }
 
-/** Prints how the listed backups have stored their rows. */
+    /** Prints how the listed backups have stored their rows. */
     synchronized void printUsage() {
         CommandResult list = started ? cluster.runCli("list", "--json") : null;
         started = false;
@@ -101,11 +110,14 @@ catalog.read().sessions().open().keySet().forEach(id -> catalog.append("test", n
         if (list.exitCode() != 0 || !list.parseJson().isEmpty()) {
             return false;
         }
-        takeAndRemoveBackup(); return true; }
+        takeAndRemoveBackup();
+        return true;
+    }
 
-private void takeAndRemoveBackup() {
-cluster.runJson("expire", ContinuousBackups.takeBackup(cluster, "--include", "system_auth.*"), "--yes");
-cluster.runJson("cleanup"); }
+    private void takeAndRemoveBackup() {
+        cluster.runJson("expire", ContinuousBackups.takeBackup(cluster, "--include", "system_auth.*"), "--yes");
+        cluster.runJson("cleanup");
+    }
 
     private String classifyBackup(String backupId) {
         try {

@@ -70,29 +70,41 @@ public final class TestCluster extends LocalCluster {
     }
 
     /** Returns whether only {@code SCHEMAFENCE_TEST_CONTINUOUS} has turned the log on. Otherwise the next four methods do nothing. */
-public boolean hasImplicitLog() { return settings.isImplicitlyContinuous(); }
+    public boolean hasImplicitLog() {
+        return settings.isImplicitlyContinuous();
+    }
 
-/** Makes the next backup hold the current files of {@code tables}, in bases. */
-public void renewBases(String... tables) {
-if (hasImplicitLog()) { implicitLog.invalidateBases(tables); implicitLog.awaitBases(); }
-}
+    /** Makes the next backup hold the current files of {@code tables}, in bases. */
+    public void renewBases(String... tables) {
+        if (hasImplicitLog()) {
+            implicitLog.invalidateBases(tables);
+            implicitLog.awaitBases();
+        }
+    }
 
-/** From now on, only backups upload files. The first backup of a new table takes its snapshot, which becomes its base. */
-public void pauseRenewals() {
-if (hasImplicitLog()) { implicitLog.awaitBases(); implicitLog.pauseRenewals(); }
-}
+    /** From now on, only backups upload files. The first backup of a new table takes its snapshot, which becomes its base. */
+    public void pauseRenewals() {
+        if (hasImplicitLog()) {
+            implicitLog.awaitBases();
+            implicitLog.pauseRenewals();
+        }
+    }
 
-/** After {@link #pauseRenewals}, makes the next backup take a snapshot of {@code tables}. */
-public void invalidateBases(String... tables) {
-if (hasImplicitLog()) { implicitLog.invalidateBases(tables); }
-}
+    /** After {@link #pauseRenewals}, makes the next backup take a snapshot of {@code tables}. */
+    public void invalidateBases(String... tables) {
+        if (hasImplicitLog()) {
+            implicitLog.invalidateBases(tables);
+        }
+    }
 
-/** Lets the next cleanup delete the stored log and bases that no backup needs. */
-public void closeSessions() {
-if (hasImplicitLog()) { implicitLog.closeSessions(); }
-}
+    /** Lets the next cleanup delete the stored log and bases that no backup needs. */
+    public void closeSessions() {
+        if (hasImplicitLog()) {
+            implicitLog.closeSessions();
+        }
+    }
 
-/** After a node's restart, waits until the nodes see each other and the shared session reaches each of them. */
+    /** After a node's restart, waits until the nodes see each other and the shared session reaches each of them. */
     public void awaitConnectivity() {
         awaitAllNodesLive();
         getRunningAddresses().forEach(address -> CqlSessions.awaitNode(getSession(), address));

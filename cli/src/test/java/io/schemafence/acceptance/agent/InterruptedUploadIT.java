@@ -34,6 +34,7 @@ class InterruptedUploadIT {
     static void startCluster() {
         cluster = FIXTURE.startCluster(
                 settings -> settings.nodeCount(1).configureNodes(node -> node.putYaml("auto_snapshot", false)));
+        cluster.pauseRenewals();
     }
 
     @AfterEach
@@ -110,6 +111,7 @@ class InterruptedUploadIT {
     }
 
     private static String startLimitedBackup(TextTable table, String rate) {
+        cluster.invalidateBases(table.toString());
         cluster.runJson("rate-limit", rate);
         return cluster.runJson("backup", "--include", table.toString(), "--detach")
                 .get("id")

@@ -1,7 +1,5 @@
 package io.schemafence.acceptance.continuous;
 
-import io.schemafence.repository.manifest.DataEntries;
-import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -33,6 +31,7 @@ import io.schemafence.repository.Repository;
 import io.schemafence.repository.RepositorySettings;
 import io.schemafence.repository.backup.BackupResolver;
 import io.schemafence.repository.backup.RootManifests;
+import io.schemafence.repository.manifest.DataEntries;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.manifest.SegmentReader;
 import io.schemafence.repository.store.ObjectStore;
@@ -47,6 +46,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Waits for bases, takes backups, and checks from the repository whether they used the log. A table is {@code keyspace.name}. */
@@ -63,12 +63,14 @@ public final class ContinuousBackups {
     /** What one node's manifest holds of a table. {@code logEntries} are those of the runs that end after its base. */
     public record StoredTable(
             NodeManifest manifest, List<DataEntry> dataEntries, Optional<TableBase> base, List<DataEntry> logEntries) {
-/** Returns the packs that hold the table's files and log. */
-public Set<String> listPackKeys() {
-return Stream.concat(dataEntries.stream(), logEntries.stream()).flatMap(entry -> DataEntries.listExtents(entry).stream())
-.map(extent -> extent.getBlob().getKey()).collect(Collectors.toSet());
-}
-}
+        /** Returns the packs that hold the table's files and log. */
+        public Set<String> listPackKeys() {
+            return Stream.concat(dataEntries.stream(), logEntries.stream())
+                    .flatMap(entry -> DataEntries.listExtents(entry).stream())
+                    .map(extent -> extent.getBlob().getKey())
+                    .collect(Collectors.toSet());
+        }
+    }
 
     /** Returns the agent's status at this moment. The manager's copy can be seconds old. */
     public static LogStatus readLogStatus(TestCluster cluster, ServiceProcess agent) {

@@ -49,7 +49,7 @@ class CleanupIT {
                         List.of(Map.of("name", "roles", "cron", "0 0 1 1 *", "include", List.of("system_auth.*")))));
         store = new FileObjectStore(cluster.getRepositoryDirectory());
         cluster.pauseRenewals();
-Orders.createTable(cluster);
+        Orders.createTable(cluster);
         Orders.writeRows(cluster, 0, 200);
     }
 
@@ -65,7 +65,7 @@ Orders.createTable(cluster);
     void cleanupKeepsWhatARunningBackupUploadsAndReuses() {
         String base = Orders.takeBackup(cluster);
         Orders.writeRows(cluster, 200, 1_200);
-cluster.invalidateBases("shop.orders");
+        cluster.invalidateBases("shop.orders");
         cluster.runJson("rate-limit", "1KiB/s");
         String running = cluster.runJson("backup", "--detach").path("id").asText();
 
@@ -87,7 +87,7 @@ cluster.invalidateBases("shop.orders");
     void nextCleanupFinishesAnInterruptedOne() {
         Orders.takeBackup(cluster);
         expireBackups(id -> true);
-cluster.closeSessions();
+        cluster.closeSessions();
         ObjectStore crashing = new ForwardingObjectStore(store) {
             @Override
             public void delete(Collection<String> keys) {

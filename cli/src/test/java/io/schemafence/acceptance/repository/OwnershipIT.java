@@ -80,7 +80,7 @@ class OwnershipIT {
             assertThat(store.list(nodePrefix)).isNotEmpty();
 
             cluster.runJson("expire", before, "--yes");
-cluster.closeSessions();
+            cluster.closeSessions();
             cluster.runJson("cleanup");
             assertThat(store.list(nodePrefix)).isEmpty();
             cluster.runJson(

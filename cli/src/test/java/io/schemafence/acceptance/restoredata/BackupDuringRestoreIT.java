@@ -42,7 +42,7 @@ class BackupDuringRestoreIT {
                 TableRows.createKeyspace("bulk", 2),
                 "CREATE TABLE bulk.items (k int PRIMARY KEY, v blob)");
         cluster.runJson("rate-limit", "500KB/s");
-TableRows.insertBlobs(cluster, "bulk.items", 1, 1500, 100_000);
+        TableRows.insertBlobs(cluster, "bulk.items", 1, 1500, 100_000);
         String backupId = cluster.runJson("backup", "--detach", "--exclude", "*.copy")
                 .get("id")
                 .asText();

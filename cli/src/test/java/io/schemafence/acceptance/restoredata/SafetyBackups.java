@@ -16,8 +16,8 @@ final class SafetyBackups {
     /** Makes the next backup of {@code keyspace.items} last until {@link #resumeUploads}. */
     static void throttleUploads(TestCluster cluster, String keyspace) {
         // The limit comes first, because a log would store the rows at once.
-cluster.runJson("rate-limit", "50KiB/s");
-TableRows.insertBlobs(cluster, keyspace + ".items", 0, 200, 100_000);
+        cluster.runJson("rate-limit", "50KiB/s");
+        TableRows.insertBlobs(cluster, keyspace + ".items", 0, 200, 100_000);
     }
 
     static void resumeUploads(TestCluster cluster) {

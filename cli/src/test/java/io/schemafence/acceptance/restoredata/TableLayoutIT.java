@@ -86,7 +86,7 @@ class TableLayoutIT {
             node.flushTables("saved", "events");
         }
         flushTable("events");
-cluster.renewBases("saved.events");
+        cluster.renewBases("saved.events");
 
         restoreTable("events");
 
@@ -154,7 +154,7 @@ cluster.renewBases("saved.events");
                                 "saved",
                                 new ArrayList<>(List.of("repaired"))));
         cluster.renewBases("saved.repaired");
-TableRows.insertBlobs(cluster, "saved.repaired", 300, 100, 1000);
+        TableRows.insertBlobs(cluster, "saved.repaired", 300, 100, 1000);
 
         restoreTable("repaired");
 

@@ -162,12 +162,12 @@ class UnreachableNodeRestoreIT {
     }
 
     private static String createAndBackUpPurgeableItems(String keyspace) {
-Restores.createItems(cluster, keyspace, 3);
-cluster.executeDdl("ALTER TABLE " + keyspace + ".items WITH gc_grace_seconds = 0");
-return Restores.backUpKeyspace(cluster, keyspace);
-}
+        Restores.createItems(cluster, keyspace, 3);
+        cluster.executeDdl("ALTER TABLE " + keyspace + ".items WITH gc_grace_seconds = 0");
+        return Restores.backUpKeyspace(cluster, keyspace);
+    }
 
-/** Deletes the keys below 50, and leaves no tombstone of them. */
+    /** Deletes the keys below 50, and leaves no tombstone of them. */
     private static void deleteAndPurgeRows(String keyspace) {
         cluster.executeOnNode(
                 1,

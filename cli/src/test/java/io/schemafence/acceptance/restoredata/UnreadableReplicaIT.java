@@ -1,8 +1,5 @@
 package io.schemafence.acceptance.restoredata;
 
-import io.schemafence.protocol.id.HostId;
-import java.util.ArrayList;
-import io.schemafence.acceptance.continuous.ContinuousBackups;
 import static io.schemafence.acceptance.restoredata.TableRows.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +8,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Stopwatch;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.acceptance.continuous.ContinuousBackups;
+import io.schemafence.protocol.id.HostId;
 import io.schemafence.testkit.cluster.NodeSettings;
 import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Polling;
@@ -19,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -71,10 +71,10 @@ class UnreadableReplicaIT {
         restore.join().requireSuccess();
 
         // The log is merged through temporary files, so it need not exhaust the first heap.
-if (!cluster.hasImplicitLog()) {
-assertThat(cluster.getAgent(1).readLog()).contains("The SSTable worker ran out of memory");
-assertThat(peakKibibytes.get()).isGreaterThanOrEqualTo(1L << 19);
-}
+        if (!cluster.hasImplicitLog()) {
+            assertThat(cluster.getAgent(1).readLog()).contains("The SSTable worker ran out of memory");
+            assertThat(peakKibibytes.get()).isGreaterThanOrEqualTo(1L << 19);
+        }
         System.out.printf("Peak resident memory of a worker: %d KiB%n", peakKibibytes.get());
         assertThat(peakKibibytes.get()).isBetween(1L, 2L << 20);
         for (int row = 0; row < 40; row++) {
@@ -99,7 +99,7 @@ assertThat(peakKibibytes.get()).isGreaterThanOrEqualTo(1L << 19);
         byte[] content = Files.readAllBytes(info);
         content[content.length - 10 * Long.BYTES - 4] ^= 0x40;
         Files.write(info, content);
-cluster.renewBases("shop.offsets");
+        cluster.renewBases("shop.offsets");
 
         restoreCopy(backUpTable("offsets"), "offsets", "offsets_copy").requireSuccess();
 
@@ -113,7 +113,7 @@ cluster.renewBases("shop.offsets");
         String backupId = backUpTable(objectKind);
 
         List<Path> secondObjects = listObjects(backupId, 2, objectKind, objectKind);
-for (Path object : listObjects(backupId, 1, objectKind, objectKind)) {
+        for (Path object : listObjects(backupId, 1, objectKind, objectKind)) {
             Files.delete(object);
         }
         restoreCopy(backupId, objectKind, objectKind + "_copy").requireSuccess();
@@ -150,7 +150,7 @@ for (Path object : listObjects(backupId, 1, objectKind, objectKind)) {
     @Test
     void aRestoreObeysTheRateLimitAndSurvivesAKilledWorker() {
         List<String> expected = createTable("killed");
-cluster.renewBases("shop.killed");
+        cluster.renewBases("shop.killed");
         String backupId = backUpTable("killed");
         cluster.runJson("rate-limit", "500KiB/s");
         Stopwatch stopwatch = Stopwatch.createStarted();
@@ -239,17 +239,20 @@ cluster.renewBases("shop.killed");
     }
 
     /** Returns the node's objects of one kind that the backup wrote or that hold the table's log, with their copies. */
-private static List<Path> listObjects(String backupId, int nodeNumber, String table, String kind) {
-HostId hostId = HostId.parse(cluster.getNode(nodeNumber).getHostId());
-List<String> prefixes = new ArrayList<>(List.of(hostId + "/" + backupId + "/"));
-for (ContinuousBackups.StoredTable stored : ContinuousBackups.readTable(cluster, backupId, "shop." + table)) {
-if (stored.manifest().getHostId().equals(hostId.toBytes())) {
-prefixes.addAll(stored.listPackKeys());
-stored.manifest().getLogRunsList().stream().filter(run -> run.hasIndex()).forEach(run -> prefixes.add(run.getIndex().getKey()));
-}
-}
+    private static List<Path> listObjects(String backupId, int nodeNumber, String table, String kind) {
+        HostId hostId = HostId.parse(cluster.getNode(nodeNumber).getHostId());
+        List<String> prefixes = new ArrayList<>(List.of(hostId + "/" + backupId + "/"));
+        for (ContinuousBackups.StoredTable stored : ContinuousBackups.readTable(cluster, backupId, "shop." + table)) {
+            if (stored.manifest().getHostId().equals(hostId.toBytes())) {
+                prefixes.addAll(stored.listPackKeys());
+                stored.manifest().getLogRunsList().stream()
+                        .filter(run -> run.hasIndex())
+                        .forEach(run -> prefixes.add(run.getIndex().getKey()));
+            }
+        }
         List<Path> objects = TableFiles.listFiles(cluster.getRepositoryDirectory()).stream()
-                .filter(file -> file.getFileName().toString().startsWith(kind) && prefixes.stream().anyMatch(file.toString()::contains))
+                .filter(file -> file.getFileName().toString().startsWith(kind)
+                        && prefixes.stream().anyMatch(file.toString()::contains))
                 .toList();
         assertThat(objects).isNotEmpty();
         return objects;

@@ -1,20 +1,20 @@
 package io.schemafence.acceptance.retention;
 
-import com.google.common.collect.Sets;
-import java.util.Set;
-import io.schemafence.acceptance.continuous.ContinuousBackups;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.acceptance.continuous.ContinuousBackups;
 import io.schemafence.testkit.process.Unchecked;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,7 +36,7 @@ class DamageIT {
     static void startCluster() {
         cluster = FIXTURE.startCluster(settings -> settings.nodeCount(1));
         cluster.pauseRenewals();
-operator = new ClusterOperator(cluster);
+        operator = new ClusterOperator(cluster);
     }
 
     /** The packs of the second backup hold rows of shop.orders only, and the third backup reuses them. */
@@ -138,13 +138,19 @@ operator = new ClusterOperator(cluster);
     private Map<Path, byte[]> deleteSharedPacks() throws IOException {
         Map<Path, byte[]> contents = new HashMap<>();
         for (String key : Sets.difference(listOrderPacks(writerId), listOrderPacks(intactId))) {
-Path pack = cluster.getRepositoryDirectory().resolve(key);
+            Path pack = cluster.getRepositoryDirectory().resolve(key);
             contents.put(pack, Files.readAllBytes(pack));
             Files.delete(pack);
         }
-        assertThat(contents).isNotEmpty(); return contents; }
+        assertThat(contents).isNotEmpty();
+        return contents;
+    }
 
-private static Set<String> listOrderPacks(String backupId) { return ContinuousBackups.readTable(cluster, backupId, "shop.orders").get(0).listPackKeys(); }
+    private static Set<String> listOrderPacks(String backupId) {
+        return ContinuousBackups.readTable(cluster, backupId, "shop.orders")
+                .get(0)
+                .listPackKeys();
+    }
 
     private void assertBothAreDamaged() {
         assertThat(operator.readStatuses())
