@@ -69,3 +69,17 @@ tests:
       - expr: &mismatch count(ALERTS{alertname="SchemafenceContinuousMismatch", alertstate="firing"})
         eval_time: 59m
       - {expr: *mismatch, eval_time: 60m, exp_samples: [{labels: '{}', value: 1}]}
+
+  - name: an old or absent recovery point alerts only while points are enabled
+    interval: 1m
+    input_series:
+      - {series: 'schemafence_recovery_points_enabled{job="current"}', values: 1x10}
+      - {series: 'schemafence_recovery_point_age_seconds{job="current"}', values: 30x10}
+      - {series: 'schemafence_recovery_points_enabled{job="old"}', values: 1x10}
+      - {series: 'schemafence_recovery_point_age_seconds{job="old"}', values: 30+60x10}
+      - {series: 'schemafence_recovery_points_enabled{job="absent"}', values: 1x10}
+      - {series: 'schemafence_recovery_points_enabled{job="disabled"}', values: 0x10}
+    promql_expr_test:
+      - expr: count by (job) (ALERTS{alertname="SchemafenceRecoveryPointStale", alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{job="old"}', value: 1}, {labels: '{job="absent"}', value: 1}]

@@ -40,6 +40,7 @@ class ChangeDetectionIT {
                 .configureNodes(node -> node.putYaml("data_file_directories", dataDirectories)
                         .putYaml("auto_snapshot", false)
                         .putYaml("uuid_sstable_identifiers_enabled", false)));
+        cluster.pauseRenewals();
     }
 
     @Test
@@ -81,9 +82,11 @@ class ChangeDetectionIT {
                         false,
                         "rewritten",
                         new ArrayList<>(List.of("items")));
+        cluster.invalidateBases(table.toString());
         StoredBackup repaired = StoredBackup.create(cluster, "rewritten");
         cluster.executeDdl("CREATE INDEX by_value ON " + table + " (value) USING 'sai'");
         awaitIndexBuild("rewritten");
+        cluster.invalidateBases(table.toString());
         StoredBackup indexed = StoredBackup.create(cluster, "rewritten");
 
         assertThat(getFirstBlob(repaired.getOnlyFile(tableId, "Statistics.db")).getSha256())

@@ -43,7 +43,7 @@ record StoredBackup(String id, NodeManifest manifest, List<DataEntry> entries) {
 
     List<DataEntry> listEntries(TableId tableId) {
         return entries.stream()
-                .filter(entry -> entry.getTableId().equals(tableId.toBytes()))
+                .filter(entry -> !entry.hasBase() && entry.getTableId().equals(tableId.toBytes()))
                 .toList();
     }
 

@@ -46,6 +46,7 @@ class CorruptComponentIT {
                 .cmsCount(1)
                 .configureEachNode((number, node) ->
                         node.putYaml("sstable", Map.of("selected_format", number == 2 ? "bti" : "big"))));
+        cluster.pauseRenewals();
     }
 
     @Test

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.acceptance.continuous.ContinuousBackups;
+import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.repository.store.FileObjectStore;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoredObject;
@@ -132,7 +135,7 @@ class CatalogIntegrityIT {
                         "backups/" + id + "/root-\\w+",
                         "backups/.*/schema-\\w+",
                         "nodes/.*/" + id + "/manifest-\\w+",
-                        "nodes/.*/" + id + "/segment-[\\w-]+")
+                        findSegmentKey(id))
                 .map(CatalogIntegrityIT::findLastKey)
                 .toList();
         for (String key : Iterables.concat(
@@ -214,6 +217,20 @@ class CatalogIntegrityIT {
 
     private static List<String> listProblems() {
         return cluster.runCli("status", "--json").parseJson().path("problems").findValuesAsText("code");
+    }
+
+    /** Returns the segment with the backup's newest rows: that of its last run, if it has log. */
+    private static String findSegmentKey(String backupId) {
+        NodeManifest manifest = ContinuousBackups.readTable(cluster, backupId, "shop.orders")
+                .get(0)
+                .manifest();
+        return Streams.findLast(Stream.concat(
+                        manifest.getSegmentsList().stream()
+                                .map(segment -> segment.getIndex().getKey()),
+                        manifest.getLogRunsList().stream()
+                                .filter(run -> run.hasIndex())
+                                .map(run -> run.getIndex().getKey())))
+                .orElseThrow();
     }
 
     private static String findLastKey(String pattern) {

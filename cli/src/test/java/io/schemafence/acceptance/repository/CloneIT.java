@@ -44,8 +44,8 @@ class CloneIT {
             Orders.writeRows(production, 0, 20);
             String first = Orders.takeBackup(production);
             copyDisk(production.getNode(1), clone.getNode(1).getStorageDirectory());
-            Orders.writeRows(production, 20, 40);
             production.runJson("rate-limit", "1B/s");
+            Orders.writeRows(production, 20, 40);
             String running = production.runJson("backup", "--detach").path("id").asText();
             production.getManager(1).kill();
             JsonNode expectedAudit = production.runJson("audit");

@@ -131,6 +131,8 @@ class FullRepositoryIT {
         try (TestCluster cluster = FIXTURE.startCluster(
                 settings -> server.configureCluster(settings, "full").nodeCount(1))) {
             String large = takeLargeAndSmallBackup(cluster, store);
+            // Nothing of an open session is deleted without a record.
+            cluster.closeSessions();
             CommandResult.runCommand(
                             List.of(
                                     "mc",
