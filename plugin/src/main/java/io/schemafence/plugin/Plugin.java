@@ -6,7 +6,6 @@ import io.schemafence.plugin.ddl.GrantGuards;
 import io.schemafence.plugin.ddl.SchemaHandlers;
 import io.schemafence.plugin.fill.FillHandlers;
 import io.schemafence.plugin.fill.FillRecords;
-import io.schemafence.plugin.log.CommitLogArchive;
 import io.schemafence.plugin.metadata.PlacementLog;
 import io.schemafence.plugin.metadata.SchemaBarrier;
 import io.schemafence.plugin.metadata.SchemaCapture;
@@ -19,6 +18,7 @@ import io.schemafence.plugin.replica.PeerRoleReader;
 import io.schemafence.plugin.replica.ReplicaMonitor;
 import io.schemafence.plugin.restore.StagingHandlers;
 import io.schemafence.plugin.schema.SchemaConverter;
+import io.schemafence.plugin.seal.LogContinuity;
 import io.schemafence.plugin.snapshot.SnapshotHandlers;
 import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.MethodTable;
@@ -105,10 +105,10 @@ public final class Plugin implements AutoCloseable {
         resources.push(placements);
         ReplicaMonitor replica = ReplicaMonitor.start(path, placements::getLastChangeEpoch);
         resources.push(replica);
-        CommitLogArchive log = CommitLogArchive.start();
+        LogContinuity log = LogContinuity.start(machineId);
         resources.push(log);
         log.register(methods);
-        SnapshotHandlers snapshots = new SnapshotHandlers(instanceId, spoolDirectory, converter, log);
+        SnapshotHandlers snapshots = new SnapshotHandlers(instanceId, spoolDirectory, converter, log.getPlanner());
         resources.push(snapshots);
 
         resources.push(BulkEntryRecorder.start());

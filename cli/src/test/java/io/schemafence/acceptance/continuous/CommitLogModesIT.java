@@ -7,6 +7,7 @@ import com.google.common.collect.Sets;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.protocol.log.LogRecords.LogRecord;
 import io.schemafence.testkit.process.Polling;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,7 +81,7 @@ class CommitLogModesIT {
 
     @ParameterizedTest
     @MethodSource("listModes")
-    void cutHasEveryAcknowledgedWriteAndNoLaterOne(Map<String, Object> mode) {
+    void cutHasEveryAcknowledgedWriteAndNoLaterOne(Map<String, Object> mode) throws IOException {
         Map<String, Object> yaml = new HashMap<>(mode);
         yaml.put("commitlog_segment_size", "1MiB");
         try (LogNode node = LogNode.start(FIXTURE, yaml)) {
@@ -114,6 +115,16 @@ class CommitLogModesIT {
             log.getRequest().setAfter(start);
             log.readToEnd();
             assertThat(log.getRecords().get(tableId)).isEqualTo(records);
+
+            // The next plugin reads those files, and continues the open segment.
+            log.getRecords().clear();
+            node.insertRow("shop.rows", "before", VALUE_BYTES);
+            node.replacePlugin(log);
+            node.insertRow("shop.rows", "after", VALUE_BYTES);
+            log.getRequest().setAfter(start);
+            log.readToEnd();
+            assertThat(log.listKeys(tableId)).hasSize(records.size() + 2).endsWith("before", "after");
+            assertThat(log.getRecords().get(tableId).subList(0, records.size())).isEqualTo(records);
 
             List<Path> links = log.listLinks();
             assertThat(links).hasSizeGreaterThan(MIN_DROP_COUNT);

@@ -3,9 +3,14 @@ package io.schemafence.acceptance.continuous;
 import com.google.protobuf.ByteString;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.agent.attach.AttachSettings;
+import io.schemafence.agent.attach.PluginAttacher;
 import io.schemafence.protocol.log.LogRecords.LogRecord;
 import io.schemafence.testkit.cluster.CassandraNode;
+import io.schemafence.testkit.process.Installation;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
@@ -65,6 +70,25 @@ record LogNode(TestCluster cluster) implements AutoCloseable {
     void recycleSegments() {
         createTable("shop.temporary");
         cluster.executeCql("DROP TABLE shop.temporary");
+    }
+
+    /** Replaces the plugin in the running node, as an upgraded agent does. */
+    void replacePlugin(LogProbe log) throws IOException {
+        CassandraNode node = getProcess();
+        Files.delete(node.getPluginSocket());
+        try (PluginAttacher attacher = PluginAttacher.start(new AttachSettings(
+                node.getAddress(),
+                node.getSettings().ports().storage(),
+                node.getPluginSocket(),
+                Installation.getCurrent().getPluginJar().getParent()))) {
+            log.awaitPlugin();
+        }
+    }
+
+    void startProcess(LogProbe log) {
+        getProcess().start();
+        cluster.awaitConnectivity();
+        log.awaitPlugin();
     }
 
     @Override

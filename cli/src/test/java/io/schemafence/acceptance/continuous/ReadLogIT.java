@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchException;
 
+import com.google.common.collect.Maps;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.protocol.format.LogMark;
 import io.schemafence.protocol.log.LogRecords.LogRecord;
@@ -202,14 +203,40 @@ class ReadLogIT {
     }
 
     @Test
-    void restartDeletesTheLinksAndDoesNotResumeTheOldLog() {
+    void orderlyRestartResumesTheLogUnlessTheDiskIsRolledBackToIt() throws IOException {
+        node.insertRow("shop.rows", "before", 10);
+        node.getProcess().stop();
+        Map<Path, byte[]> sealedFiles =
+                Maps.toMap(log.listLinks(), file -> Unchecked.call(() -> Files.readAllBytes(file)));
+        node.startProcess(log);
+        node.insertRow("shop.rows", "after", 10);
+        log.readToEnd();
+
+        assertThat(log.listKeys(rowsId)).containsExactly("before", "after");
+        assertThat(log.getMarks())
+                .hasSizeGreaterThan(1)
+                .isSortedAccordingTo(Comparator.comparingLong(LogMark::getPosition))
+                .isSortedAccordingTo(Comparator.comparingLong(LogMark::getMonotonicNanos));
+
+        node.getProcess().stop();
+        for (Map.Entry<Path, byte[]> file : sealedFiles.entrySet()) {
+            Files.write(file.getKey(), file.getValue());
+        }
+        node.startProcess(log);
+        // The new continuation passes the position that the agent has reached in the abandoned one.
+        node.recycleSegments();
+        node.recycleSegments();
+        assertThat(log.cutLog()).isGreaterThan(log.getRequest().getAfter());
+        assertNewLog("outside the retained range");
+    }
+
+    @Test
+    void crashDeletesTheLinksAndDoesNotResumeTheOldLog() {
         node.insertRow("shop.rows", "before", 10);
         node.getProcess().kill();
         assertThat(log.listLinks()).isNotEmpty();
 
-        node.getProcess().start();
-        node.cluster().awaitConnectivity();
-        log.awaitPlugin();
+        node.startProcess(log);
 
         assertThat(log.listLinks()).isEmpty();
         assertNewLog("restarted");

@@ -95,7 +95,8 @@ class AttachIT {
                     plugin.awaitReady();
                 }
                 Path links = node.getStorageDirectory().resolve("commitlog/schemafence-links");
-                assertThat(links).doesNotExist();
+                // Each plugin resumes the log of the previous one.
+                assertThat(Files.exists(links)).isEqualTo(index > 0);
                 plugin.client()
                         .call(
                                 PluginMethods.READ_LOG,

@@ -1,5 +1,6 @@
 package io.schemafence.plugin.base;
 
+import io.schemafence.protocol.log.SealedTable;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -21,22 +22,20 @@ final class AddedSstables {
     private final Set<Descriptor> baseDescriptors = Collections.newSetFromMap(new WeakHashMap<>(0));
 
     /** An upper bound of the write timestamps of the tombstones that a base has and the node has purged. */
-    private long maxPurgedTimestamp;
+    private long maxPurgedTimestamp = Long.MIN_VALUE;
 
     /** What a base lacks. With {@code sstables}, it has {@code additionCount} more additions. */
     record Extension(List<SSTableReader> sstables, int additionCount) {}
 
-    private AddedSstables(long maxPurgedTimestamp) {
-        this.maxPurgedTimestamp = maxPurgedTimestamp;
+    /** Returns the fields of a seal that describe the additions to a generation with {@code randomValue}. */
+    synchronized SealedTable.Builder sealAdditions(long randomValue) {
+        return SealedTable.newBuilder()
+                .setGeneration(randomValue + queue.getCount())
+                .setMaxPurgedTimestamp(maxPurgedTimestamp);
     }
 
-    static AddedSstables createEmpty() {
-        return new AddedSstables(Long.MIN_VALUE);
-    }
-
-    /** For a generation with bases that are older than this object. */
-    static AddedSstables createWithUnknownHistory() {
-        return new AddedSstables(Long.MAX_VALUE);
+    synchronized void recordPurge(long maxTimestamp) {
+        maxPurgedTimestamp = Math.max(maxPurgedTimestamp, maxTimestamp);
     }
 
     synchronized long getCount() {
@@ -67,7 +66,7 @@ final class AddedSstables {
     synchronized void recordCompactionInputs(Iterable<SSTableReader> inputs) {
         for (SSTableReader input : inputs) {
             if (input.mayHaveTombstones()) {
-                maxPurgedTimestamp = Math.max(maxPurgedTimestamp, input.getMaxTimestamp());
+                recordPurge(input.getMaxTimestamp());
             }
         }
     }

@@ -59,13 +59,19 @@ final class AdditionPins implements AutoCloseable {
         boolean mayJoin = log.isSelected(tracker.cfstore.metadata())
                 && (!additions.mayBeShadowed(sstables)
                         || IncomingStreams.isCalledByReplicaStream(tracker.cfstore.metadata.id));
-        synchronized (this) {
-            if (mayJoin && !closed) {
-                pinningTables.put(additions, tracker);
-                additions.pinAddition(tracker, sstables);
-            } else {
-                additions.skipAddition();
-            }
+        if (mayJoin) {
+            pinAddition(additions, tracker, sstables);
+        } else {
+            additions.skipAddition();
+        }
+    }
+
+    synchronized void pinAddition(AddedSstables additions, Tracker tracker, List<SSTableReader> sstables) {
+        if (closed) {
+            additions.skipAddition();
+        } else {
+            pinningTables.put(additions, tracker);
+            additions.pinAddition(tracker, sstables);
         }
     }
 

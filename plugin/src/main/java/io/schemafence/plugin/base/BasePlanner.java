@@ -36,6 +36,10 @@ public final class BasePlanner implements AutoCloseable {
         generations = new TableGenerations(log);
     }
 
+    public TableGenerations getGenerations() {
+        return generations;
+    }
+
     public boolean isLogged(TableMetadata table) {
         return log.isSelected(table);
     }
@@ -96,7 +100,8 @@ public final class BasePlanner implements AutoCloseable {
         List<Optional<Generation>> earlierGenerations =
                 tables.stream().map(generations::readGeneration).toList();
         LogCut cut = positionReader.get().orElse(null);
-        if (cut == null) {
+        List<Long> pluginInstances = log.listPluginInstances();
+        if (cut == null || pluginInstances.isEmpty()) {
             return Optional.empty();
         }
         DistributedSchema schema = ClusterMetadata.current().schema;
@@ -113,7 +118,9 @@ public final class BasePlanner implements AutoCloseable {
             }
             AddedSstables additions = generation.get().getAdditions();
             long initialValue = generation.get().computeValue(cut.getLogId());
-            Optional<TableBase> knownBase = Optional.ofNullable(knownBases.get(new TableId(table.id.asUUID())));
+            Optional<TableBase> knownBase = Optional.ofNullable(knownBases.get(new TableId(table.id.asUUID())))
+                    .filter(base -> !cut.getLogId().equals(request.getLogId())
+                            || pluginInstances.contains(base.getPluginInstance()));
             Optional<Long> baseCount = knownBase.map(base -> base.getGeneration() - initialValue);
             baseCountListener.accept(additions, baseCount);
             KeyspaceMetadata keyspace = schema.getKeyspaceMetadata(table.keyspace);
@@ -132,14 +139,19 @@ public final class BasePlanner implements AutoCloseable {
                     .setReplayFrom(cut.getPosition())
                     .setPinnedAtNanos(cut.getMonotonicNanos())
                     .setDictionaryId(readDictionaryId(table))
+                    .setPluginInstance(pluginInstances.get(0))
                     .build();
             Optional<AddedSstables.Extension> extension = baseCount.flatMap(additions::findExtension);
             findInvalidity(table, knownBase, newBase, cut.getLogId().equals(request.getLogId()), extension.isPresent())
                     .ifPresentOrElse(
                             cause -> fallbacks.add(
                                     new BasePlan.Fallback(table, cause, Optional.of(new NewBase(additions, newBase)))),
-                            () -> reusedTables.add(
-                                    extendBase(keyspace, table, knownBase.orElseThrow(), extension.orElseThrow())));
+                            () -> reusedTables.add(extendBase(
+                                    keyspace,
+                                    table,
+                                    knownBase.orElseThrow(),
+                                    extension.orElseThrow(),
+                                    newBase.getPluginInstance())));
         }
         // Otherwise isSelected may have answered for another log.
         return log.getLogId().filter(cut.getLogId()::equals).map(unused -> new BasePlan(cut, reusedTables, fallbacks));
@@ -156,11 +168,16 @@ public final class BasePlanner implements AutoCloseable {
     }
 
     private static BasePlan.ReusedTable extendBase(
-            KeyspaceMetadata keyspace, TableMetadata table, TableBase base, AddedSstables.Extension extension) {
+            KeyspaceMetadata keyspace,
+            TableMetadata table,
+            TableBase base,
+            AddedSstables.Extension extension,
+            long pluginInstance) {
         return new BasePlan.ReusedTable(
                 keyspace,
                 table,
                 base.toBuilder()
+                        .setPluginInstance(extension.additionCount() == 0 ? base.getPluginInstance() : pluginInstance)
                         .setGeneration(base.getGeneration() + extension.additionCount())
                         .setAddedSstableCount(base.getAddedSstableCount()
                                 + extension.sstables().size())

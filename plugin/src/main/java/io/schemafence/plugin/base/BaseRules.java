@@ -20,7 +20,7 @@ import org.apache.cassandra.schema.SchemaConstants;
 import org.apache.cassandra.schema.TableMetadata;
 
 /** Decides which tables can have a base, and which events invalidate one. */
-final class BaseRules {
+public final class BaseRules {
     /** A base expires at gc_grace_seconds. Below this, its renewals would cost more than the snapshots that they save. */
     private static final Duration MIN_GC_GRACE = Duration.ofMinutes(10);
 
@@ -28,7 +28,7 @@ final class BaseRules {
     private static final Duration RENEWAL_MARGIN = Duration.ofMinutes(30);
 
     /** These leave the result of every read unchanged. */
-    private static final Set<OperationType> NEUTRAL_OPERATIONS = Set.of(
+    public static final Set<OperationType> NEUTRAL_OPERATIONS = Set.of(
             OperationType.COMPACTION,
             OperationType.MAJOR_COMPACTION,
             OperationType.TOMBSTONE_COMPACTION,
@@ -38,7 +38,7 @@ final class BaseRules {
     private BaseRules() {}
 
     /** Returns why a table with this definition can have no base. */
-    static Optional<FallbackCause> findIneligibility(KeyspaceMetadata keyspace, TableMetadata table) {
+    public static Optional<FallbackCause> findIneligibility(KeyspaceMetadata keyspace, TableMetadata table) {
         Memtable.Factory memtables = table.params.memtable.factory();
         if (SchemaConstants.isSystemKeyspace(keyspace.name)) {
             return Optional.of(FallbackCause.FALLBACK_CAUSE_SYSTEM_TABLE);

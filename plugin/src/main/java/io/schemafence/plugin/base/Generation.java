@@ -1,23 +1,40 @@
 package io.schemafence.plugin.base;
 
 import io.schemafence.protocol.log.FallbackCause;
+import io.schemafence.protocol.log.SealedTable;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 
 /** A period in which no event has invalidated the bases of one table. Thread-safe. */
 final class Generation {
-    private final long randomValue = ThreadLocalRandom.current().nextLong();
-    private final AddedSstables additions = AddedSstables.createEmpty();
+    private final long randomValue;
+    private final AddedSstables additions = new AddedSstables();
     private volatile boolean mayHaveUnloggedStream;
 
     private Generation(boolean mayHaveUnloggedStream) {
+        this(ThreadLocalRandom.current().nextLong(), mayHaveUnloggedStream);
+    }
+
+    private Generation(long randomValue, boolean mayHaveUnloggedStream) {
+        this.randomValue = randomValue;
         this.mayHaveUnloggedStream = mayHaveUnloggedStream;
     }
 
     /** Returns the generation of a table whose past is unknown, or whose eligibility has changed. */
     static Generation createFirst() {
         return new Generation(true);
+    }
+
+    static Generation resumeGeneration(SealedTable sealed) {
+        Generation generation = new Generation(sealed.getGeneration(), false);
+        generation.additions.recordPurge(sealed.getMaxPurgedTimestamp());
+        return generation;
+    }
+
+    /** Returns empty if the generation can have no base yet. Only the bases that have every addition stay valid. */
+    Optional<SealedTable.Builder> sealGeneration() {
+        return mayHaveUnloggedStream ? Optional.empty() : Optional.of(additions.sealAdditions(randomValue));
     }
 
     Generation createNext() {

@@ -5,12 +5,16 @@ import io.schemafence.plugin.log.MutationLog;
 import io.schemafence.plugin.node.PluginThreads;
 import io.schemafence.plugin.node.TableStores;
 import io.schemafence.protocol.log.FallbackCause;
+import io.schemafence.protocol.log.SealedTable;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.apache.cassandra.db.ColumnFamilyStore;
+import org.apache.cassandra.db.lifecycle.SSTableSet;
 import org.apache.cassandra.db.lifecycle.Tracker;
+import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.notifications.INotification;
 import org.apache.cassandra.notifications.INotificationConsumer;
 import org.apache.cassandra.schema.KeyspaceMetadata;
@@ -24,11 +28,12 @@ import org.jspecify.annotations.Nullable;
  * Replaces a table's generation at each event that invalidates its bases, before the operation that caused it returns.
  * It listens to nothing until a generation is read. Thread-safe.
  */
-final class TableGenerations implements INotificationConsumer, ChangeListener, AutoCloseable {
+public final class TableGenerations implements INotificationConsumer, ChangeListener, AutoCloseable {
     /** By identity, so a table that is created again with its old ID starts a new generation. */
     private final Map<Tracker, Generation> generations =
             new MapMaker().weakKeys().makeMap();
 
+    private final NotifiedSstables notifiedSstables = new NotifiedSstables();
     private final MutationLog log;
     private final AdditionPins additionPins;
     private boolean closed;
@@ -53,19 +58,55 @@ final class TableGenerations implements INotificationConsumer, ChangeListener, A
             return Optional.empty();
         }
         return Optional.of(generations.computeIfAbsent(store.getTracker(), tracker -> {
-            ClusterMetadataService.instance().log().addListener(this);
-            tracker.subscribe(this);
+            observeTable(tracker);
             return Generation.createFirst();
         }));
+    }
+
+    private void observeTable(Tracker tracker) {
+        ClusterMetadataService.instance().log().addListener(this);
+        tracker.subscribe(this);
+        notifiedSstables.addSstables(tracker.getView().select(SSTableSet.CANONICAL));
+    }
+
+    /** Returns whether the generation of its table has handled the event that made {@code sstable} live. */
+    public boolean reflectsSstable(SSTableReader sstable) {
+        return notifiedSstables.containsSstable(sstable);
+    }
+
+    public Optional<SealedTable.Builder> sealGeneration(Tracker tracker) {
+        return Optional.ofNullable(findGeneration(tracker)).flatMap(Generation::sealGeneration);
+    }
+
+    /** The caller must then account for the time since the seal, or call {@link #invalidateBases}. */
+    public synchronized void resumeGeneration(Tracker tracker, SealedTable sealed) {
+        observeTable(tracker);
+        generations.put(tracker, Generation.resumeGeneration(sealed));
+    }
+
+    /** Adds {@code flushed} to the table's bases, because the log may lack their rows. */
+    public void addMissedFlush(Tracker tracker, List<SSTableReader> flushed) {
+        Optional.ofNullable(findGeneration(tracker))
+                .ifPresent(generation -> additionPins.pinAddition(generation.getAdditions(), tracker, flushed));
+    }
+
+    public void recordMissedPurge(Tracker tracker, long maxTimestamp) {
+        Optional.ofNullable(findGeneration(tracker))
+                .ifPresent(generation -> generation.getAdditions().recordPurge(maxTimestamp));
+    }
+
+    public void invalidateBases(Tracker tracker) {
+        replaceGeneration(tracker, Generation::createNext);
     }
 
     @Override
     public void handleNotification(INotification notification, Object sender) {
         if (sender instanceof Tracker tracker && BaseRules.invalidatesBase(notification)) {
-            runListener(() -> replaceGeneration(tracker, Generation::createNext));
+            runListener(() -> invalidateBases(tracker));
         } else if (sender instanceof Tracker tracker) {
             runListener(() -> additionPins.handleNotification(notification, tracker));
         }
+        runListener(() -> notifiedSstables.handleNotification(notification));
     }
 
     /** Whoever reads {@code next} and then a generation gets the new one. */

@@ -3,24 +3,28 @@ package io.schemafence.plugin.log;
 import com.google.protobuf.Empty;
 import io.schemafence.plugin.node.PluginThreads;
 import io.schemafence.protocol.format.LogCut;
+import io.schemafence.protocol.log.LogSelection;
 import io.schemafence.protocol.log.ReadLogRequest;
 import io.schemafence.protocol.log.ReadLogResponse;
+import io.schemafence.protocol.log.SealedLog;
 import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.MethodTable;
 import io.schemafence.protocol.plugin.PluginException;
 import io.schemafence.protocol.plugin.PluginMethods;
 import io.schemafence.protocol.selection.TableSelection;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Collectors;
 import org.apache.cassandra.schema.TableMetadata;
+import org.apache.cassandra.tcm.listeners.ChangeListener;
 import org.jspecify.annotations.Nullable;
 
-/** Serves the log calls, and starts and ends logs. It has no thread, listener or file until the agent first reads. */
-public final class CommitLogArchive implements MutationLog, AutoCloseable {
+/** Serves the log calls, and starts and ends logs. It has no thread, listener or file without a log. */
+public final class CommitLogArchive implements MutationLog {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final int POLLS_PER_MARK = 10;
 
@@ -30,17 +34,56 @@ public final class CommitLogArchive implements MutationLog, AutoCloseable {
     private String lastEndCause = "Cassandra or its plugin was restarted";
     private boolean isClosed;
 
-    private CommitLogArchive() {}
+    /** Returns the directory that is deleted when the log ends. */
+    public Path getDirectory() {
+        return directory.getPath();
+    }
 
-    /** Deletes the links of an earlier plugin instance. */
-    public static CommitLogArchive start() {
-        CommitLogArchive archive = new CommitLogArchive();
+    /** Continues an earlier plugin instance's log. The result must be notified of each epoch since the seal. */
+    public synchronized ChangeListener resumeLog(SealedLog sealed) throws IOException {
+        minimumFreeBytes = sealed.getMinimumFreeBytes();
+        RetainedLog log = RetainedLog.resume(sealed, directory.getPath());
+        startMaintenance(log);
+        return log;
+    }
+
+    /** Describes the current log up to its end. */
+    public synchronized Optional<SealedLog> sealLog() throws IOException {
+        Optional<RetainedLog> log = findLog();
+        return log.isEmpty()
+                ? Optional.empty()
+                : Optional.of(log.get()
+                        .sealLog()
+                        .setMinimumFreeBytes(minimumFreeBytes)
+                        .build());
+    }
+
+    public synchronized void refuseReads() {
+        isClosed = true;
+    }
+
+    /** Like {@link #sealLog}, but then ends the log, and leaves the files to the next plugin instance. */
+    public synchronized Optional<SealedLog> handOverLog() throws IOException {
+        Optional<SealedLog> sealed = sealLog();
+        RetainedLog log = currentLog;
+        if (log != null && sealed.isPresent()) {
+            currentLog = null;
+            log.endLog("The plugin was replaced");
+            log.close();
+        }
+        stopLog("The plugin was replaced");
+        return sealed;
+    }
+
+    /** Ends the log, and deletes its files or those of an earlier plugin instance. */
+    public synchronized void discardLog(String cause) {
+        stopLog(cause);
+        lastEndCause = cause;
         try {
-            archive.directory.deleteDirectory();
+            directory.deleteDirectory();
         } catch (IOException e) {
             PluginThreads.logFailure("Cannot delete the commit log links of an earlier plugin", e);
         }
-        return archive;
     }
 
     public void register(MethodTable methods) {
@@ -54,6 +97,11 @@ public final class CommitLogArchive implements MutationLog, AutoCloseable {
     @Override
     public Optional<String> getLogId() {
         return findLog().map(RetainedLog::getId);
+    }
+
+    @Override
+    public List<Long> listPluginInstances() {
+        return findLog().map(RetainedLog::getPluginInstances).orElse(List.of());
     }
 
     @Override
@@ -92,16 +140,15 @@ public final class CommitLogArchive implements MutationLog, AutoCloseable {
             throw new IllegalArgumentException("stored_position must be between 0 and after (%d), but is %d"
                     .formatted(request.getAfter(), request.getStoredPosition()));
         }
-        Set<TableSelection> selections = request.getSelectionsList().stream()
-                .map(selection -> new TableSelection(selection.getIncludesList(), selection.getExcludesList()))
-                .collect(Collectors.toUnmodifiableSet());
+        Set<TableSelection> selections = RetainedLog.parseSelections(request.getSelectionsList());
         minimumFreeBytes = request.hasMinimumFreeBytes()
                 ? request.getMinimumFreeBytes()
                 : directory.computeDefaultMinimumFreeBytes();
         return continueLog(request, selections)
                 .orElseGet(() -> {
                     stopLog("The agent did not continue the node's log");
-                    return startLog(selections).setGapCause(request.getLogId().isEmpty() ? "" : lastEndCause);
+                    return startLog(request.getSelectionsList())
+                            .setGapCause(request.getLogId().isEmpty() ? "" : lastEndCause);
                 })
                 .build();
     }
@@ -115,7 +162,7 @@ public final class CommitLogArchive implements MutationLog, AutoCloseable {
         });
     }
 
-    private ReadLogResponse.Builder startLog(Set<TableSelection> selections) {
+    private ReadLogResponse.Builder startLog(List<LogSelection> selections) {
         RetainedLog log;
         try {
             directory.checkFreeSpace(minimumFreeBytes);
@@ -123,15 +170,19 @@ public final class CommitLogArchive implements MutationLog, AutoCloseable {
         } catch (IOException e) {
             throw new PluginException(CallStatus.Code.RESOURCE_EXHAUSTED, "Cannot retain the commit log: " + e, e);
         }
-        currentLog = log;
-        log.runStep(() -> PluginThreads.createFactory("log")
-                .newThread(() -> maintainLog(log))
-                .start());
+        startMaintenance(log);
         return log.readRange(log.getStoredPosition(), 0).orElseThrow(() -> {
             stopLog("The log could not start");
             return new PluginException(
                     CallStatus.Code.RESOURCE_EXHAUSTED, "Cannot retain the commit log: " + lastEndCause);
         });
+    }
+
+    private void startMaintenance(RetainedLog log) {
+        currentLog = log;
+        log.runStep(() -> PluginThreads.createFactory("log")
+                .newThread(() -> maintainLog(log))
+                .start());
     }
 
     /** Needs no call from the agent, so the limits hold while it is down. */
@@ -168,11 +219,5 @@ public final class CommitLogArchive implements MutationLog, AutoCloseable {
                 PluginThreads.logFailure("Cannot delete the commit log links", e);
             }
         }
-    }
-
-    @Override
-    public synchronized void close() {
-        isClosed = true;
-        stopLog("The plugin was replaced");
     }
 }

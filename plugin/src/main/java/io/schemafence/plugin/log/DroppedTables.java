@@ -1,12 +1,21 @@
 package io.schemafence.plugin.log;
 
 import com.google.common.collect.LinkedListMultimap;
+import io.schemafence.plugin.metadata.MetadataEncoding;
+import io.schemafence.protocol.log.SealedDrop;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.cassandra.schema.DistributedSchema;
 import org.apache.cassandra.schema.KeyspaceMetadata;
+import org.apache.cassandra.schema.KeyspaceParams;
 import org.apache.cassandra.schema.TableId;
 import org.apache.cassandra.schema.TableMetadata;
+import org.apache.cassandra.schema.Tables;
+import org.apache.cassandra.schema.Types;
+import org.apache.cassandra.schema.UserFunctions;
+import org.apache.cassandra.schema.Views;
 import org.jspecify.annotations.Nullable;
 
 /** The last definitions of the dropped tables whose updates may still be read. Thread-safe. */
@@ -18,13 +27,26 @@ final class DroppedTables {
 
     private static final class Drop {
         final TableMetadata table;
+        final Types types;
+        final UserFunctions functions;
         final long epoch;
         final long droppedAtNanos = System.nanoTime();
         long lastPosition = Long.MAX_VALUE;
 
-        Drop(TableMetadata table, long epoch) {
+        Drop(KeyspaceMetadata keyspace, TableMetadata table, long epoch) {
             this.table = table;
             this.epoch = epoch;
+            types = keyspace.types;
+            functions = keyspace.userFunctions;
+        }
+
+        SealedDrop sealDrop() throws IOException {
+            KeyspaceMetadata keyspace = KeyspaceMetadata.create(
+                    table.keyspace, KeyspaceParams.simple(1), Tables.of(table), Views.none(), types, functions);
+            return SealedDrop.newBuilder()
+                    .setEpoch(epoch)
+                    .setKeyspace(MetadataEncoding.encodeValue(KeyspaceMetadata.serializer, keyspace))
+                    .build();
         }
     }
 
@@ -38,7 +60,7 @@ final class DroppedTables {
             for (TableMetadata table : keyspace.tablesAndViews()) {
                 TableMetadata successor = next.getKeyspaces().getTableOrViewNullable(table.id);
                 if (successor == null) {
-                    drops.put(table.id, new Drop(table, epoch));
+                    drops.put(table.id, new Drop(keyspace, table, epoch));
                 } else if (!successor.keyspace.equals(table.keyspace) || !successor.name.equals(table.name)) {
                     // The node has caught up from a metadata snapshot, so the epoch of the drop is unknown.
                     throw new IOException("Table %s has the ID of %s at epoch %d".formatted(successor, table, epoch));
@@ -59,6 +81,21 @@ final class DroppedTables {
             }
         }
         return null;
+    }
+
+    synchronized List<SealedDrop> sealDrops() throws IOException {
+        List<SealedDrop> sealed = new ArrayList<>();
+        for (Drop drop : drops.values()) {
+            sealed.add(drop.sealDrop());
+        }
+        return sealed;
+    }
+
+    synchronized void resumeDrops(List<SealedDrop> sealed) throws IOException {
+        for (SealedDrop drop : sealed) {
+            KeyspaceMetadata keyspace = MetadataEncoding.decodeValue(KeyspaceMetadata.serializer, drop.getKeyspace());
+            keyspace.tables.forEach(table -> drops.put(table.id, new Drop(keyspace, table, drop.getEpoch())));
+        }
     }
 
     synchronized void releaseTables(long storedPosition, long endPosition) {

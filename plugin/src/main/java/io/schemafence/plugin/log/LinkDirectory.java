@@ -15,6 +15,10 @@ final class LinkDirectory {
     private final File commitLogDirectory = new File(DatabaseDescriptor.getCommitLogLocation());
     private final Path path = commitLogDirectory.toPath().resolve("schemafence-links");
 
+    Path getPath() {
+        return path;
+    }
+
     Path createEmptyDirectory() throws IOException {
         deleteDirectory();
         return Files.createDirectory(

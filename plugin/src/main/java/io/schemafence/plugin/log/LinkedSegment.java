@@ -1,5 +1,7 @@
 package io.schemafence.plugin.log;
 
+import io.schemafence.protocol.log.SealedSegment;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -10,6 +12,7 @@ import org.apache.cassandra.db.commitlog.CommitLogDescriptor;
 import org.apache.cassandra.db.commitlog.CommitLogSegment;
 import org.apache.cassandra.db.commitlog.FileDirectSegment;
 import org.apache.cassandra.db.commitlog.MemoryMappedSegment;
+import org.apache.cassandra.security.EncryptionContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +27,8 @@ final class LinkedSegment {
      */
     record Extent(int end, boolean isFinal) {}
 
+    private final long id;
     private final Path link;
-    private final CommitLogDescriptor descriptor;
     private final boolean isMapped;
     private final boolean isEncoded;
 
@@ -35,12 +38,40 @@ final class LinkedSegment {
     private int finalEnd;
     private long fileBytes;
 
+    /** Creates the link, unless an earlier plugin instance has. */
     LinkedSegment(CommitLogSegment segment, Path directory) throws IOException {
-        link = Files.createLink(directory.resolve(segment.getName()), Path.of(segment.getPath()));
-        descriptor = segment.descriptor;
+        id = segment.id;
+        link = resolveLink(directory, id);
+        if (!Files.exists(link)) {
+            Files.createLink(link, Path.of(segment.getPath()));
+        }
         isMapped = segment instanceof MemoryMappedSegment;
         isEncoded = segment instanceof FileDirectSegment;
         openSegment = segment;
+    }
+
+    /** Adopts the link to a segment that Cassandra has closed. Entries after the sealed end are not read. */
+    LinkedSegment(SealedSegment sealed, Path directory) {
+        id = sealed.getId();
+        link = resolveLink(directory, id);
+        isMapped = false;
+        isEncoded = sealed.getEncoded();
+        finalEnd = sealed.getEnd();
+        fileBytes = sealed.getFileBytes();
+    }
+
+    private static Path resolveLink(Path directory, long segmentId) {
+        return directory.resolve(new CommitLogDescriptor(segmentId, null, null).fileName());
+    }
+
+    SealedSegment sealSegment() {
+        int end = awaitExtent().end();
+        return SealedSegment.newBuilder()
+                .setId(id)
+                .setEnd(end)
+                .setEncoded(isEncoded)
+                .setFileBytes(openSegment == null ? fileBytes : end)
+                .build();
     }
 
     Path getLink() {
@@ -78,6 +109,18 @@ final class LinkedSegment {
         return isMapped ? file : new BufferedContent(file);
     }
 
+    /** The header omits the chunk length of the encryption, so the result has the node's own context. */
+    private CommitLogDescriptor readDescriptor() throws IOException {
+        EncryptionContext encryption = DatabaseDescriptor.getEncryptionContext();
+        if (encryption.isEnabled()) {
+            return new CommitLogDescriptor(id, null, encryption);
+        }
+        try (DataInputStream input = new DataInputStream(Files.newInputStream(link))) {
+            return Optional.ofNullable(CommitLogDescriptor.readHeader(input, encryption))
+                    .orElseThrow(() -> new IOException("The segment is corrupt: its header has a wrong checksum"));
+        }
+    }
+
     /** Reads Cassandra's buffer while the segment is open, because the file lacks the writes since the last sync. */
     private final class BufferedContent implements SegmentContent {
         private final PlainFile file;
@@ -93,7 +136,12 @@ final class LinkedSegment {
                 if (copyFromBuffer(offset, destination)) {
                     return;
                 }
-                closedContent = isEncoded ? new EncodedFile(file, awaitExtent().end(), descriptor) : file;
+                closedContent = isEncoded
+                        ? new EncodedFile(
+                                file,
+                                Math.max(awaitExtent().end(), DatabaseDescriptor.getCommitLogSegmentSize()),
+                                readDescriptor())
+                        : file;
             }
             closedContent.readBytes(offset, destination);
         }

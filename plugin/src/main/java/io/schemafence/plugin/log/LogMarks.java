@@ -13,10 +13,13 @@ final class LogMarks {
     private static final int MAX_MARK_COUNT = 50_000;
 
     private final LogPositions positions;
-    private final Deque<LogMark> marks = new ArrayDeque<>();
+    private final LogClock clock;
+    private final Deque<LogMark> marks;
 
-    LogMarks(LogPositions positions) {
+    LogMarks(LogPositions positions, LogClock clock, List<LogMark> initialMarks) {
         this.positions = positions;
+        this.clock = clock;
+        marks = new ArrayDeque<>(initialMarks);
     }
 
     synchronized void addMark() throws IOException {
@@ -26,7 +29,7 @@ final class LogMarks {
         marks.add(LogMark.newBuilder()
                 // The agent may have read up to the end already. No record has the position after it.
                 .setPosition(positions.readEnd() + 1)
-                .setMonotonicNanos(System.nanoTime())
+                .setMonotonicNanos(clock.readNanos())
                 .setEpoch(ClusterMetadata.current().epoch.getEpoch())
                 .build());
     }

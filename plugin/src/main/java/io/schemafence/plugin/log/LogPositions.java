@@ -6,6 +6,8 @@ import org.apache.cassandra.db.commitlog.CommitLogPosition;
 /**
  * The positions of one log. The high half counts segments from the log's first, and the low half is an offset in the
  * segment's content. A record's position is the end of its entry.
+ *
+ * @param firstSegmentId the ID that the first segment would have if the IDs up to the current one were consecutive
  */
 record LogPositions(long firstSegmentId) {
     long encodePosition(long segmentId, int offset) {

@@ -1,6 +1,7 @@
 package io.schemafence.plugin.log;
 
 import io.schemafence.protocol.format.LogCut;
+import java.util.List;
 import java.util.Optional;
 import org.apache.cassandra.schema.TableMetadata;
 
@@ -8,6 +9,9 @@ import org.apache.cassandra.schema.TableMetadata;
 public interface MutationLog {
     /** Returns the random ID of the current log, or empty if none is retained. Every gap ends a log. */
     Optional<String> getLogId();
+
+    /** Returns the values of {@code TableBase.plugin_instance} in the current log's history, from this instance's back. */
+    List<Long> listPluginInstances();
 
     /**
      * Returns whether a selection of the current log matches {@code table}. The answer is constant for one log. The log

@@ -1,16 +1,23 @@
 package io.schemafence.plugin.log;
 
 import io.schemafence.plugin.node.PluginThreads;
+import io.schemafence.plugin.transaction.TransactionFinisher;
 import io.schemafence.protocol.format.LogCut;
+import io.schemafence.protocol.format.LogMark;
+import io.schemafence.protocol.log.LogSelection;
 import io.schemafence.protocol.log.ReadLogResponse;
+import io.schemafence.protocol.log.SealedLog;
 import io.schemafence.protocol.selection.TableSelection;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
-import org.apache.cassandra.db.commitlog.CommitLog;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.cassandra.net.MessagingService;
 import org.apache.cassandra.schema.Schema;
 import org.apache.cassandra.schema.SchemaConstants;
@@ -28,19 +35,38 @@ final class RetainedLog implements ChangeListener, AutoCloseable {
         void run() throws IOException;
     }
 
-    private final String id = UUID.randomUUID().toString();
-    private final LogPositions positions = new LogPositions(CommitLog.instance.getCurrentPosition().segmentId);
-    private final LogMarks marks = new LogMarks(positions);
+    /** A base that is older than this many restarts is invalid. */
+    private static final int MAX_INSTANCE_COUNT = 100;
+
     private final DroppedTables droppedTables = new DroppedTables();
     private final AtomicReference<@Nullable String> endCause = new AtomicReference<>();
+    private final String id;
+    private final List<Long> pluginInstances;
     private final Set<TableSelection> selections;
+    private final LogClock clock;
     private final SegmentLinks links;
+    private final LogPositions positions;
+    private final LogMarks marks;
     private final LogReader reader;
     private volatile long storedPosition;
 
-    private RetainedLog(Set<TableSelection> selections, Path directory) {
-        this.selections = selections;
-        links = new SegmentLinks(directory, positions.firstSegmentId(), this::linkNewSegments);
+    /** An agent that has read further has followed another continuation of the seal, so the disk was rolled back. */
+    private volatile long maxReadPosition = Long.MAX_VALUE;
+
+    /** A {@code state} without segments describes a new log. */
+    private RetainedLog(SealedLog state, Path directory) throws IOException {
+        boolean isNew = state.getSegmentsCount() == 0;
+        id = state.getLogId();
+        pluginInstances = Stream.concat(
+                        Stream.of(ThreadLocalRandom.current().nextLong()), state.getPluginInstancesList().stream())
+                .limit(MAX_INSTANCE_COUNT)
+                .toList();
+        selections = parseSelections(state.getSelectionsList());
+        clock = isNew ? LogClock.PROCESS_CLOCK : LogClock.resumeClock(state);
+        links = new SegmentLinks(directory, this::linkNewSegments);
+        positions = isNew ? links.startLinks() : links.resumeLinks(state);
+        marks = new LogMarks(positions, clock, state.getMarksList());
+        droppedTables.resumeDrops(state.getDropsList());
         reader = new LogReader(
                 positions,
                 links,
@@ -50,13 +76,67 @@ final class RetainedLog implements ChangeListener, AutoCloseable {
     }
 
     /** Starts a log at the commit log's end. */
-    static RetainedLog start(Set<TableSelection> selections, Path directory) {
-        RetainedLog log = new RetainedLog(selections, directory);
+    static RetainedLog start(List<LogSelection> selections, Path directory) throws IOException {
+        RetainedLog log = new RetainedLog(
+                SealedLog.newBuilder()
+                        .setLogId(UUID.randomUUID().toString())
+                        .addAllSelections(selections)
+                        .build(),
+                directory);
         ClusterMetadataService.instance().log().addListener(log);
         log.storedPosition = log.positions.readEnd();
         log.linkNewSegments();
         log.addMark();
         return log;
+    }
+
+    /** Continues a log. It can lack the writes that Cassandra has flushed since the seal. */
+    static RetainedLog resume(SealedLog sealed, Path directory) throws IOException {
+        if (sealed.getMessagingVersion() != MessagingService.current_version) {
+            throw new IOException("The messaging version has changed from %d to %d"
+                    .formatted(sealed.getMessagingVersion(), MessagingService.current_version));
+        }
+        RetainedLog log = new RetainedLog(sealed, directory);
+        log.storedPosition = sealed.getStoredPosition();
+        log.maxReadPosition = sealed.getMaxReadPosition();
+        ClusterMetadataService.instance().log().addListener(log);
+        log.linkNewSegments();
+        log.addMark();
+        return log;
+    }
+
+    /** Describes the log up to its current end. Must not run during {@link #readRange}. */
+    SealedLog.Builder sealLog() throws IOException {
+        List<LogMark> unstoredMarks = marks.listMarks(storedPosition, Long.MAX_VALUE);
+        long end = positions.readEnd();
+        links.linkNewSegments();
+        SealedLog.Builder sealed = SealedLog.newBuilder()
+                .setLogId(id)
+                .setMessagingVersion(MessagingService.current_version)
+                .addAllPluginInstances(pluginInstances)
+                .setStoredPosition(storedPosition)
+                .setMaxReadPosition(Math.min(maxReadPosition, end))
+                .setTimeMillis(System.currentTimeMillis())
+                .setMonotonicNanos(clock.readNanos())
+                .setProcessStartMillis(TransactionFinisher.getProcessStartMillis())
+                .addAllSegments(links.sealSegmentsFrom(positions.getSegmentId(storedPosition)))
+                .addAllMarks(unstoredMarks)
+                .addAllDrops(droppedTables.sealDrops());
+        selections.forEach(selection -> sealed.addSelectionsBuilder()
+                .addAllIncludes(selection.includes())
+                .addAllExcludes(selection.excludes()));
+        return sealed;
+    }
+
+    static Set<TableSelection> parseSelections(List<LogSelection> selections) {
+        return selections.stream()
+                .map(selection -> new TableSelection(selection.getIncludesList(), selection.getExcludesList()))
+                .collect(Collectors.toUnmodifiableSet());
+    }
+
+    /** Returns the plugin instances that have continued the log, from this one back. */
+    List<Long> getPluginInstances() {
+        return pluginInstances;
     }
 
     String getId() {
@@ -97,7 +177,7 @@ final class RetainedLog implements ChangeListener, AutoCloseable {
         return LogCut.newBuilder()
                 .setLogId(id)
                 .setPosition(positions.readEnd())
-                .setMonotonicNanos(System.nanoTime())
+                .setMonotonicNanos(clock.readNanos())
                 .build();
     }
 
@@ -122,10 +202,12 @@ final class RetainedLog implements ChangeListener, AutoCloseable {
         ReadLogResponse.Builder response = ReadLogResponse.newBuilder();
         runStep(() -> {
             long logEnd = positions.readEnd();
-            if (after < storedPosition || after > logEnd) {
+            long maxAfter = Math.min(logEnd, maxReadPosition);
+            if (after < storedPosition || after > maxAfter) {
                 throw new IOException("The agent resumed at position %d, outside the retained range from %d to %d"
-                        .formatted(after, storedPosition, logEnd));
+                        .formatted(after, storedPosition, maxAfter));
             }
+            maxReadPosition = Long.MAX_VALUE;
             storedPosition = Math.max(getStoredPosition(), newStoredPosition);
             marks.releaseMarks(storedPosition);
             links.linkNewSegments();
@@ -182,7 +264,7 @@ final class RetainedLog implements ChangeListener, AutoCloseable {
         endCause.compareAndSet(null, cause);
     }
 
-    /** Deletes the links of a log that has ended. */
+    /** Detaches a log that has ended from Cassandra. Its links stay. */
     @Override
     public void close() throws IOException {
         ClusterMetadataService.instance().log().removeListener(this);

@@ -1,13 +1,23 @@
 package io.schemafence.plugin.log;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Futures;
 import io.schemafence.plugin.node.PluginDirectory;
+import io.schemafence.plugin.transaction.TransactionFinisher;
+import io.schemafence.protocol.log.SealedLog;
+import io.schemafence.protocol.log.SealedSegment;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.db.commitlog.CommitLog;
 import org.apache.cassandra.db.commitlog.CommitLogDescriptor;
@@ -20,18 +30,69 @@ final class SegmentLinks implements AutoCloseable {
 
     private final Path directory;
     private final Future<?> deletionHook;
+
+    /** By the IDs of {@link LogPositions}. */
     private final NavigableMap<Long, LinkedSegment> segments = new ConcurrentSkipListMap<>();
+
     private long nextSegmentId;
     private boolean isClosed;
 
     /** {@code beforeDeletion} runs on a thread of Cassandra's that is about to delete an unlinked segment. It must not throw. */
-    SegmentLinks(Path directory, long firstSegmentId, Runnable beforeDeletion) {
+    SegmentLinks(Path directory, Runnable beforeDeletion) {
         this.directory = directory;
-        this.nextSegmentId = firstSegmentId;
         this.deletionHook = Futures.lazyTransform(Futures.immediateFuture(true), result -> {
             beforeDeletion.run();
             return result;
         });
+    }
+
+    /** Starts at the current segment. */
+    synchronized LogPositions startLinks() {
+        nextSegmentId = CommitLog.instance.getCurrentPosition().segmentId;
+        return new LogPositions(nextSegmentId);
+    }
+
+    /**
+     * Starts with the segments of {@code sealed}, followed by the later ones that Cassandra still has. It has flushed all
+     * writes of the others before this method returns.
+     */
+    synchronized LogPositions resumeLinks(SealedLog sealed) throws IOException {
+        NavigableMap<Long, CommitLogSegment> active =
+                new TreeMap<>(Maps.uniqueIndex(listActiveSegments(), segment -> segment.id));
+        long lastSealedId = Iterables.getLast(sealed.getSegmentsList()).getId();
+        if (sealed.getProcessStartMillis() != TransactionFinisher.getProcessStartMillis()
+                && active.firstKey() <= lastSealedId) {
+            throw new IOException("Commit log segment %d does not follow the sealed segment %d"
+                    .formatted(active.firstKey(), lastSealedId));
+        }
+        List<LinkedSegment> linked = new ArrayList<>();
+        for (SealedSegment segment : sealed.getSegmentsList()) {
+            CommitLogSegment open = active.get(segment.getId());
+            linked.add(open == null ? new LinkedSegment(segment, directory) : new LinkedSegment(open, directory));
+        }
+        deleteOtherFiles(linked);
+        for (CommitLogSegment segment : active.tailMap(lastSealedId, false).values()) {
+            linked.add(new LinkedSegment(segment, directory));
+        }
+        nextSegmentId = active.lastKey() + 1;
+        long firstId = nextSegmentId - linked.size();
+        for (int index = 0; index < linked.size(); index++) {
+            segments.put(firstId + index, linked.get(index));
+        }
+        return new LogPositions(firstId - new LogPositions(0).getSegmentId(sealed.getStoredPosition()));
+    }
+
+    private void deleteOtherFiles(List<LinkedSegment> retained) throws IOException {
+        Set<Path> links = retained.stream().map(LinkedSegment::getLink).collect(Collectors.toSet());
+        MoreFiles.listFiles(directory).stream()
+                .filter(file -> !links.contains(file))
+                .forEach(PluginDirectory::deleteTemporaryFile);
+    }
+
+    List<SealedSegment> sealSegmentsFrom(long segmentId) {
+        return segments.tailMap(segmentId).values().stream()
+                .map(LinkedSegment::sealSegment)
+                .toList();
     }
 
     /** Links every segment up to the current one, or throws if one is lost. */
@@ -94,12 +155,12 @@ final class SegmentLinks implements AutoCloseable {
         });
     }
 
+    /** Stops linking, and deletes no link. */
     @Override
     public void close() {
         synchronized (this) {
             isClosed = true;
         }
         CommitLog.instance.archiver.archivePending.values().removeIf(deletionHook::equals);
-        releaseSegmentsBefore(Long.MAX_VALUE);
     }
 }

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.schemafence.plugin.node.ClusterMembers;
+import io.schemafence.plugin.node.DrainHook;
 import io.schemafence.plugin.node.PluginThreads;
 import io.schemafence.protocol.format.DataGap;
 import io.schemafence.protocol.format.TokenRanges;
@@ -41,7 +42,7 @@ final class CrashMonitor implements AutoCloseable {
     private static final Duration GOSSIP_TIMEOUT = Duration.ofSeconds(10);
 
     private final long startNanos = System.nanoTime();
-    private final Runnable shutdownHook = this::recordDrain;
+    private final DrainHook drainHook = new DrainHook(this::saveFinalState);
     private final Path file;
     private final CrashLedger ledger;
     private final int baseGeneration;
@@ -71,7 +72,7 @@ final class CrashMonitor implements AutoCloseable {
                     .filter(table -> !saved.getSyncsEachWrite() || !getKeyspaceParams(metadata, table).durableWrites)
                     .collect(Collectors.toMap(table -> table.id, table -> sharedRanges.apply(table.keyspace))));
         }
-        monitor.updateShutdownHook();
+        monitor.drainHook.registerHook();
         return monitor;
     }
 
@@ -191,27 +192,6 @@ final class CrashMonitor implements AutoCloseable {
         }
     }
 
-    /** Takes another thread, because Cassandra holds the monitor of its hooks throughout a bootstrap or a drain. */
-    private void updateShutdownHook() {
-        Runnable update = () -> {
-            synchronized (StorageService.instance) {
-                if (closed) {
-                    StorageService.instance.removePostShutdownHook(shutdownHook);
-                } else {
-                    StorageService.instance.addPostShutdownHook(shutdownHook);
-                }
-            }
-        };
-        PluginThreads.createFactory("shutdown-hook").newThread(update).start();
-    }
-
-    /** Cassandra also runs its hooks after a drain that has failed. */
-    private void recordDrain() {
-        if (StorageService.instance.isDrained()) {
-            saveFinalState();
-        }
-    }
-
     private synchronized void saveFinalState() {
         if (closed) {
             return;
@@ -227,6 +207,6 @@ final class CrashMonitor implements AutoCloseable {
     @Override
     public void close() {
         saveFinalState();
-        updateShutdownHook();
+        drainHook.close();
     }
 }

@@ -41,7 +41,7 @@ import org.apache.cassandra.tcm.ClusterMetadata;
  * The thread that flushes or compacts writes the record, without a sync, so even the flush at shutdown is recorded.
  * Only one thread may call {@link #refreshInventory}.
  */
-final class SstableInventory implements INotificationConsumer, AutoCloseable {
+public final class SstableInventory implements INotificationConsumer, AutoCloseable {
     private static final long MIN_REWRITE_BYTES = 1 << 20;
     /** Longer than Cassandra takes to make a write replayable after SIGKILL. */
     private static final Duration UNFLUSHED_DELAY = Duration.ofSeconds(1);
@@ -137,7 +137,7 @@ final class SstableInventory implements INotificationConsumer, AutoCloseable {
     }
 
     /** A file that was streamed whole or imported has another node's intervals, which a compaction drops. */
-    static IntervalSet<CommitLogPosition> getLocalIntervals(SSTableReader sstable) {
+    public static IntervalSet<CommitLogPosition> getLocalIntervals(SSTableReader sstable) {
         return isWrittenLocally(sstable) ? sstable.getSSTableMetadata().commitLogIntervals : IntervalSet.empty();
     }
 

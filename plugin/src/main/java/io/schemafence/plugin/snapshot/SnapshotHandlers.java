@@ -2,7 +2,6 @@ package io.schemafence.plugin.snapshot;
 
 import com.google.protobuf.Empty;
 import io.schemafence.plugin.base.BasePlanner;
-import io.schemafence.plugin.log.MutationLog;
 import io.schemafence.plugin.memtable.MemtableCapture;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.plugin.spool.Spool;
@@ -34,13 +33,13 @@ public final class SnapshotHandlers implements AutoCloseable {
     private final MemtableCapture memtables;
     private final BasePlanner planner;
 
-    public SnapshotHandlers(String instanceId, Path spoolDirectory, SchemaConverter converter, MutationLog log) {
+    public SnapshotHandlers(String instanceId, Path spoolDirectory, SchemaConverter converter, BasePlanner planner) {
         this.instanceId = instanceId;
         this.converter = converter;
         LongSupplier handles = new AtomicLong()::incrementAndGet;
         SstablePinner sstables = new SstablePinner(handles);
         memtables = new MemtableCapture(new Spool(spoolDirectory), handles);
-        planner = new BasePlanner(log);
+        this.planner = planner;
         procedure = new SnapshotProcedure(memtables, sstables, new CutProcedure(planner, sstables), converter);
         rawSchema = new RawSchemaDump(sstables, converter, spoolDirectory);
         snapshots = Snapshots.start(memtables, planner);
@@ -138,6 +137,5 @@ public final class SnapshotHandlers implements AutoCloseable {
     public void close() {
         snapshots.close();
         procedure.close();
-        planner.close();
     }
 }

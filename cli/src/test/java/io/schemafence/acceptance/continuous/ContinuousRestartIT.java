@@ -1,0 +1,262 @@
+package io.schemafence.acceptance.continuous;
+
+import static io.schemafence.acceptance.continuous.ContinuousBackups.assertRestoresTable;
+import static io.schemafence.acceptance.continuous.ContinuousBackups.assertUsedLog;
+import static io.schemafence.acceptance.continuous.ContinuousBackups.readLogStatus;
+import static io.schemafence.acceptance.continuous.ContinuousBackups.takeBackup;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.datastax.oss.driver.api.core.DriverException;
+import com.google.common.collect.MoreCollectors;
+import com.google.common.io.MoreFiles;
+import io.schemafence.acceptance.AcceptanceFixture;
+import io.schemafence.acceptance.TestCluster;
+import io.schemafence.testkit.cluster.CassandraNode;
+import io.schemafence.testkit.cluster.ServiceProcess;
+import io.schemafence.testkit.process.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/**
+ * Each row has one replica, so no other node hides a loss. Node 1 loads the plugin with {@code -javaagent}, and node 2 runs
+ * without one until its agent attaches it. Renewals are paused, so a new base appears as a backup's fallback.
+ */
+class ContinuousRestartIT {
+    @RegisterExtension
+    static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
+
+    private static final int BATCH_ROW_COUNT = 40;
+
+    private static TestCluster cluster;
+    private static CassandraNode attachedNode;
+    private static ServiceProcess attachingAgent;
+
+    private final Set<Integer> acknowledgedIds = ConcurrentHashMap.newKeySet();
+    private volatile boolean isStopped;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = FIXTURE.startCluster(settings -> settings.nodeCount(2)
+                .cmsCount(1)
+                .continuous(true)
+                .configureEachNode((number, node) -> node.pluginEnabled(number == 1)
+                        .putYaml("auto_snapshot", false)
+                        .putYaml("hinted_handoff_enabled", false)
+                        .putYaml("commitlog_sync", "batch")));
+        attachedNode = cluster.getNode(2);
+        attachingAgent = cluster.getAgent(2);
+        createKeyspace("shop");
+        createTable("shop.first", UUID.randomUUID());
+        takeBackup(cluster);
+        ContinuousBackups.awaitBases(cluster);
+        cluster.runJson("schedule", "pause");
+    }
+
+    @Test
+    void restartsAndAPluginReplacementUnderWritesKeepEveryBase() throws IOException {
+        List.of("shop.busy", "shop.compacted", "shop.dropped", "shop.recycling")
+                .forEach(table -> createTable(table, UUID.randomUUID()));
+        takeBackup(cluster);
+        insertRows("shop.compacted", BATCH_ROW_COUNT);
+        CompletableFuture<Void> writer = CompletableFuture.runAsync(this::writeRows);
+        try {
+            awaitWrites();
+            cluster.getNode(1).stop();
+            startNode(cluster.getNode(1));
+            awaitWrites();
+
+            // As in an upgrade, the restarted agent replaces the plugin.
+            attachingAgent.stop();
+            Files.delete(attachingAgent.getStateDirectory().resolve("plugin.sock"));
+            startAttachingAgent();
+            awaitWrites();
+
+            attachingAgent.stop();
+            // To split this unread mutation, the next plugin needs the definition of a table that it never saw.
+            cluster.executeCql("""
+                    BEGIN UNLOGGED BATCH %s APPLY BATCH""".formatted(String.join(
+                    " ",
+                    IntStream.range(-BATCH_ROW_COUNT, 0)
+                            .boxed()
+                            .flatMap(id -> List.of("dropped", "busy", "recycling").stream()
+                                    .map(table ->
+                                            "INSERT INTO shop.%s (id, amount) VALUES (%d, 1);".formatted(table, id)))
+                            .toList())));
+            attachedNode.stop();
+            cluster.executeCql("ALTER TABLE shop.busy ADD note text");
+            cluster.executeCql("DROP TABLE shop.dropped");
+            startNode(attachedNode);
+            awaitWrites();
+            attachedNode.compactTables("shop", "compacted");
+            // This deletes segments that no plugin has linked.
+            cluster.executeDdl("DROP TABLE shop.recycling");
+            awaitWrites();
+            // The next start replays those writes.
+            attachedNode.kill();
+            startNode(attachedNode);
+            awaitWrites();
+            attachedNode.compactTables("shop", "compacted");
+            startAttachingAgent();
+            awaitWrites();
+        } finally {
+            isStopped = true;
+            writer.join();
+        }
+
+        String backupId = takeBackup(cluster);
+
+        for (String table : List.of("shop.busy", "shop.compacted")) {
+            assertUsedLog(cluster, backupId, table);
+            assertRestoresTable(cluster, backupId, table);
+        }
+        assertThat(Set.copyOf(cluster.executeCql("SELECT id FROM shop.busy")
+                                .map(row -> row.getInt(0))
+                                .all())
+                        .containsAll(acknowledgedIds))
+                .as("the table has every acknowledged row")
+                .isTrue();
+    }
+
+    @Test
+    void eachUnexplainedChangeWithoutThePluginCostsOnlyItsTableANewBase() throws IOException {
+        UUID recreatedId = UUID.randomUUID();
+        createKeyspace("toggled");
+        List<String> changedTables = List.of(
+                "shop.file_added",
+                "shop.file_removed",
+                "shop.imported",
+                "shop.truncated",
+                "shop.scrubbed",
+                "shop.column_added_again",
+                "toggled.items");
+        changedTables.forEach(table -> createTable(table, UUID.randomUUID()));
+        createTable("shop.source", UUID.randomUUID());
+        insertRows("shop.source", 2 * BATCH_ROW_COUNT);
+        // It has no SSTable, so only the metadata log reveals the drop.
+        cluster.executeDdl(formatCreation("shop.recreated", recreatedId));
+        Path exported = TableFiles.exportTable(attachedNode, "shop", "source");
+        takeBackup(cluster);
+        insertRows("shop.source", 3 * BATCH_ROW_COUNT);
+
+        attachingAgent.stop();
+        attachedNode.stop();
+        for (Path file : listSstableFiles(exported)) {
+            Files.copy(
+                    file,
+                    findTableDirectory("file_added")
+                            .resolve(file.getFileName().toString().replaceFirst("-(\\d+)-", "-9$1-")));
+        }
+        for (Path file : listSstableFiles(findTableDirectory("file_removed"))) {
+            Files.delete(file);
+        }
+        startNode(attachedNode);
+        attachedNode
+                .runNodetool("import", "shop", "imported", exported.toString())
+                .requireSuccess();
+        attachedNode.compactTables("shop", "imported");
+        attachedNode.runNodetool("scrub", "shop", "scrubbed").requireSuccess();
+        cluster.executeCql("TRUNCATE shop.truncated");
+        cluster.executeDdl(
+                "ALTER TABLE shop.column_added_again DROP amount",
+                "ALTER TABLE shop.column_added_again ADD amount int",
+                "DROP TABLE shop.recreated",
+                formatCreation("shop.recreated", recreatedId),
+                "ALTER KEYSPACE toggled WITH durable_writes = false");
+        insertRows("toggled.items", BATCH_ROW_COUNT);
+        cluster.executeDdl("ALTER KEYSPACE toggled WITH durable_writes = true");
+        startAttachingAgent();
+
+        String backupId = takeBackup(cluster);
+
+        assertUsedLog(cluster, backupId, "shop.source");
+        assertThat(changedTables).allSatisfy(table -> assertAttachedNodeFellBack(backupId, table));
+        assertAttachedNodeFellBack(backupId, "shop.recreated");
+        List.of("shop.file_added", "shop.imported", "toggled.items")
+                .forEach(table -> assertRestoresTable(cluster, backupId, table));
+    }
+
+    private static void assertAttachedNodeFellBack(String backupId, String table) {
+        String logId = readLogStatus(cluster, attachingAgent).getLogId();
+        assertThat(ContinuousBackups.readTable(cluster, backupId, table))
+                .filteredOn(stored -> stored.manifest().getCut().getLogId().equals(logId))
+                .extracting(ContinuousBackups.StoredTable::base)
+                .as(table)
+                .containsExactly(Optional.empty());
+    }
+
+    private void writeRows() {
+        for (int id = BATCH_ROW_COUNT; !isStopped; id++) {
+            try {
+                cluster.executeCql("INSERT INTO shop.busy (id, amount) VALUES (?, ?)", id, id);
+                acknowledgedIds.add(id);
+            } catch (DriverException e) {
+                // The row's only replica is down.
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+            }
+        }
+    }
+
+    private void awaitWrites() {
+        int expectedCount = acknowledgedIds.size() + 200;
+        Polling.waitUntil(expectedCount + " writes are acknowledged", () -> acknowledgedIds.size() >= expectedCount);
+    }
+
+    private static void startNode(CassandraNode node) {
+        node.start();
+        cluster.awaitConnectivity();
+    }
+
+    private static void startAttachingAgent() {
+        attachingAgent.start();
+        Polling.waitUntil("the agent has a valid base", () -> {
+            var status = readLogStatus(cluster, attachingAgent);
+            assertThat(status.getLastGapCause()).isEmpty();
+            return status.getBaseCount() > 0;
+        });
+    }
+
+    private static Path findTableDirectory(String table) throws IOException {
+        return MoreFiles.listFiles(attachedNode.getDataDirectory().resolve("shop")).stream()
+                .filter(directory -> directory.getFileName().toString().startsWith(table + "-"))
+                .collect(MoreCollectors.onlyElement());
+    }
+
+    private static List<Path> listSstableFiles(Path directory) throws IOException {
+        return MoreFiles.listFiles(directory).stream()
+                .filter(file -> file.getFileName().toString().contains("-"))
+                .toList();
+    }
+
+    private static void createKeyspace(String name) {
+        cluster.executeDdl(
+                "CREATE KEYSPACE " + name + " WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}");
+    }
+
+    private static void createTable(String table, UUID id) {
+        cluster.executeDdl(formatCreation(table, id));
+        insertRows(table, 0);
+    }
+
+    private static String formatCreation(String table, UUID id) {
+        return "CREATE TABLE %s (id int PRIMARY KEY, amount int) WITH id = %s AND compaction = {'class': 'SizeTieredCompactionStrategy', 'enabled': false}"
+                .formatted(table, id);
+    }
+
+    private static void insertRows(String table, int firstId) {
+        IntStream.range(firstId, firstId + BATCH_ROW_COUNT)
+                .forEach(id -> cluster.executeCql("INSERT INTO " + table + " (id, amount) VALUES (?, ?)", id, id));
+    }
+}

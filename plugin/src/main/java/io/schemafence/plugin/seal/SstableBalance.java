@@ -1,0 +1,54 @@
+package io.schemafence.plugin.seal;
+
+import io.schemafence.protocol.log.SealedSstable;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+
+/**
+ * The difference between a table's sealed SSTables and its live ones. See journal/log-continuity.md.
+ *
+ * @param flushed the new SSTables with writes that this node logged after those of every sealed one
+ * @param rewritten the other new SSTables, which compactions must explain
+ */
+record SstableBalance(List<SealedSstable> removed, List<SealedSstable> flushed, List<SealedSstable> rewritten) {
+    private static final Comparator<SealedSstable> BY_COMMIT_LOG_POSITION = Comparator.comparingLong(
+                    SealedSstable::getCommitLogSegment)
+            .thenComparingInt(SealedSstable::getCommitLogOffset);
+
+    static SstableBalance compareSstables(List<SealedSstable> sealed, List<SealedSstable> live) {
+        SealedSstable newest = sealed.stream().max(BY_COMMIT_LOG_POSITION).orElse(SealedSstable.getDefaultInstance());
+        List<SealedSstable> added = subtractSstables(live, sealed);
+        List<SealedSstable> flushed = added.stream()
+                .filter(sstable -> BY_COMMIT_LOG_POSITION.compare(sstable, newest) > 0)
+                .toList();
+        return new SstableBalance(subtractSstables(sealed, live), flushed, subtractSstables(added, flushed));
+    }
+
+    /**
+     * Returns whether {@code compactions} read exactly the removed SSTables and each other's outputs, and left exactly the
+     * rewritten ones. Offline tools write their files before {@code processStartMillis}.
+     */
+    boolean isExplainedBy(List<CompactionHistory.Compaction> compactions, long processStartMillis) {
+        long readAgainBytes = sumValues(compactions, CompactionHistory.Compaction::outputBytes)
+                - sumValues(rewritten, SealedSstable::getContentBytes);
+        long sealedInputBytes = sumValues(compactions, CompactionHistory.Compaction::inputBytes) - readAgainBytes;
+        // Only the scanner of leveled compaction counts an input's empty last chunk.
+        return readAgainBytes >= 0
+                && sealedInputBytes >= sumValues(removed, SealedSstable::getContentBytes)
+                && sealedInputBytes <= sumValues(removed, SealedSstable::getFileBytes)
+                && rewritten.stream().allMatch(sstable -> sstable.getModifiedMillis() >= processStartMillis);
+    }
+
+    private static List<SealedSstable> subtractSstables(List<SealedSstable> sstables, List<SealedSstable> excluded) {
+        Set<SealedSstable> excludedSet = Set.copyOf(excluded);
+        return sstables.stream()
+                .filter(sstable -> !excludedSet.contains(sstable))
+                .toList();
+    }
+
+    private static <T> long sumValues(List<T> items, ToLongFunction<T> getValue) {
+        return items.stream().mapToLong(getValue).sum();
+    }
+}
