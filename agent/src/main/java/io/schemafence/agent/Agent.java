@@ -102,6 +102,7 @@ public final class Agent implements AutoCloseable {
                 logStore,
                 plugin,
                 settings.stateDirectory(),
+                settings.repository()::applyEncryption,
                 settings.minFreeBytes(),
                 settings.adaptiveRate(),
                 settings.pluginSocket().isPresent()

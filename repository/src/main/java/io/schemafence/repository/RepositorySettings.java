@@ -1,6 +1,8 @@
 package io.schemafence.repository;
 
 import io.schemafence.protocol.input.InvalidInputException;
+import io.schemafence.repository.encryption.EncryptingObjectStore;
+import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.S3Settings;
 import java.net.URI;
 import java.nio.file.Path;
@@ -42,5 +44,10 @@ public record RepositorySettings(
     /** Returns the settings of an unencrypted repository in a directory. */
     public static RepositorySettings forDirectory(Path directory) {
         return new RepositorySettings(directory.toAbsolutePath().toUri(), S3Settings.DEFAULT, null);
+    }
+
+    /** Returns {@code store} with the repository's encryption, if it has any. */
+    public ObjectStore applyEncryption(ObjectStore store) {
+        return encryptionKeyFile == null ? store : new EncryptingObjectStore(store, encryptionKeyFile);
     }
 }

@@ -1,7 +1,6 @@
 package io.schemafence.repository;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import io.schemafence.repository.encryption.EncryptingObjectStore;
 import io.schemafence.repository.store.ForwardingObjectStore;
 import io.schemafence.repository.store.ObjectContent;
 import io.schemafence.repository.store.ObjectKeys;
@@ -40,10 +39,7 @@ final class ValidatingObjectStore extends ForwardingObjectStore {
     private volatile boolean writable;
 
     ValidatingObjectStore(ObjectStore rawStore, RepositorySettings settings, boolean mayInitialize) {
-        super(
-                settings.encryptionKeyFile() == null
-                        ? rawStore
-                        : new EncryptingObjectStore(rawStore, settings.encryptionKeyFile()));
+        super(settings.applyEncryption(rawStore));
         this.rawStore = rawStore;
         this.settings = settings;
         this.mayInitialize = mayInitialize;

@@ -61,6 +61,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -90,6 +91,7 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
             ObjectStore logStore,
             PluginClient plugin,
             Path stateDirectory,
+            UnaryOperator<ObjectStore> encryption,
             OptionalLong minFreeBytes,
             boolean adaptiveRate,
             Supplier<Optional<String>> attachProblem) {
@@ -105,7 +107,7 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
         MeteredObjectStore meteredLogStore = new MeteredObjectStore(logStore);
         uploader = new Uploader(meteredStore, stateDirectory.resolve("cache"), executor);
         LogShipper log = new LogShipper(
-                meteredLogStore, plugin, governor, stateDirectory.resolve("log"), minFreeBytes, executor);
+                meteredLogStore, plugin, governor, stateDirectory.resolve("log"), encryption, minFreeBytes, executor);
         continuousBackup = new ContinuousBackup(
                 log, snapshots, uploader, governor, executor, stateDirectory.resolve("bases"), Ticker.systemTicker());
         attempts = new AttemptRegistry(

@@ -1,5 +1,6 @@
 package io.schemafence.agent.log;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Empty;
 import io.schemafence.agent.source.SnapshotClient;
 import io.schemafence.protocol.log.ConfigureLogRequest;
@@ -24,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /** Reads the plugin's log into runs, and follows it to a new log after a gap. Thread-safe. */
 final class LogFollower {
-    /** Bounds memory while the store is slow or down. The rest of the log then stays in the node's segments. */
+    /** Bounds memory while the store is slow or down. The rest of the log is in the spool or the node's segments. */
     static final int MAX_PENDING_RUN_COUNT = 3;
 
     /** Higher, so that the tail of a cut does not wait for the runs in flight. */
@@ -34,13 +35,20 @@ final class LogFollower {
     private static final Duration MAX_READ_DELAY = Duration.ofSeconds(5);
     private static final Duration CUT_POLL_INTERVAL = Duration.ofMillis(2);
 
+    /** A lower lag ends by itself, unless writes fail. */
+    private static final Duration MIN_SPOOLING_LAG = Duration.ofMinutes(1);
+
+    private static final Duration SPOOLING_INTERVAL = Duration.ofSeconds(1);
+
     private final LogContext context;
     private final PluginClient plugin;
     private final OptionalLong minFreeBytes;
 
-    /** Held for each call of the plugin, and guards every {@link LogTail}. Fair, so that a cut gets it during a backlog. */
+    /** Held for each call of the plugin, and guards the spool and every {@link LogTail}. Fair, so that a cut gets it during a backlog. */
     private final ReentrantLock readLock = new ReentrantLock(true);
 
+    private final LogSpool spool;
+    private long nextSpoolingNanos;
     private boolean isPluginLogStopped;
     private @Nullable Log currentLog;
     private long lastCompleteReadNanos;
@@ -48,13 +56,20 @@ final class LogFollower {
     private long gapCount;
     private String lastGapCause = "";
 
-    /** The plugin may delete the segments up to {@code releasedPosition}. */
+    /** Neither the segments nor the spool are needed up to {@code releasedPosition}. */
     record Log(String id, RunQueue queue, LogTail tail, AtomicLong releasedPosition) {}
 
-    LogFollower(LogContext context, PluginClient plugin, OptionalLong minFreeBytes, Optional<RunList> checkpoint) {
+    LogFollower(
+            LogContext context,
+            PluginClient plugin,
+            LogSpool spool,
+            OptionalLong minFreeBytes,
+            Optional<RunList> checkpoint) {
         this.context = context;
         this.plugin = plugin;
+        this.spool = spool;
         this.minFreeBytes = minFreeBytes;
+        nextSpoolingNanos = context.ticker().read();
         currentLog = checkpoint.map(runs -> createLog(context, runs)).orElse(null);
         lastCompleteReadNanos = context.ticker().read() - MAX_READ_DELAY.toNanos();
     }
@@ -73,7 +88,7 @@ final class LogFollower {
         }
     }
 
-    /** Reads once unless too many runs are pending, and returns whether to read again at once. */
+    /** Spools one range if the store is behind, reads one unless too many runs are pending, and returns whether to read again at once. */
     boolean pollLog() throws InterruptedException {
         readLock.lockInterruptibly();
         try {
@@ -81,13 +96,15 @@ final class LogFollower {
             if (configuration.isEmpty()) {
                 return false;
             }
+            releaseSpool();
             if (configuration.get().getSessionId().isEmpty()) {
                 stopPluginLog();
                 return false;
             }
             Optional<Log> log = findLog();
-            return log.map(found -> found.queue().getPendingCount()).orElse(0) < MAX_PENDING_RUN_COUNT
-                    && readRange(configuration.get(), log);
+            boolean hasMore = log.filter(LogFollower::isQueueFull).isEmpty() && readRange(configuration.get(), log);
+            Optional<Log> stalled = findLog().filter(this::isSpoolingDue);
+            return (stalled.isPresent() && spoolRange(configuration.get(), stalled.get())) || hasMore;
         } finally {
             readLock.unlock();
         }
@@ -96,6 +113,7 @@ final class LogFollower {
     /** Returns once {@code log} is stored up to {@code position}, or throws {@link IOException} if it ends before. */
     void storeThrough(Log log, long position) throws IOException, InterruptedException {
         try (RunQueue.Cut cut = log.queue().startCut()) {
+            confirmHistory(log, position);
             do {
                 cut.awaitPendingCountBelow(MAX_CUT_PENDING_RUN_COUNT);
             } while (!advanceToward(log, position));
@@ -120,6 +138,24 @@ final class LogFollower {
         return status;
     }
 
+    /**
+     * Calls the plugin if a cut at {@code position} would need no call. After a rollback of its disk, a node repeats the
+     * positions that the agent has read, until a call ends the log.
+     */
+    private void confirmHistory(Log log, long position) throws IOException, InterruptedException {
+        readLock.lockInterruptibly();
+        try {
+            long readEnd = Math.max(log.tail().getEnd(), spool.getEnd(log.id()));
+            if (readEnd >= position) {
+                log.queue().checkNotEnded();
+                readPluginRange(getConfiguration(log), Optional.of(log), readEnd);
+                log.queue().checkNotEnded();
+            }
+        } finally {
+            readLock.unlock();
+        }
+    }
+
     /** Reads at most once, and returns whether the runs that were started reach {@code position}. */
     private boolean advanceToward(Log log, long position) throws IOException, InterruptedException {
         readLock.lockInterruptibly();
@@ -129,16 +165,67 @@ final class LogFollower {
                 return true;
             }
             log.queue().checkNotEnded();
-            ConfigureLogRequest configuration = context.sessions()
-                    .findConfiguration()
-                    .filter(request -> !request.getSessionId().isEmpty())
-                    .orElseThrow(() -> new IOException("Log " + log.id() + " has no upload session"));
-            if (!readRange(configuration, Optional.of(log)) && log.tail().getEnd() < position) {
+            if (!readRange(getConfiguration(log), Optional.of(log))
+                    && log.tail().getEnd() < position) {
                 TimeUnit.NANOSECONDS.sleep(CUT_POLL_INTERVAL.toNanos());
             }
             return false;
         } finally {
             readLock.unlock();
+        }
+    }
+
+    private ConfigureLogRequest getConfiguration(Log log) throws IOException {
+        return context.sessions()
+                .findConfiguration()
+                .filter(request -> !request.getSessionId().isEmpty())
+                .orElseThrow(() -> new IOException("Log " + log.id() + " has no upload session"));
+    }
+
+    private static boolean isQueueFull(Log log) {
+        return log.queue().getPendingCount() >= MAX_PENDING_RUN_COUNT;
+    }
+
+    private boolean isSpoolAhead(Log log) {
+        return spool.getEnd(log.id()) > log.tail().getEnd();
+    }
+
+    /** Returns the position up to which the checkpoint's runs and the spool hold the log. */
+    private long getDurablePosition(Log log) {
+        return Math.max(log.releasedPosition().get(), spool.getEnd(log.id()));
+    }
+
+    private boolean isSpoolingDue(Log log) {
+        long nowNanos = context.ticker().read();
+        boolean isStalled = log.queue().findUploadFailure().isPresent()
+                || nowNanos - log.queue().getStoredNanos() >= MIN_SPOOLING_LAG.toNanos();
+        return nowNanos - nextSpoolingNanos >= 0
+                && (isSpoolAhead(log) || (isQueueFull(log) && isStalled))
+                && spool.hasSpace();
+    }
+
+    /** Starts before the pending runs, which are only in memory. Returns whether more is readable. */
+    private boolean spoolRange(ConfigureLogRequest configuration, Log log) {
+        nextSpoolingNanos = context.ticker().read() + SPOOLING_INTERVAL.toNanos();
+        ReadLogResponse response = readPluginRange(configuration, Optional.of(log), getDurablePosition(log));
+        if (!response.getLogId().equals(log.id()) || response.getEnd() == response.getStart()) {
+            return false;
+        }
+        spool.appendRange(response);
+        if (response.getHasMore()) {
+            nextSpoolingNanos = context.ticker().read();
+        }
+        return response.getHasMore();
+    }
+
+    private void releaseSpool() {
+        Optional<Log> log = findLog();
+        spool.retainRanges(
+                log.map(Log::id).orElse(""),
+                log.map(found -> found.releasedPosition().get()).orElse(0L));
+        if (spool.mustReleaseSpace()) {
+            log.ifPresent(
+                    found -> found.queue().endLog("The volume of the spool has less free space than the minimum"));
         }
     }
 
@@ -158,29 +245,44 @@ final class LogFollower {
 
     /** Returns whether the read made progress, and more is readable. */
     private boolean readRange(ConfigureLogRequest configuration, Optional<Log> known) {
-        ReadLogRequest.Builder request =
-                ReadLogRequest.newBuilder().addAllSelections(configuration.getSelectionsList());
-        minFreeBytes.ifPresent(request::setMinimumFreeBytes);
-        known.ifPresent(log -> request.setLogId(log.id())
-                .setAfter(log.tail().getEnd())
-                .setStoredPosition(log.releasedPosition().get()));
-        isPluginLogStopped = false;
         long requestNanos = context.ticker().read();
-        ReadLogResponse response = callReadLog(request.build(), known);
-        known.filter(log -> log.id().equals(response.getLogId()))
-                .or(() -> switchLog(response))
-                .ifPresent(log -> {
-                    try {
-                        log.tail().addResponse(response, requestNanos, configuration.getMaxBytesPerSecond());
-                    } catch (RuntimeException e) {
-                        log.queue().endLog("The agent cannot continue the log: " + e.getMessage());
-                        throw e;
-                    }
-                });
+        long after = known.map(log -> log.tail().getEnd()).orElse(0L);
+        ReadLogResponse response;
+        try {
+            response = known.filter(this::isSpoolAhead).isPresent()
+                    ? spool.readRange(after)
+                    : readPluginRange(configuration, known, after);
+        } catch (IOException e) {
+            known.orElseThrow().queue().endLog("The agent cannot read its spool: " + e.getMessage());
+            return false;
+        }
+        findLog().filter(log -> log.id().equals(response.getLogId())).ifPresent(log -> {
+            try {
+                log.tail().addResponse(response, requestNanos, configuration.getMaxBytesPerSecond());
+            } catch (RuntimeException e) {
+                log.queue().endLog("The agent cannot continue the log: " + e.getMessage());
+                throw e;
+            }
+        });
         if (!response.getHasMore()) {
             recordCompleteRead(requestNanos);
         }
         return response.getHasMore() && response.getEnd() > response.getStart();
+    }
+
+    /** Switches to the response's log if that is not the {@code known} one. */
+    @CanIgnoreReturnValue
+    private ReadLogResponse readPluginRange(ConfigureLogRequest configuration, Optional<Log> known, long after) {
+        ReadLogRequest.Builder request =
+                ReadLogRequest.newBuilder().addAllSelections(configuration.getSelectionsList());
+        minFreeBytes.ifPresent(request::setMinimumFreeBytes);
+        known.ifPresent(log -> request.setLogId(log.id()).setAfter(after).setStoredPosition(getDurablePosition(log)));
+        isPluginLogStopped = false;
+        ReadLogResponse response = callReadLog(request.build(), known);
+        if (known.filter(log -> log.id().equals(response.getLogId())).isEmpty()) {
+            switchLog(response);
+        }
+        return response;
     }
 
     /** A refusal ends the {@code known} log, so that no later cut depends on it. */
@@ -202,8 +304,8 @@ final class LogFollower {
         lastCompleteReadNanos = requestNanos;
     }
 
-    /** Returns empty if continuous backup was stopped during the read. */
-    private synchronized Optional<Log> switchLog(ReadLogResponse response) {
+    /** Leaves no log if continuous backup was stopped during the read. */
+    private synchronized void switchLog(ReadLogResponse response) {
         if (currentLog != null) {
             currentLog.queue().endLog(response.getGapCause());
             gapCount++;
@@ -213,7 +315,6 @@ final class LogFollower {
         currentLog = context.sessions().hasSession()
                 ? createLog(context, new RunList(response.getLogId(), response.getStart(), List.of()))
                 : null;
-        return Optional.ofNullable(currentLog);
     }
 
     private static Log createLog(LogContext context, RunList runs) {

@@ -23,6 +23,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Stores the node's log as runs under an upload session. Thread-safe. See journal/log-runs.md. */
@@ -40,15 +41,16 @@ public final class LogShipper implements StoredLog {
     private final LogFollower follower;
     private Optional<RunList> checkpointedRuns;
 
-    /** {@code directory} holds the checkpoint, and may be old or empty. {@code executor} must not bound its threads. */
+    /** {@code directory} holds the checkpoint and the spool, and may be old or empty. {@code executor} must not bound its threads. */
     public LogShipper(
             ObjectStore store,
             PluginClient plugin,
             RateGovernor governor,
             Path directory,
+            UnaryOperator<ObjectStore> encryption,
             OptionalLong minFreeBytes,
             Executor executor) {
-        this(store, plugin, governor, directory, minFreeBytes, executor, Ticker.systemTicker());
+        this(store, plugin, governor, directory, encryption, minFreeBytes, executor, Ticker.systemTicker());
     }
 
     LogShipper(
@@ -56,13 +58,15 @@ public final class LogShipper implements StoredLog {
             PluginClient plugin,
             RateGovernor governor,
             Path directory,
+            UnaryOperator<ObjectStore> encryption,
             OptionalLong minFreeBytes,
             Executor executor,
             Ticker ticker) {
         context = new LogContext(new LogSessions(), new RunWriter(store, executor), governor, executor, ticker);
         checkpoint = new RunCheckpoint(directory);
         checkpointedRuns = checkpoint.readRuns();
-        follower = new LogFollower(context, plugin, minFreeBytes, checkpointedRuns);
+        follower = new LogFollower(
+                context, plugin, new LogSpool(directory, encryption, minFreeBytes), minFreeBytes, checkpointedRuns);
     }
 
     /** The tasks do nothing until {@link #configureLog} is called. */
@@ -123,11 +127,17 @@ public final class LogShipper implements StoredLog {
                 .build();
     }
 
-    /** Reads once, and returns the delay before the next call. Throws while a run cannot be stored. */
+    /** Reads, and returns the delay before the next call. Throws while a run cannot be stored. */
     Duration shipLog() throws InterruptedException {
         boolean hasMore = false;
         try {
-            hasMore = follower.pollLog();
+            // The delay after a failure must not limit the spool to one response for each call.
+            do {
+                hasMore = follower.pollLog();
+            } while (hasMore
+                    && follower.findLog()
+                            .flatMap(log -> log.queue().findUploadFailure())
+                            .isPresent());
         } catch (PluginException e) {
             // A node that is down is reported as such. It is no failure of this task.
             if (e.getCode() != CallStatus.Code.UNAVAILABLE || !(e.getCause() instanceof IOException)) {

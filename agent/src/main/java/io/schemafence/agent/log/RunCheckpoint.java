@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The local copy of a {@link RunList}. Any earlier copy is safe, because the plugin starts a new log unless it still has
- * every record after the copy's end. It is not synced: a power loss ends the log anyway.
+ * every record after the copy's end. It is not synced: a power loss ends the log of a running node anyway.
  */
 final class RunCheckpoint {
     private static final Logger LOG = LoggerFactory.getLogger(RunCheckpoint.class);

@@ -155,11 +155,15 @@ final class RunQueue {
 
     /** Throws {@link StoreException} while an upload is being retried. */
     synchronized void checkUploads() {
-        for (PendingRun pending : pendingRuns) {
-            pending.upload().findFailure().ifPresent(failure -> {
-                throw createFailure(failure);
-            });
-        }
+        findUploadFailure().ifPresent(failure -> {
+            throw createFailure(failure);
+        });
+    }
+
+    synchronized Optional<StoreException> findUploadFailure() {
+        return pendingRuns.stream()
+                .flatMap(pending -> pending.upload().findFailure().stream())
+                .findFirst();
     }
 
     /** Cancels the uploads. Keeps the first cause. */

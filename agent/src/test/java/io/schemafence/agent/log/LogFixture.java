@@ -23,6 +23,7 @@ import io.schemafence.repository.store.ForwardingObjectStore;
 import io.schemafence.repository.store.MemoryObjectStore;
 import io.schemafence.repository.store.MeteredObjectStore;
 import io.schemafence.repository.store.ObjectContent;
+import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoreErrorKind;
 import io.schemafence.repository.store.StoreException;
 import java.io.IOException;
@@ -44,6 +45,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** A shipper whose tasks and clock the test drives, with a fake plugin and a store that can fail. */
 final class LogFixture implements AutoCloseable {
@@ -59,6 +61,10 @@ final class LogFixture implements AutoCloseable {
     /** Runs for each write. If it throws, the key is left with an object of zeros. */
     volatile Consumer<String> writeInterceptor = key -> {};
 
+    /** These two apply from the next {@link #restartAgent}. */
+    UnaryOperator<ObjectStore> encryption = UnaryOperator.identity();
+
+    long minFreeBytes;
     LogShipper shipper;
     private final AtomicLong nanos = new AtomicLong();
     private final AtomicInteger runningTaskCount = new AtomicInteger();
@@ -223,7 +229,8 @@ final class LogFixture implements AutoCloseable {
                 new PluginClient(socket),
                 new RateGovernor(ClientLatencySample::getDefaultInstance, nanos::get),
                 stateDirectory,
-                OptionalLong.empty(),
+                encryption,
+                OptionalLong.of(minFreeBytes),
                 this::executeTask,
                 new Ticker() {
                     @Override

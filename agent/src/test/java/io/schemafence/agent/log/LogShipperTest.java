@@ -163,7 +163,22 @@ class LogShipperTest {
     }
 
     @Test
-    void readsABoundedPartOfTheLogAndReleasesNothingInAnOutage() throws Exception {
+    void failsACutWithinTheStoredRunsIfThePluginDoesNotContinueThem() throws Exception {
+        addRecord(0, 100);
+        fixture.assertCutIsComplete();
+        LogCut repeatedPosition = fixture.plugin.cutLog();
+        fixture.plugin.endLog();
+
+        try (StoredLog.RunLease lease = fixture.shipper.leaseRuns().orElseThrow()) {
+            assertThatThrownBy(() -> lease.awaitRuns(repeatedPosition)).hasMessageContaining("has ended");
+        }
+    }
+
+    @Test
+    void readsABoundedPartOfTheLogAndReleasesNothingInAnOutageWithoutSpaceForASpool() throws Exception {
+        fixture.shipper.writeCheckpoint();
+        fixture.minFreeBytes = Long.MAX_VALUE;
+        fixture.restartAgent();
         long start = fixture.plugin.getStoredPosition();
         CountDownLatch outageEnd = blockWrites(key -> true);
         ByteString update = LogFixture.createUpdate(random, 1 << 20);

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterables;
+import com.google.common.io.MoreFiles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
@@ -230,6 +231,42 @@ class ContinuousBackupIT {
 
         assertThat(findBase(assertNextBackupRestoresFromLog()).orElseThrow().getGeneration())
                 .isNotEqualTo(oldBase.getGeneration());
+    }
+
+    @Test
+    void spoolReplacesTheSegmentsInAStoreOutageAndOutlastsTheAgent() throws IOException {
+        Optional<TableBase> base = findBase(takeBackup(cluster));
+        Path links = cluster.getNode(1).getStorageDirectory().resolve("commitlog/schemafence-links");
+        Path spool = agent.getStateDirectory().resolve("log/spool");
+        agentLink.setBlocked(true);
+        try {
+            cluster.executeDdl("CREATE TABLE shop.padding (k int PRIMARY KEY, v text)");
+            // More than the agent keeps in memory.
+            for (int index = 0; index < 70; index++) {
+                cluster.executeCql("INSERT INTO shop.padding (k, v) VALUES (0, ?)", "x".repeat(1 << 20));
+                cluster.executeCql("INSERT INTO " + ORDERS + " (k, v) VALUES (?, 'spooled')", nextKey++);
+            }
+            List<Path> writtenSegments = MoreFiles.listFiles(links);
+            cluster.executeDdl("DROP TABLE shop.padding");
+            await().atMost(TIMEOUT).until(() -> {
+                // The uploads fail without their timeout.
+                agentLink.closeConnections();
+                return writtenSegments.stream().noneMatch(Files::exists);
+            });
+            assertThat(spool).isNotEmptyDirectory();
+            agent.kill();
+        } finally {
+            agentLink.setBlocked(false);
+            agentLink.closeConnections();
+        }
+        agent.start();
+        awaitBases(cluster);
+
+        String id = takeBackup(cluster);
+
+        assertThat(findBase(id)).isPresent().isEqualTo(base);
+        assertRestoresTable(cluster, id, ORDERS);
+        await().atMost(TIMEOUT).untilAsserted(() -> assertThat(spool).isEmptyDirectory());
     }
 
     @Test
