@@ -33,7 +33,8 @@
     <maven.compiler.release>17</maven.compiler.release>
     <schemafence.home>${maven.multiModuleProjectDirectory}/target/runtime</schemafence.home>
     <excluded.test.tags>external</excluded.test.tags>
-    <unit.fork.count>1</unit.fork.count>
+    <unit.fork.count>0.13C</unit.fork.count>
+    <unit.jvm.flags />
     <acceptance.fork.count>0.3C</acceptance.fork.count>
     <error.prone.argument>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -XepOpt:NullAway:OnlyNullMarked=true -Xep:StringSplitter:OFF -Xep:AddressSelection:OFF</error.prone.argument>
     <awaitility.version>4.4.0</awaitility.version>
@@ -154,7 +155,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>-Xmx2g</argLine>
+            <argLine>-Xmx2g ${unit.jvm.flags}</argLine>
             <forkCount>${unit.fork.count}</forkCount>
             <excludedGroups>${excluded.test.tags}</excludedGroups>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>

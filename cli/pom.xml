@@ -177,11 +177,26 @@
               </arguments>
             </configuration>
           </execution>
+          <!-- Failsafe overwrites the statistics file that it reads. -->
+          <execution>
+            <id>test-durations</id>
+            <phase>pre-integration-test</phase>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+            <configuration>
+              <executable>cp</executable>
+              <commandlineArgs>src/test/durations.csv .surefire-durations</commandlineArgs>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
+          <!-- Unlisted classes start first, and then the longest, so that no fork idles at the end (journal/build-time.md). -->
+          <runOrder>balanced</runOrder>
+          <runOrderStatisticsFileChecksum>durations</runOrderStatisticsFileChecksum>
           <systemPropertyVariables>
             <schemafence.distribution>${maven.multiModuleProjectDirectory}/target/schemafence-${project.version}.tar.gz</schemafence.distribution>
           </systemPropertyVariables>

@@ -12,7 +12,9 @@
 
   <properties>
     <!-- The simulations search for their planted bugs one seed at a time. -->
-    <unit.fork.count>0.2C</unit.fork.count>
+    <unit.fork.count>0.25C</unit.fork.count>
+    <!-- Otherwise each fork's simulations start a thread for every core, and starve the tests of other modules. -->
+    <unit.jvm.flags>-XX:ActiveProcessorCount=8 -XX:+UseParallelGC</unit.jvm.flags>
   </properties>
 
   <dependencies>

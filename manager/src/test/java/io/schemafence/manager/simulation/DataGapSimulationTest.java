@@ -2,6 +2,7 @@ package io.schemafence.manager.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.schemafence.manager.backup.BackupSettings;
 import io.schemafence.protocol.id.BackupId;
@@ -9,6 +10,7 @@ import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.catalog.BackupStatus;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -37,10 +39,15 @@ class DataGapSimulationTest {
     @ParameterizedTest
     @EnumSource(names = {"DISK_LOSS_UNREPORTED", "GAP_NOT_INHERITED"})
     void plantedBugIsCaught(PlantedBug bug) {
-        assertThatThrownBy(() -> LongStream.range(0, SEED_COUNT)
-                        .forEach(seed -> RandomScenario.runSeed(seed, bug, RandomScenario.Variant.DATA_GAPS)))
-                .hasMessageContaining("lacks row")
-                .satisfies(violation -> System.out.println(bug + ": " + violation.getMessage()));
+        Optional<Throwable> violation = LongStream.range(0, SEED_COUNT)
+                .parallel()
+                .mapToObj(seed ->
+                        catchThrowable(() -> RandomScenario.runSeed(seed, bug, RandomScenario.Variant.DATA_GAPS)))
+                .filter(failure -> failure != null && failure.getMessage().contains("lacks row"))
+                .findAny();
+
+        assertThat(violation).isPresent();
+        System.out.println(bug + ": " + violation.orElseThrow().getMessage());
     }
 
     /** Too few random seeds reach this case. */

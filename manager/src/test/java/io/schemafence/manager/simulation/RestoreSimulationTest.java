@@ -61,9 +61,10 @@ class RestoreSimulationTest {
     })
     void plantedBugIsCaught(PlantedRestoreBug bug, String expectedViolation) {
         Optional<String> violation = LongStream.range(0, 2_000)
+                .parallel()
                 .mapToObj(seed -> findViolation(seed, bug))
                 .filter(message -> message.contains(expectedViolation))
-                .findFirst();
+                .findAny();
 
         assertThat(violation).isPresent();
         System.out.println(

@@ -62,9 +62,10 @@ class SimulationTest {
     })
     void plantedBugIsCaught(PlantedBug bug, String expectedViolation) {
         Optional<String> violation = LongStream.range(0, 2_000)
+                .parallel()
                 .mapToObj(seed -> findViolation(seed, bug))
                 .filter(message -> message.contains(expectedViolation))
-                .findFirst();
+                .findAny();
         assertThat(violation).isPresent();
         System.out.println(bug + ": " + violation.orElseThrow());
     }

@@ -1,0 +1,26 @@
+# The time of a full build
+
+At 1ea3c40, `.ci/run` took 33:27 on 32 idle cores. The modules before `cli` took 10 minutes in series, mostly on a few cores.
+`cli` took 23:18 for 11,200 s of cluster tests in 9 forks, which could take 20:45.
+
+We had no idle machine. The times below are from single runs at load averages of 30 to 150, so an idle machine gains less.
+
+| Change | Gain |
+| --- | --- |
+| Maven builds four modules at once | `plugin` and `agent`, 3:42 on the idle machine, leave the critical path |
+| `.ci/run` lints a copy beside the tests | From `protocol` to `cli`, the steps before each module's unit tests took 256 s, and now 44 s |
+| Unit tests run in several forks | Not measured by itself |
+| The searches for planted bugs use parallel streams | One of them ran for 57 s on one thread |
+| The longest cluster tests start first | `DiskLossIT`, 377 s, had finished last. The gain is at most the 2:33 above the bound |
+
+Without the cluster tests, `.ci/run` uses 70 CPU minutes. A profile of `SimulationTest` had no dominant method.
+
+`.mvn/maven.config` turns off resumed downloads, so that concurrent downloads of one artifact share no temporary file.
+
+Failsafe orders the classes by `cli/src/test/durations.csv`, in its statistics format. To renew it, copy
+`cli/.surefire-durations` after a full build. Stale times only cost time.
+
+Not changed:
+
+- More forks for the cluster tests, which would raise the load that their timeouts must tolerate.
+- A node that starts together with its seed fails to connect, and waits about 5 s. Launching it later might save 3 s for each cluster.
