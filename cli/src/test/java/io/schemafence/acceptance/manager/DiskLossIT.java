@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -35,6 +36,9 @@ class DiskLossIT {
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
 
     private static final String DISK_FAILURE = "io.schemafence.testnode:type=DiskFailure";
+    /** With random tokens, node 2 can be one of the two replicas of every range, and have nothing to clean up. */
+    private static final List<Long> LAST_TOKENS =
+            List.of(-1_126_898_858_147_589_392L, -9_142_710_946_570_942_893L, 3_000_000_000_000_000_000L);
 
     private static TestCluster cluster;
     private static GapChecks checks;
@@ -44,7 +48,8 @@ class DiskLossIT {
     static void startCluster() {
         // The agents attach the plugin, so a node runs without it while its agent is down.
         cluster = FIXTURE.startCluster(settings -> GapChecks.configureCluster(settings)
-                .configureNodes(each -> each.pluginEnabled(false).putYaml("disk_failure_policy", "best_effort")));
+                .configureNodes(each -> each.pluginEnabled(false).putYaml("disk_failure_policy", "best_effort"))
+                .configureEachNode((number, each) -> each.putYaml("initial_token", formatTokens(number))));
         checks = new GapChecks(cluster);
         node = cluster.getNode(2);
     }
@@ -267,6 +272,12 @@ class DiskLossIT {
         GapChecks.assertQuorum(repaired);
         table.assertRestoresRows(cluster, repaired, rowCount);
         checks.assertUncounted(checks.backUpWithoutAgent(3, recent), 2, "disk_rolled_back");
+    }
+
+    private static String formatTokens(int nodeNumber) {
+        return IntStream.range(0, 4)
+                .mapToObj(index -> Long.toString(LAST_TOKENS.get(nodeNumber - 1) - index * (1L << 54)))
+                .collect(Collectors.joining(","));
     }
 
     /** Returns a table with 100 flushed rows on all nodes, and 100 unflushed ones that node 1 has mostly missed. */
