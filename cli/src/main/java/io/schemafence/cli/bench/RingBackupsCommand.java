@@ -27,6 +27,9 @@ final class RingBackupsCommand implements Callable<Integer> {
     @Mixin
     TrafficOptions trafficOptions = new TrafficOptions();
 
+    @Mixin
+    BackupRequestOption requestOption = new BackupRequestOption();
+
     @Option(names = "--runs", paramLabel = "COUNT", description = "Timed backups (default: ${DEFAULT-VALUE}).")
     int runCount = 20;
 
@@ -50,7 +53,7 @@ final class RingBackupsCommand implements Callable<Integer> {
         Ring ring = options.openRing();
         try (RowClient client = ring.openClient();
                 Traffic traffic = trafficOptions.startTraffic(client, ring.getDataset())) {
-            RingBackupTimer timer = new RingBackupTimer(ring, traffic, report, stdout);
+            RingBackupTimer timer = new RingBackupTimer(requestOption.createRequester(ring), traffic, report, stdout);
             TimeUnit.SECONDS.sleep(warmUpSeconds);
             timer.measureBackup("warm-up backup");
             for (int run = 0; run < runCount; run++) {

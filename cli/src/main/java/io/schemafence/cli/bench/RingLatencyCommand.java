@@ -1,4 +1,5 @@
 package io.schemafence.cli.bench;
+import io.schemafence.testkit.dataset.SlowRequestLog;
 
 import io.schemafence.testkit.bench.LatencyComparison;
 import io.schemafence.testkit.bench.PauseSchedule;
@@ -32,6 +33,9 @@ final class RingLatencyCommand implements Callable<Integer> {
     @Mixin
     TrafficOptions trafficOptions = new TrafficOptions();
 
+    @Mixin
+    BackupRequestOption requestOption = new BackupRequestOption();
+
     @Option(names = "--runs", paramLabel = "COUNT", description = "Timed backups (default: ${DEFAULT-VALUE}).")
     int runCount = 3;
 
@@ -47,6 +51,9 @@ final class RingLatencyCommand implements Callable<Integer> {
             description = "Write each window's latencies as an HdrHistogram log, to pool those of several rings.")
     Path histogramLog = Path.of("/dev/null");
 
+    @Option(names = "--slow-request-log", paramLabel = "FILE", description = "Write each request of 5 ms or more, to align it with other events.")
+    Path slowRequestLog = Path.of("/dev/null");
+
     @Option(
             names = "--cycle-seconds",
             paramLabel = "SECONDS",
@@ -59,9 +66,11 @@ final class RingLatencyCommand implements Callable<Integer> {
         Ring ring = options.openRing();
 
         try (PrintStream log = new PrintStream(histogramLog.toFile(), StandardCharsets.UTF_8);
+                SlowRequestLog slowRequests = new SlowRequestLog(slowRequestLog);
                 RowClient client = ring.openClient();
                 Traffic traffic = trafficOptions.startTraffic(client, ring.getDataset())) {
-            RingBackupTimer timer = new RingBackupTimer(ring, traffic, report, stdout);
+            traffic.setLatencyListener(slowRequests::recordRequest);
+            RingBackupTimer timer = new RingBackupTimer(requestOption.createRequester(ring), traffic, report, stdout);
             LatencyComparison comparison =
                     new LatencyComparison(traffic, report, new HistogramLogWriter(log)::outputIntervalHistogram);
             Duration window = Duration.ofSeconds(windowSeconds);

@@ -1,4 +1,5 @@
 package io.schemafence.testkit.dataset;
+import java.util.function.LongConsumer;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.List;
@@ -30,10 +31,12 @@ final class RequestSeries implements AutoCloseable {
     /** Also holds the index of the next request, so it is never empty. */
     private final NavigableSet<Long> unacknowledgedIndexes = new ConcurrentSkipListSet<>(List.of(0L));
 
+    private final LongConsumer latencyListener;
     private final Thread thread;
     private volatile @Nullable Throwable lastFailure;
 
-    RequestSeries(String name, double requestsPerSecond, LongFunction<Request> sender) {
+    RequestSeries(String name, double requestsPerSecond, LongFunction<Request> sender, LongConsumer latencyListener) {
+        this.latencyListener = latencyListener;
         thread = new Thread(() -> sendRequests(requestsPerSecond, sender), name);
     }
 
@@ -72,7 +75,9 @@ final class RequestSeries implements AutoCloseable {
             unacknowledgedIndexes.add(index + 1);
             Request request = sender.apply(index);
             var unusedResponse = request.response().whenComplete((result, failure) -> {
-                recorder.recordValue(System.nanoTime() - scheduledNanos);
+                long latencyNanos = System.nanoTime() - scheduledNanos;
+recorder.recordValue(latencyNanos);
+latencyListener.accept(latencyNanos);
                 permits.release();
             });
             var unusedCompletion = request.completion().whenComplete((result, failure) -> {

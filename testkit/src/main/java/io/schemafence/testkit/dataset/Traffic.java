@@ -1,4 +1,5 @@
 package io.schemafence.testkit.dataset;
+import java.util.function.ObjLongConsumer;
 
 import java.time.Duration;
 import java.util.List;
@@ -29,6 +30,7 @@ public final class Traffic implements AutoCloseable {
     private final RequestSeries writes;
     private final RequestSeries reads;
     private final RequestSeries schemaChanges;
+    private volatile ObjLongConsumer<RequestKind> latencyListener = (kind, nanos) -> {};
 
     /** Writes {@code stream}. Each read selects any write of {@code existingRows} or of the stream with equal probability. */
     public Traffic(RowClient client, List<StreamPrefix> existingRows, RowStream stream, double writesPerSecond) {
@@ -38,17 +40,22 @@ public final class Traffic implements AutoCloseable {
         writes = new RequestSeries(
                 "traffic-writes",
                 writesPerSecond,
-                sequence -> new RequestSeries.Request(client.writeRow(stream, sequence)));
+                sequence -> new RequestSeries.Request(client.writeRow(stream, sequence)), nanos -> latencyListener.accept(RequestKind.WRITE, nanos));
         reads = new RequestSeries(
                 "traffic-reads",
                 writesPerSecond * READS_PER_WRITE,
-                index -> new RequestSeries.Request(readRandomRow()));
+                index -> new RequestSeries.Request(readRandomRow()), nanos -> latencyListener.accept(RequestKind.READ, nanos));
         schemaChanges = new RequestSeries(
                 "traffic-schema-changes",
                 1.0 / SCHEMA_CHANGE_INTERVAL.toSeconds(),
-                new SchemaChanges(client, stream)::startChange);
+                new SchemaChanges(client, stream)::startChange, nanos -> latencyListener.accept(RequestKind.DDL, nanos));
         writes.start();
         reads.start();
+    }
+
+    /** {@code listener} receives the latency of each request in nanoseconds, when it ends. */
+    public void setLatencyListener(ObjLongConsumer<RequestKind> listener) {
+        latencyListener = listener;
     }
 
     public void startSchemaChanges() {
