@@ -1,4 +1,11 @@
 package io.schemafence.agent;
+import io.schemafence.agent.rate.CpuPriority;
+import java.time.Duration;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerInterceptors;
 
 import static java.util.Objects.requireNonNull;
 
@@ -36,6 +43,9 @@ public final class Agent implements AutoCloseable {
     public static final int MAX_REQUEST_BYTES = 32 << 20;
 
     private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
+
+    /** Longer than the interval between a manager's calls during a restore. */
+    private static final Duration RESTORE_PRIORITY_HOLD = Duration.ofMinutes(1);
 
     /** Closed in reverse order of creation. */
     private final Closer resources = Closer.create();
@@ -86,6 +96,9 @@ public final class Agent implements AutoCloseable {
     }
 
     private void startServices(AgentSettings settings) {
+        CpuPriority priority = new CpuPriority(settings.cpuCgroup());
+        // The cgroup can outlast an agent that was killed at idle priority.
+        priority.raisePriority(Duration.ofSeconds(1));
         DigestWarmUp.startInBackground();
         MutualTls tls = MutualTls.load(settings.tls());
         resources.register(tls::close);
@@ -104,7 +117,7 @@ public final class Agent implements AutoCloseable {
                 settings.stateDirectory(),
                 settings.repository()::applyEncryption,
                 settings.minFreeBytes(),
-                settings.adaptiveRate(),
+                settings.adaptiveRate(), priority,
                 settings.pluginSocket().isPresent()
                         ? Optional::empty
                         : startAttacher(settings, pluginSocket)::getProblem);
@@ -115,7 +128,7 @@ public final class Agent implements AutoCloseable {
 
         List<BindableService> services = List.of(
                 backupService,
-                new NodeRestoreService(staging),
+                prioritizeCalls(new NodeRestoreService(staging), priority),
                 new NodeSchemaService(plugin),
                 new NodeReplicaFillService(plugin));
         Server server = startServer(
@@ -129,6 +142,16 @@ public final class Agent implements AutoCloseable {
             resources.register(listener::close);
         }
         backupService.startWarmUp(store, settings.stateDirectory().resolve("warm-up"));
+    }
+
+    private static BindableService prioritizeCalls(BindableService service, CpuPriority priority) {
+        return () -> ServerInterceptors.intercept(service, new ServerInterceptor() {
+            @Override
+            public <Q, R> ServerCall.Listener<Q> interceptCall(ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+                priority.raisePriority(RESTORE_PRIORITY_HOLD);
+                return next.startCall(call, headers);
+            }
+        });
     }
 
     private static Server startServer(InetSocketAddress address, MutualTls tls, List<BindableService> services) {

@@ -18,6 +18,7 @@ import java.util.OptionalLong;
  * @param minFreeBytes the free space on a data volume below which a backup fails; empty for 2% of the volume, at most 20 GiB
  * @param adaptiveRate whether client latency controls the upload rate; if not, only the operator's cap does
  * @param storagePort the node's {@code storage_port}, by which the agent finds the process to attach to
+ * @param cpuCgroup the directory of a cgroup that holds only the agent; empty to leave its CPU priority alone
  */
 public record AgentSettings(
         Optional<InetAddress> listenAddress,
@@ -28,7 +29,7 @@ public record AgentSettings(
         Optional<Path> pluginSocket,
         OptionalLong minFreeBytes,
         boolean adaptiveRate,
-        int storagePort) {
+        int storagePort, Optional<Path> cpuCgroup) {
     public static final int DEFAULT_PORT = 8481;
     public static final int DEFAULT_STORAGE_PORT = 7000;
 

@@ -1,4 +1,5 @@
 package io.schemafence.agent.backup;
+import io.schemafence.agent.rate.CpuPriority;
 
 import com.google.common.base.Strings;
 import com.google.common.base.Ticker;
@@ -78,6 +79,7 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
     private final PluginClient plugin;
     private final Supplier<Optional<String>> attachProblem;
     private final RateGovernor governor;
+    private final CpuPriority priority;
     private final ExecutorService executor = Executors.newCachedThreadPool(createThreadFactory("backup-%d"));
     private final BackgroundTasks backgroundTasks = new BackgroundTasks();
     private final Uploader uploader;
@@ -94,9 +96,11 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
             UnaryOperator<ObjectStore> encryption,
             OptionalLong minFreeBytes,
             boolean adaptiveRate,
+ CpuPriority priority,
             Supplier<Optional<String>> attachProblem) {
         this.attachProblem = attachProblem;
         this.plugin = plugin;
+ this.priority = priority;
         governor = new RateGovernor(
                 adaptiveRate
                         ? () -> plugin.call(PluginMethods.SAMPLE_CLIENT_LATENCY, Empty.getDefaultInstance())
@@ -122,6 +126,7 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
         finisher = new AttemptFinisher(meteredStore, snapshots, uploader);
         scheduleTask("attempt-supervision", attempts::superviseAttempts, SUPERVISION_INTERVAL);
         scheduleTask("rate-control", governor::sampleIfDue, RateGovernor.UPLOAD_SAMPLE_INTERVAL);
+        scheduleTask("cpu-priority", () -> priority.updatePriority(hasBackupAttempt() || log.isBehind()), CpuPriority.UPDATE_INTERVAL);
         log.startTasks(backgroundTasks);
         for (RefreshKind kind : RefreshKind.values()) {
             backgroundTasks.startTask(
@@ -190,6 +195,9 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
     @Override
     public void startAttempt(StartAttemptRequest request, StreamObserver<StartAttemptResponse> observer) {
         CallErrors.answerCall(observer, () -> {
+            if (!BackupId.parse(request.getBackupId()).isPoint()) {
+priority.raisePriority(CpuPriority.UPDATE_INTERVAL);
+}
             if (request.hasLogConfiguration()) {
                 continuousBackup.applyConfiguration(request.getLogConfiguration());
             }
@@ -246,6 +254,11 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
                         .withDescription("the agent is stopping")
                         .asRuntimeException()));
         MoreExecutors.shutdownAndAwaitTermination(executor, CLOSE_TIMEOUT);
+    }
+
+    /** Nobody waits for a recovery point. */
+    private boolean hasBackupAttempt() {
+        return attempts.listAttempts().stream().anyMatch(attempt -> !attempt.getBackupId().isPoint());
     }
 
     private <Q extends MessageLite, R extends MessageLite> void forwardCall(

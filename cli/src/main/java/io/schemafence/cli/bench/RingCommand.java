@@ -1,4 +1,5 @@
 package io.schemafence.cli.bench;
+import java.util.Optional;
 
 import io.schemafence.testkit.bench.LatencyRatios;
 import io.schemafence.testkit.bench.PauseSchedule;
@@ -101,8 +102,8 @@ final class RingCommand {
     }
 
     @Command(name = "start", description = "Start this machine's nodes and agents that are not running.")
-    void startNodes(@Mixin RingOptions options) throws IOException {
-        options.openRing().startNodes(options.address, options.config);
+    void startNodes(@Mixin RingOptions options, @Option(names = "--cpu-cgroup", paramLabel = "DIR", description = "Give each agent a cgroup in this one, as the systemd unit does. Needs root.") Optional<Path> cpuCgroup) throws IOException {
+        options.openRing().startNodes(options.address, options.config, cpuCgroup);
     }
 
     @Command(name = "cms", description = "Set the number of CMS members.")

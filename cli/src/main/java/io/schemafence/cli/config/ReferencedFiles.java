@@ -51,7 +51,7 @@ public final class ReferencedFiles {
             checkLoading(values, ConfigKeys.TOKENS_FILE, new TokenFile(configuration.getTokensFile())::listTokens);
         } else if (isInstalled(services.getTlsFiles("agent"))) {
             // The host that ran init has the agents' certificate too, but no cassandra.yaml.
-            services.getAgentSettings();
+            services.getAgentSettings(Optional.empty());
         }
     }
 

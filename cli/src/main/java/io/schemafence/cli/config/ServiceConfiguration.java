@@ -34,7 +34,7 @@ public final class ServiceConfiguration {
         this.listenAddressOverride = listenAddressOverride;
     }
 
-    public AgentSettings getAgentSettings() {
+    public AgentSettings getAgentSettings(Optional<Path> cpuCgroup) {
         Optional<String> explicitAddress = findListenAddress(ConfigKeys.AGENT_ADDRESS);
         Optional<CassandraYaml> node = explicitAddress.isPresent()
                 ? Optional.empty()
@@ -58,7 +58,7 @@ public final class ServiceConfiguration {
                         values.find(ConfigKeys.ADAPTIVE_RATE).orElse(true),
                         values.find(ConfigKeys.STORAGE_PORT)
                                 .or(() -> node.map(CassandraYaml::storagePort))
-                                .orElse(AgentSettings.DEFAULT_STORAGE_PORT)));
+                                .orElse(AgentSettings.DEFAULT_STORAGE_PORT), cpuCgroup));
     }
 
     public ApiSettings getApiSettings() {

@@ -1,4 +1,7 @@
 package io.schemafence.cli.service;
+import java.nio.file.Path;
+import java.util.Optional;
+import picocli.CommandLine.Option;
 
 import io.schemafence.agent.Agent;
 import io.schemafence.cli.config.ServiceConfiguration;
@@ -8,8 +11,12 @@ import picocli.CommandLine.Command;
 
 @Command(name = "agent", description = "Run a node's agent in the foreground, as the user that runs Cassandra.")
 final class AgentCommand extends ServiceCommand {
+    /** Without it, the log raises client latency (journal/client-latency.md). No default can know that a cgroup excludes Cassandra. */
+    @Option(names = "--cpu-cgroup", paramLabel = "DIR", description = "The agent's own cgroup, whose cpu.idle it sets for background work. The systemd unit passes it.")
+    Optional<Path> cpuCgroup = Optional.empty();
+
     @Override
     List<AutoCloseable> startService(ServiceConfiguration configuration) throws IOException {
-        return List.of(Agent.start(configuration.getAgentSettings()));
+        return List.of(Agent.start(configuration.getAgentSettings(cpuCgroup)));
     }
 }

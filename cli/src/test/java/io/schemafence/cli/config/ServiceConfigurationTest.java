@@ -23,16 +23,16 @@ class ServiceConfigurationTest {
                 directory.resolve("schemafence.yaml"),
                 "repository: {uri: /backups}\nagent:\n  cassandra_config: cassandra.yaml");
         ServiceConfiguration services = new ServiceConfiguration(configuration, Optional.empty());
-        assertThatThrownBy(services::getAgentSettings)
+        assertThatThrownBy(() -> services.getAgentSettings(Optional.empty()))
                 .hasMessageContainingAll("line 3", "cassandra.yaml: no such file");
         assertThat(new ServiceConfiguration(configuration, Optional.of("192.0.2.2"))
-                        .getAgentSettings()
+                        .getAgentSettings(Optional.empty())
                         .listenAddress())
                 .contains(InetAddress.getByName("192.0.2.2"));
 
         Files.writeString(directory.resolve("cassandra.yaml"), "listen_address: 192.0.2.1\nstorage_port: 7010\n");
-        assertThat(services.getAgentSettings().listenAddress()).contains(InetAddress.getByName("192.0.2.1"));
-        assertThat(services.getAgentSettings().storagePort()).isEqualTo(7010);
+        assertThat(services.getAgentSettings(Optional.empty()).listenAddress()).contains(InetAddress.getByName("192.0.2.1"));
+        assertThat(services.getAgentSettings(Optional.empty()).storagePort()).isEqualTo(7010);
     }
 
     @Test

@@ -1,4 +1,5 @@
 package io.schemafence.testkit.cluster;
+import java.util.stream.Stream;
 
 import static java.util.Objects.requireNonNull;
 
@@ -53,6 +54,12 @@ public final class ServiceProcess extends ManagedProcess {
     /** Adds JVM flags for this process, from its next start by this object. */
     public void addJvmFlags(String... flags) {
         jvmFlags.addAll(List.of(flags));
+    }
+
+    /** Runs an agent in the cgroup {@code directory} as its systemd unit would, from its next start by this object. */
+    public void setCpuCgroup(Path directory) {
+        String script = "mkdir -p \"$0\" && echo $$ > \"$0/cgroup.procs\" && exec \"$@\" --cpu-cgroup \"$0\"";
+        setCommandMapper(command -> Stream.concat(Stream.of("sh", "-c", script, directory.toString()), command.stream()).toList());
     }
 
     public String getAddress() {

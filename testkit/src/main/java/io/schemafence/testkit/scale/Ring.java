@@ -1,4 +1,5 @@
 package io.schemafence.testkit.scale;
+import java.util.Optional;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Lists;
@@ -75,11 +76,15 @@ public final class Ring {
         }
     }
 
-    /** Starts whichever nodes and agents of {@code machine} are not running. */
-    public void startNodes(String machine, Map<String, String> config) {
+    /** Starts whichever nodes and agents of {@code machine} are not running, each agent in a child of {@code cpuCgroup}. */
+    public void startNodes(String machine, Map<String, String> config, Optional<Path> cpuCgroup) {
         for (List<Integer> batch : Lists.partition(layout.listNodeIndexes(machine), MAX_CONCURRENT_STARTS)) {
             List<ManagedProcess> processes = batch.stream()
-                    .<ManagedProcess>flatMap(index -> Stream.of(describeNode(index), describeAgent(index, config)))
+                    .<ManagedProcess>flatMap(index -> {
+ServiceProcess agent = describeAgent(index, config);
+cpuCgroup.ifPresent(parent -> agent.setCpuCgroup(parent.resolve("schemafence-agent" + index)));
+return Stream.of(describeNode(index), agent);
+})
                     .toList();
             processes.forEach(ManagedProcess::launch);
             processes.forEach(ManagedProcess::awaitReady);
