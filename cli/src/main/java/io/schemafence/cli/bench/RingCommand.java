@@ -184,7 +184,7 @@ final class RingCommand {
         LatencyRatios.reportRatios(windows, report);
     }
 
-    @Command(name = "fault", description = "Kill or pause processes of this machine at a given time.")
+    @Command(name = "fault", description = "Kill, pause, restart or repair on this machine at a given time.")
     void injectFault(
             @Mixin RingOptions options,
             @Parameters(paramLabel = "FAULT", description = "${COMPLETION-CANDIDATES}.") RingFault fault,
