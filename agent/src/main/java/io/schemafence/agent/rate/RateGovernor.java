@@ -43,6 +43,9 @@ public final class RateGovernor {
     /** A run is sent in half of the time in which it was logged. */
     private static final double LOG_RATE_RATIO = 2;
 
+    /** The time constant of the log's mean rate. A backlog that lasts raises the mean, and so its own rate. */
+    private static final double MEAN_LOG_RATE_SECONDS = 20;
+
     /** A merge transfers each byte twice, and must be faster than the log. */
     private static final double MERGE_RATE_RATIO = 4;
 
@@ -57,7 +60,8 @@ public final class RateGovernor {
     private final Set<DoubleSupplier> requiredRates = new HashSet<>();
     private final Supplier<ClientLatencySample> latencyProbe;
     private final LongSupplier nanoClock;
-    private RunSample lastRun = new RunSample(0, Duration.ZERO, 0);
+    private RunSample lastRun;
+    private double meanLogRate;
     private Observation latencyWindowStart;
     private Observation trafficWindowStart;
     private double quietSeconds = MAX_STALL_SECONDS;
@@ -71,6 +75,7 @@ public final class RateGovernor {
         this.nanoClock = nanoClock;
         latencyWindowStart = new Observation(ClientLatencySample.getDefaultInstance(), nanoClock.getAsLong(), 0);
         trafficWindowStart = latencyWindowStart;
+ lastRun = new RunSample(0, Duration.ZERO, latencyWindowStart.nanos());
     }
 
     public Throttle getThrottle() {
@@ -84,11 +89,13 @@ public final class RateGovernor {
 
     /** Returns the pacer of a run of {@code storedBytes}, which were read from the log over {@code duration}. */
     public synchronized RunPacer createRunPacer(long storedBytes, Duration duration) {
-        lastRun = new RunSample(storedBytes, duration, nanoClock.getAsLong());
+        long nowNanos = nanoClock.getAsLong();
+        meanLogRate = meanLogRate * Math.exp((double) (lastRun.endNanos() - nowNanos) / 1e9 / MEAN_LOG_RATE_SECONDS) + (double) storedBytes / MEAN_LOG_RATE_SECONDS;
+        lastRun = new RunSample(storedBytes, duration, nowNanos);
         applyRate();
-        // A backlog is read much faster than it was logged, and is then sent at a backup's rate.
-        return new RunPacer(
-                cap, nodeIdle ? throttle.getRate() : Math.min(throttle.getRate(), LOG_RATE_RATIO * getLogRate()));
+        // A backlog is read much faster than it was logged, and its concurrent runs would saturate the link.
+        double logRate = Math.min(getLogRate(), meanLogRate);
+        return new RunPacer(cap, nodeIdle ? throttle.getRate() : Math.min(throttle.getRate(), LOG_RATE_RATIO * logRate));
     }
 
     /** Registers an upload that uses {@link #getBackgroundThrottle}, by the rate below which it would fall behind. */

@@ -1,4 +1,6 @@
 package io.schemafence.agent.rate;
+import java.util.List;
+import java.util.ArrayList;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -149,14 +151,30 @@ class RateGovernorTest {
         assertThat(idlePacer.getRate()).isInfinite();
         sampleRateAfterWrites(100);
         assertThat(governor.createRunPacer(1000, second).getRate()).isEqualTo(RunPacer.MIN_BYTES_PER_SECOND);
-        assertThat(governor.createRunPacer(4_000_000, Duration.ZERO).getRate())
-                .as("a backlog")
-                .isEqualTo(RateController.INITIAL_RATE);
+        for (int run = 0; run < 100; run++) {
+            governor.createRunPacer(4_000_000, second);
+            nanos.addAndGet(second.toNanos());
+        }
 
         RunPacer pacer = governor.createRunPacer(4_000_000, second);
         assertThat(pacer.getRate()).isEqualTo(8_000_000);
         pacer.expediteWrites();
         assertThat(pacer.getRate()).isEqualTo(RunPacer.CUT_BYTES_PER_SECOND);
+    }
+
+    @Test
+    void sendsABacklogFasterOnlyIfItLasts() {
+        sampleRateAfterWrites(0);
+        sampleRateAfterWrites(100);
+        List<Double> rates = new ArrayList<>();
+        for (int run = 0; run < 100; run++) {
+            double rate = governor.createRunPacer(5_000_000, Duration.ZERO).getRate();
+            rates.add(rate);
+            nanos.addAndGet((long) (5_000_000 / rate * 1e9));
+        }
+
+        assertThat(rates.subList(0, 5)).containsOnly(RunPacer.MIN_BYTES_PER_SECOND);
+        assertThat(rates).isSorted().endsWith(RateController.INITIAL_RATE);
     }
 
     @Test
