@@ -1,23 +1,22 @@
 package io.schemafence.agent;
-import io.schemafence.agent.rate.CpuPriority;
-import java.time.Duration;
-import io.grpc.Metadata;
-import io.grpc.ServerCall;
-import io.grpc.ServerCallHandler;
-import io.grpc.ServerInterceptor;
-import io.grpc.ServerInterceptors;
 
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
 import io.grpc.BindableService;
+import io.grpc.Metadata;
 import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerInterceptors;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.schemafence.agent.attach.AttachSettings;
 import io.schemafence.agent.attach.PluginAttacher;
 import io.schemafence.agent.backup.NodeBackupService;
 import io.schemafence.agent.fill.NodeReplicaFillService;
+import io.schemafence.agent.rate.CpuPriority;
 import io.schemafence.agent.restore.NodeRestoreService;
 import io.schemafence.agent.restore.NodeStaging;
 import io.schemafence.agent.schema.NodeSchemaService;
@@ -31,6 +30,7 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -117,7 +117,8 @@ public final class Agent implements AutoCloseable {
                 settings.stateDirectory(),
                 settings.repository()::applyEncryption,
                 settings.minFreeBytes(),
-                settings.adaptiveRate(), priority,
+                settings.adaptiveRate(),
+                priority,
                 settings.pluginSocket().isPresent()
                         ? Optional::empty
                         : startAttacher(settings, pluginSocket)::getProblem);
@@ -147,7 +148,8 @@ public final class Agent implements AutoCloseable {
     private static BindableService prioritizeCalls(BindableService service, CpuPriority priority) {
         return () -> ServerInterceptors.intercept(service, new ServerInterceptor() {
             @Override
-            public <Q, R> ServerCall.Listener<Q> interceptCall(ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+            public <Q, R> ServerCall.Listener<Q> interceptCall(
+                    ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
                 priority.raisePriority(RESTORE_PRIORITY_HOLD);
                 return next.startCall(call, headers);
             }

@@ -29,7 +29,8 @@ public record AgentSettings(
         Optional<Path> pluginSocket,
         OptionalLong minFreeBytes,
         boolean adaptiveRate,
-        int storagePort, Optional<Path> cpuCgroup) {
+        int storagePort,
+        Optional<Path> cpuCgroup) {
     public static final int DEFAULT_PORT = 8481;
     public static final int DEFAULT_STORAGE_PORT = 7000;
 

@@ -1,5 +1,4 @@
 package io.schemafence.agent.backup;
-import io.schemafence.agent.rate.CpuPriority;
 
 import com.google.common.base.Strings;
 import com.google.common.base.Ticker;
@@ -14,6 +13,7 @@ import io.grpc.stub.StreamObserver;
 import io.schemafence.agent.base.ContinuousBackup;
 import io.schemafence.agent.base.RefreshKind;
 import io.schemafence.agent.log.LogShipper;
+import io.schemafence.agent.rate.CpuPriority;
 import io.schemafence.agent.rate.RateGovernor;
 import io.schemafence.agent.source.SnapshotClient;
 import io.schemafence.agent.upload.UploadWarmUp;
@@ -96,11 +96,11 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
             UnaryOperator<ObjectStore> encryption,
             OptionalLong minFreeBytes,
             boolean adaptiveRate,
- CpuPriority priority,
+            CpuPriority priority,
             Supplier<Optional<String>> attachProblem) {
         this.attachProblem = attachProblem;
         this.plugin = plugin;
- this.priority = priority;
+        this.priority = priority;
         governor = new RateGovernor(
                 adaptiveRate
                         ? () -> plugin.call(PluginMethods.SAMPLE_CLIENT_LATENCY, Empty.getDefaultInstance())
@@ -126,7 +126,10 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
         finisher = new AttemptFinisher(meteredStore, snapshots, uploader);
         scheduleTask("attempt-supervision", attempts::superviseAttempts, SUPERVISION_INTERVAL);
         scheduleTask("rate-control", governor::sampleIfDue, RateGovernor.UPLOAD_SAMPLE_INTERVAL);
-        scheduleTask("cpu-priority", () -> priority.updatePriority(hasBackupAttempt() || log.isBehind()), CpuPriority.UPDATE_INTERVAL);
+        scheduleTask(
+                "cpu-priority",
+                () -> priority.updatePriority(hasBackupAttempt() || log.isBehind()),
+                CpuPriority.UPDATE_INTERVAL);
         log.startTasks(backgroundTasks);
         for (RefreshKind kind : RefreshKind.values()) {
             backgroundTasks.startTask(
@@ -196,8 +199,8 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
     public void startAttempt(StartAttemptRequest request, StreamObserver<StartAttemptResponse> observer) {
         CallErrors.answerCall(observer, () -> {
             if (!BackupId.parse(request.getBackupId()).isPoint()) {
-priority.raisePriority(CpuPriority.UPDATE_INTERVAL);
-}
+                priority.raisePriority(CpuPriority.UPDATE_INTERVAL);
+            }
             if (request.hasLogConfiguration()) {
                 continuousBackup.applyConfiguration(request.getLogConfiguration());
             }
@@ -258,7 +261,8 @@ priority.raisePriority(CpuPriority.UPDATE_INTERVAL);
 
     /** Nobody waits for a recovery point. */
     private boolean hasBackupAttempt() {
-        return attempts.listAttempts().stream().anyMatch(attempt -> !attempt.getBackupId().isPoint());
+        return attempts.listAttempts().stream()
+                .anyMatch(attempt -> !attempt.getBackupId().isPoint());
     }
 
     private <Q extends MessageLite, R extends MessageLite> void forwardCall(

@@ -67,8 +67,9 @@ public final class CpuPriority {
     private boolean isStarved() {
         long previousNanos = lastRunDelayNanos;
         try {
-            lastRunDelayNanos = Long.parseLong(
-                    Splitter.on(' ').splitToList(Files.readString(schedstatFile)).get(1));
+            lastRunDelayNanos = Long.parseLong(Splitter.on(' ')
+                    .splitToList(Files.readString(schedstatFile))
+                    .get(1));
         } catch (IOException e) {
             return true;
         }

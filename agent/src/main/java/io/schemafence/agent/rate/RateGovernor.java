@@ -75,7 +75,7 @@ public final class RateGovernor {
         this.nanoClock = nanoClock;
         latencyWindowStart = new Observation(ClientLatencySample.getDefaultInstance(), nanoClock.getAsLong(), 0);
         trafficWindowStart = latencyWindowStart;
- lastRun = new RunSample(0, Duration.ZERO, latencyWindowStart.nanos());
+        lastRun = new RunSample(0, Duration.ZERO, latencyWindowStart.nanos());
     }
 
     public Throttle getThrottle() {
@@ -90,12 +90,14 @@ public final class RateGovernor {
     /** Returns the pacer of a run of {@code storedBytes}, which were read from the log over {@code duration}. */
     public synchronized RunPacer createRunPacer(long storedBytes, Duration duration) {
         long nowNanos = nanoClock.getAsLong();
-        meanLogRate = meanLogRate * Math.exp((double) (lastRun.endNanos() - nowNanos) / 1e9 / MEAN_LOG_RATE_SECONDS) + (double) storedBytes / MEAN_LOG_RATE_SECONDS;
+        meanLogRate = meanLogRate * Math.exp((double) (lastRun.endNanos() - nowNanos) / 1e9 / MEAN_LOG_RATE_SECONDS)
+                + (double) storedBytes / MEAN_LOG_RATE_SECONDS;
         lastRun = new RunSample(storedBytes, duration, nowNanos);
         applyRate();
         // A backlog is read much faster than it was logged, and its concurrent runs would saturate the link.
         double logRate = Math.min(getLogRate(), meanLogRate);
-        return new RunPacer(cap, nodeIdle ? throttle.getRate() : Math.min(throttle.getRate(), LOG_RATE_RATIO * logRate));
+        return new RunPacer(
+                cap, nodeIdle ? throttle.getRate() : Math.min(throttle.getRate(), LOG_RATE_RATIO * logRate));
     }
 
     /** Registers an upload that uses {@link #getBackgroundThrottle}, by the rate below which it would fall behind. */

@@ -63,7 +63,8 @@ class CpuPriorityTest {
         }
         setTotalRunDelay(CpuPriority.MAX_RUN_DELAY.multipliedBy(4).plusNanos(1));
         assertThat(updateAfter(Duration.ofSeconds(1), false)).isEqualTo(NORMAL);
-        assertThat(updateAfter(CpuPriority.STARVATION_HOLD.minusNanos(1), false)).isEqualTo(NORMAL);
+        assertThat(updateAfter(CpuPriority.STARVATION_HOLD.minusNanos(1), false))
+                .isEqualTo(NORMAL);
         assertThat(updateAfter(Duration.ofNanos(1), false)).isEqualTo(IDLE);
     }
 

@@ -1,5 +1,4 @@
 package io.schemafence.cli.bench;
-import io.schemafence.protocol.id.BackupId;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.cli.client.ApiCall;
@@ -8,6 +7,7 @@ import io.schemafence.cli.config.Configuration;
 import io.schemafence.cli.output.JsonTrees;
 import io.schemafence.cli.output.Output;
 import io.schemafence.cli.output.ProgressLine;
+import io.schemafence.protocol.id.BackupId;
 import io.schemafence.testkit.process.Unchecked;
 import io.schemafence.testkit.scale.Ring;
 import java.io.PrintWriter;

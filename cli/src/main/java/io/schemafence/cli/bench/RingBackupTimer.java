@@ -1,5 +1,5 @@
 package io.schemafence.cli.bench;
-import java.util.function.Supplier;
+
 import static com.google.common.base.Preconditions.checkState;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,6 +8,7 @@ import io.schemafence.testkit.bench.BackupFigures;
 import io.schemafence.testkit.bench.Report;
 import io.schemafence.testkit.dataset.Traffic;
 import java.io.PrintWriter;
+import java.util.function.Supplier;
 
 /** Measures the time to restorable of a ring under traffic. An attempt with another result does not stop the clock. */
 record RingBackupTimer(Supplier<JsonNode> requester, Traffic traffic, Report report, PrintWriter stdout) {
@@ -33,7 +34,11 @@ record RingBackupTimer(Supplier<JsonNode> requester, Traffic traffic, Report rep
             if (backup.path("status").asText().equals("restorable")) {
                 return BackupFigures.reportBackup(report, name, startNanos, backup);
             }
-            checkState(attemptCount < MAX_ATTEMPT_COUNT, "none of %s attempts is restorable; the last is %s", attemptCount, backup);
+            checkState(
+                    attemptCount < MAX_ATTEMPT_COUNT,
+                    "none of %s attempts is restorable; the last is %s",
+                    attemptCount,
+                    backup);
             report.addSample(backup.path("status").asText() + " attempt s", (System.nanoTime() - startNanos) / 1e9);
             stdout.println("attempt " + backup.path("id").asText() + ": "
                     + backup.path("reason").asText());

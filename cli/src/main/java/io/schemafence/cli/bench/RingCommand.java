@@ -1,5 +1,4 @@
 package io.schemafence.cli.bench;
-import java.util.Optional;
 
 import io.schemafence.testkit.bench.LatencyRatios;
 import io.schemafence.testkit.bench.PauseSchedule;
@@ -27,6 +26,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.HistogramLogReader;
 import picocli.CommandLine.Command;
@@ -102,7 +102,14 @@ final class RingCommand {
     }
 
     @Command(name = "start", description = "Start this machine's nodes and agents that are not running.")
-    void startNodes(@Mixin RingOptions options, @Option(names = "--cpu-cgroup", paramLabel = "DIR", description = "Give each agent a cgroup in this one, as the systemd unit does. Needs root.") Optional<Path> cpuCgroup) throws IOException {
+    void startNodes(
+            @Mixin RingOptions options,
+            @Option(
+                            names = "--cpu-cgroup",
+                            paramLabel = "DIR",
+                            description = "Give each agent a cgroup in this one, as the systemd unit does. Needs root.")
+                    Optional<Path> cpuCgroup)
+            throws IOException {
         options.openRing().startNodes(options.address, options.config, cpuCgroup);
     }
 
@@ -146,6 +153,8 @@ final class RingCommand {
                         + (ring.getDataset().mixed() ? " " + written : ""));
                 Thread.sleep(1000);
             }
+            traffic.close();
+            System.out.println("wrote " + traffic.getPrefix());
         }
     }
 

@@ -1,10 +1,10 @@
 package io.schemafence.cli.bench;
-import io.schemafence.testkit.dataset.SlowRequestLog;
 
 import io.schemafence.testkit.bench.LatencyComparison;
 import io.schemafence.testkit.bench.PauseSchedule;
 import io.schemafence.testkit.bench.Report;
 import io.schemafence.testkit.dataset.RowClient;
+import io.schemafence.testkit.dataset.SlowRequestLog;
 import io.schemafence.testkit.dataset.Traffic;
 import io.schemafence.testkit.scale.Ring;
 import java.io.IOException;
@@ -51,7 +51,10 @@ final class RingLatencyCommand implements Callable<Integer> {
             description = "Write each window's latencies as an HdrHistogram log, to pool those of several rings.")
     Path histogramLog = Path.of("/dev/null");
 
-    @Option(names = "--slow-request-log", paramLabel = "FILE", description = "Write each request of 5 ms or more, to align it with other events.")
+    @Option(
+            names = "--slow-request-log",
+            paramLabel = "FILE",
+            description = "Write each request of 5 ms or more, to align it with other events.")
     Path slowRequestLog = Path.of("/dev/null");
 
     @Option(

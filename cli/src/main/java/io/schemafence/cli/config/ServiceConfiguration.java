@@ -58,7 +58,8 @@ public final class ServiceConfiguration {
                         values.find(ConfigKeys.ADAPTIVE_RATE).orElse(true),
                         values.find(ConfigKeys.STORAGE_PORT)
                                 .or(() -> node.map(CassandraYaml::storagePort))
-                                .orElse(AgentSettings.DEFAULT_STORAGE_PORT), cpuCgroup));
+                                .orElse(AgentSettings.DEFAULT_STORAGE_PORT),
+                        cpuCgroup));
     }
 
     public ApiSettings getApiSettings() {

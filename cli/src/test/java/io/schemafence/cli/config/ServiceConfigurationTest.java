@@ -31,7 +31,8 @@ class ServiceConfigurationTest {
                 .contains(InetAddress.getByName("192.0.2.2"));
 
         Files.writeString(directory.resolve("cassandra.yaml"), "listen_address: 192.0.2.1\nstorage_port: 7010\n");
-        assertThat(services.getAgentSettings(Optional.empty()).listenAddress()).contains(InetAddress.getByName("192.0.2.1"));
+        assertThat(services.getAgentSettings(Optional.empty()).listenAddress())
+                .contains(InetAddress.getByName("192.0.2.1"));
         assertThat(services.getAgentSettings(Optional.empty()).storagePort()).isEqualTo(7010);
     }
 

@@ -1,5 +1,4 @@
 package io.schemafence.testkit.cluster;
-import java.util.stream.Stream;
 
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 
 /** One agent or manager process. Each start combines the shared configuration file with this process's overrides. */
 public final class ServiceProcess extends ManagedProcess {
@@ -59,7 +59,8 @@ public final class ServiceProcess extends ManagedProcess {
     /** Runs an agent in the cgroup {@code directory} as its systemd unit would, from its next start by this object. */
     public void setCpuCgroup(Path directory) {
         String script = "mkdir -p \"$0\" && echo $$ > \"$0/cgroup.procs\" && exec \"$@\" --cpu-cgroup \"$0\"";
-        setCommandMapper(command -> Stream.concat(Stream.of("sh", "-c", script, directory.toString()), command.stream()).toList());
+        setCommandMapper(command -> Stream.concat(Stream.of("sh", "-c", script, directory.toString()), command.stream())
+                .toList());
     }
 
     public String getAddress() {

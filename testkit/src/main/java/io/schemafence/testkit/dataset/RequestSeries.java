@@ -1,5 +1,4 @@
 package io.schemafence.testkit.dataset;
-import java.util.function.LongConsumer;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
@@ -76,8 +76,8 @@ final class RequestSeries implements AutoCloseable {
             Request request = sender.apply(index);
             var unusedResponse = request.response().whenComplete((result, failure) -> {
                 long latencyNanos = System.nanoTime() - scheduledNanos;
-recorder.recordValue(latencyNanos);
-latencyListener.accept(latencyNanos);
+                recorder.recordValue(latencyNanos);
+                latencyListener.accept(latencyNanos);
                 permits.release();
             });
             var unusedCompletion = request.completion().whenComplete((result, failure) -> {

@@ -1,10 +1,10 @@
 package io.schemafence.testkit.dataset;
-import java.util.function.ObjLongConsumer;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
@@ -40,15 +40,18 @@ public final class Traffic implements AutoCloseable {
         writes = new RequestSeries(
                 "traffic-writes",
                 writesPerSecond,
-                sequence -> new RequestSeries.Request(client.writeRow(stream, sequence)), nanos -> latencyListener.accept(RequestKind.WRITE, nanos));
+                sequence -> new RequestSeries.Request(client.writeRow(stream, sequence)),
+                nanos -> latencyListener.accept(RequestKind.WRITE, nanos));
         reads = new RequestSeries(
                 "traffic-reads",
                 writesPerSecond * READS_PER_WRITE,
-                index -> new RequestSeries.Request(readRandomRow()), nanos -> latencyListener.accept(RequestKind.READ, nanos));
+                index -> new RequestSeries.Request(readRandomRow()),
+                nanos -> latencyListener.accept(RequestKind.READ, nanos));
         schemaChanges = new RequestSeries(
                 "traffic-schema-changes",
                 1.0 / SCHEMA_CHANGE_INTERVAL.toSeconds(),
-                new SchemaChanges(client, stream)::startChange, nanos -> latencyListener.accept(RequestKind.DDL, nanos));
+                new SchemaChanges(client, stream)::startChange,
+                nanos -> latencyListener.accept(RequestKind.DDL, nanos));
         writes.start();
         reads.start();
     }

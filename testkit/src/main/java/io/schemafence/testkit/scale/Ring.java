@@ -1,5 +1,4 @@
 package io.schemafence.testkit.scale;
-import java.util.Optional;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Lists;
@@ -18,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -81,10 +81,10 @@ public final class Ring {
         for (List<Integer> batch : Lists.partition(layout.listNodeIndexes(machine), MAX_CONCURRENT_STARTS)) {
             List<ManagedProcess> processes = batch.stream()
                     .<ManagedProcess>flatMap(index -> {
-ServiceProcess agent = describeAgent(index, config);
-cpuCgroup.ifPresent(parent -> agent.setCpuCgroup(parent.resolve("schemafence-agent" + index)));
-return Stream.of(describeNode(index), agent);
-})
+                        ServiceProcess agent = describeAgent(index, config);
+                        cpuCgroup.ifPresent(parent -> agent.setCpuCgroup(parent.resolve("schemafence-agent" + index)));
+                        return Stream.of(describeNode(index), agent);
+                    })
                     .toList();
             processes.forEach(ManagedProcess::launch);
             processes.forEach(ManagedProcess::awaitReady);

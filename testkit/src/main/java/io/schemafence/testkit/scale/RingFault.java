@@ -15,7 +15,9 @@ public enum RingFault {
     KILL_MANAGER,
     KILL_AGENT,
     KILL_NODE,
-    PAUSE_NODE, RESTART_NODE, REPAIR;
+    PAUSE_NODE,
+    RESTART_NODE,
+    REPAIR;
 
     /** Injects the fault at {@code time}. A paused node resumes after {@code pauseDuration}; a killed process stays down. */
     public void injectFault(Ring ring, String machine, Instant time, Duration pauseDuration) {
@@ -38,7 +40,9 @@ public enum RingFault {
                 processes.forEach(ManagedProcess::stop);
                 processes.forEach(ManagedProcess::start);
             }
-            case REPAIR -> ring.listNodes(machine).forEach(node -> node.runNodetool("repair", "--full").requireSuccess());
+            case REPAIR ->
+                ring.listNodes(machine)
+                        .forEach(node -> node.runNodetool("repair", "--full").requireSuccess());
         }
     }
 
