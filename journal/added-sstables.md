@@ -43,12 +43,28 @@ But "purge, then import the old snapshot" is how operators undo a deletion, and 
 The notification does not name its source. The plugin checks the operations of the table's open streams, and looks for the stream receiver on
 its own call stack. If either check fails, the stricter rule applies.
 
+With each of the two checks of visibility, the timestamp rule and the exception for replicas removed in turn, a test on real nodes failed.
+
 ## Releasing the pins
 
 The agent's periodic survey carries its bases, which is the acknowledgement. Releasing at once would invalidate a cut that read its state a moment
 earlier, and a renewal that was pinned before the addition and is still uploading. So a running upload retains the later additions, and each release waits a minute.
 
 A pin costs nothing until compaction replaces the file. The limits count only those files, and need no agent.
+
+## A pin kept a node from starting
+
+I killed a node while it pinned a compacted SSTable, expecting nothing, and it refused to start: "Unexpected files detected for sstable". I suspected the
+`DROP INDEX` in that test, but the record was that of the compaction's other, unpinned input. Cassandra deletes an input's standard components at its
+release, and its SAI files only when the whole transaction ends. At startup it compares the newest remaining file's time with its log, to the second.
+So any pin on one of several inputs could do this, a plain snapshot's too. Added SSTables made it the usual state after a repair.
+
+| Option | Result |
+| --- | --- |
+| Let no SSTable with an index join | The new base's snapshot has the same fault, for longer |
+| Pin the other inputs too | They are released before the notification, and a small pinned file would retain a large one |
+| Hard links in place of all references | Removes the cause, but costs eight or more links for each SSTable of each snapshot |
+| Delete an obsolete SSTable's index files once its `Data.db` is gone (chosen) | A stop within about a second of the input's release can still leave them, as it can with Cassandra's own streams and validations |
 
 ## Measurement
 
@@ -75,8 +91,8 @@ the age or ignored it. Of their corrections, only the first changes anything at 
 
 The limit of 200 sessions does not depend on the age: a session closes once a backup references its objects, and a day needs 24 without any backup.
 
-What grows with the age is the run list. One level of merging leaves 2,700 runs a day at that rate, each in every manifest, in the agent's checkpoint,
-and read by every restore. A run also records the sizes of only its 256 largest tables, so the log of any other table is limited by age alone.
+What grows with the age is the run list, which is in every manifest and read by every restore: about 220 runs a day after both merge levels.
+A run records the sizes of only its 256 largest tables, so the log of any other table is limited by age alone.
 
 A repair of many subranges adds hundreds of small SSTables to a table. Above 50,000 on a node, the bases with the fewest bytes for each are renewed.
 A limit for each table would have renewed the large tables, or allowed millions of entries.

@@ -12,6 +12,7 @@ import io.schemafence.plugin.metadata.SchemaCapture;
 import io.schemafence.plugin.node.ClientLatency;
 import io.schemafence.plugin.node.NodeStateReader;
 import io.schemafence.plugin.node.NodeSupport;
+import io.schemafence.plugin.node.OrphanedIndexFiles;
 import io.schemafence.plugin.node.PluginDirectory;
 import io.schemafence.plugin.node.PluginThreads;
 import io.schemafence.plugin.replica.PeerRoleReader;
@@ -105,10 +106,13 @@ public final class Plugin implements AutoCloseable {
         resources.push(placements);
         ReplicaMonitor replica = ReplicaMonitor.start(path, placements::getLastChangeEpoch);
         resources.push(replica);
-        LogContinuity log = LogContinuity.start(machineId);
+        OrphanedIndexFiles indexFiles = new OrphanedIndexFiles();
+        resources.push(indexFiles);
+        LogContinuity log = LogContinuity.start(machineId, indexFiles);
         resources.push(log);
         log.register(methods);
-        SnapshotHandlers snapshots = new SnapshotHandlers(instanceId, spoolDirectory, converter, log.getPlanner());
+        SnapshotHandlers snapshots =
+                new SnapshotHandlers(instanceId, spoolDirectory, converter, log.getPlanner(), indexFiles);
         resources.push(snapshots);
 
         resources.push(BulkEntryRecorder.start());

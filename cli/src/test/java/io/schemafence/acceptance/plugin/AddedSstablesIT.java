@@ -6,6 +6,7 @@ import static io.schemafence.protocol.log.FallbackCause.FALLBACK_CAUSE_NO_BASE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
@@ -19,12 +20,17 @@ import io.schemafence.protocol.plugin.PluginMethods;
 import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.cluster.JmxClient;
 import io.schemafence.testkit.process.Polling;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -51,7 +57,7 @@ class AddedSstablesIT {
         plugin = new PluginProbe(node);
         tables = new CutTables(cluster);
         plugin.awaitReady();
-        node.getJmx().createMBean(ADDITION_STALL, "io.schemafence.testnode.AdditionStall");
+        createStallBean();
         cluster.executeDdl(
                 "CREATE KEYSPACE shop WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}");
     }
@@ -66,8 +72,7 @@ class AddedSstablesIT {
         Path files = createExportedTable("joined");
         streamFiles(files);
         importFiles("joined", files);
-        List<Path> liveFiles =
-                listPinnedFiles(PluginProbe.describeSnapshot("shop.joined").build(), "joined");
+        List<Path> liveFiles = listLiveFiles("joined");
         node.compactTables("shop", "joined");
         assertThat(cuts.listFallbacks().getExtendedTableIdsList())
                 .containsExactly(toBytes(tables.readId("shop.joined")));
@@ -164,6 +169,64 @@ class AddedSstablesIT {
         streamFiles(files);
 
         cuts.assertRenewed("shop.undeleted", FALLBACK_CAUSE_GENERATION_CHANGED);
+    }
+
+    @Test
+    void nodeStartsAfterCrashWhileOneCompactionInputWithIndexIsPinned() throws IOException {
+        List<Path> unpinnedFiles = new ArrayList<>();
+        for (String name : List.of("addition_pin", "snapshot_pin")) {
+            tables.createTable("shop." + name, 0);
+            cluster.executeDdl("CREATE INDEX ON shop." + name + " (id) USING 'sai'");
+            tables.insertRows("shop." + name, 0, 2);
+            Path files = TableFiles.exportTable(node, "shop", name);
+            cuts.assertRenewed("shop." + name, FALLBACK_CAUSE_NO_BASE);
+            if (name.equals("addition_pin")) {
+                importFiles(name, files);
+            } else {
+                plugin.client()
+                        .call(
+                                PluginMethods.CREATE_SNAPSHOT,
+                                PluginProbe.describeSnapshot("shop." + name).build());
+            }
+            unpinnedFiles.addAll(flushIndexedSstable(name));
+            node.compactTables("shop", name);
+        }
+        Polling.waitUntil(
+                "the unpinned inputs are deleted", () -> unpinnedFiles.stream().allMatch(Files::notExists));
+
+        node.kill();
+        node.start();
+
+        plugin.awaitReady();
+        createStallBean();
+        assertThat(cluster.executeOnNode(1, ConsistencyLevel.ONE, "SELECT id FROM shop.addition_pin")
+                        .all())
+                .hasSize(4);
+    }
+
+    private static void createStallBean() {
+        node.getJmx().createMBean(ADDITION_STALL, "io.schemafence.testnode.AdditionStall");
+    }
+
+    /** Returns the files of a new SSTable. As in a large one, TOC.txt is seconds newer than the SAI files. */
+    private static List<Path> flushIndexedSstable(String name) throws IOException {
+        List<Path> earlierFiles = listLiveFiles(name);
+        tables.insertRows("shop." + name, 2, 4);
+        node.flushTables("shop", name);
+        Path dataFile = Iterables.find(listLiveFiles(name), file -> !earlierFiles.contains(file));
+        String prefix = dataFile.toString().replace("Data.db", "");
+        Files.setLastModifiedTime(
+                Path.of(prefix + "TOC.txt"), FileTime.from(Instant.now().plusSeconds(2)));
+        try (Stream<Path> directory = Files.list(dataFile.getParent())) {
+            List<Path> files =
+                    directory.filter(file -> file.toString().startsWith(prefix)).toList();
+            assertThat(files).anyMatch(file -> file.toString().startsWith(prefix + "SAI"));
+            return files;
+        }
+    }
+
+    private static List<Path> listLiveFiles(String name) {
+        return listPinnedFiles(PluginProbe.describeSnapshot("shop." + name).build(), name);
     }
 
     /** Creates a table with one SSTable and a base, and returns a copy of its files. */

@@ -3,6 +3,7 @@ package io.schemafence.plugin.base;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import io.schemafence.plugin.log.MutationLog;
+import io.schemafence.plugin.node.OrphanedIndexFiles;
 import io.schemafence.plugin.node.PluginDirectory;
 import io.schemafence.protocol.plugin.FreeSpace;
 import java.nio.file.Path;
@@ -24,12 +25,14 @@ final class AdditionPins implements AutoCloseable {
     private static final int MAX_OBSOLETE_COUNT = 5000;
 
     private final MutationLog log;
+    private final OrphanedIndexFiles indexFiles;
     private final Function<Tracker, @Nullable Generation> generations;
     private final Map<AddedSstables, Tracker> pinningTables = new ConcurrentHashMap<>();
     private boolean closed;
 
-    AdditionPins(MutationLog log, Function<Tracker, @Nullable Generation> generations) {
+    AdditionPins(MutationLog log, OrphanedIndexFiles indexFiles, Function<Tracker, @Nullable Generation> generations) {
         this.log = log;
+        this.indexFiles = indexFiles;
         this.generations = generations;
     }
 
@@ -70,6 +73,7 @@ final class AdditionPins implements AutoCloseable {
         if (closed) {
             additions.skipAddition();
         } else {
+            indexFiles.watchTable(tracker);
             pinningTables.put(additions, tracker);
             additions.pinAddition(tracker, sstables);
         }

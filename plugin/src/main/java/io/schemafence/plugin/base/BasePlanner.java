@@ -3,6 +3,7 @@ package io.schemafence.plugin.base;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Collections2;
 import io.schemafence.plugin.log.MutationLog;
+import io.schemafence.plugin.node.OrphanedIndexFiles;
 import io.schemafence.plugin.node.TableStores;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.format.LogCut;
@@ -31,9 +32,9 @@ public final class BasePlanner implements AutoCloseable {
     private final MutationLog log;
     private final TableGenerations generations;
 
-    public BasePlanner(MutationLog log) {
+    public BasePlanner(MutationLog log, OrphanedIndexFiles indexFiles) {
         this.log = log;
-        generations = new TableGenerations(log);
+        generations = new TableGenerations(log, indexFiles);
     }
 
     public TableGenerations getGenerations() {

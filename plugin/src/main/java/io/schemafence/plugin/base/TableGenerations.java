@@ -2,6 +2,7 @@ package io.schemafence.plugin.base;
 
 import com.google.common.collect.MapMaker;
 import io.schemafence.plugin.log.MutationLog;
+import io.schemafence.plugin.node.OrphanedIndexFiles;
 import io.schemafence.plugin.node.PluginThreads;
 import io.schemafence.plugin.node.TableStores;
 import io.schemafence.protocol.log.FallbackCause;
@@ -38,9 +39,9 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
     private final AdditionPins additionPins;
     private boolean closed;
 
-    TableGenerations(MutationLog log) {
+    TableGenerations(MutationLog log, OrphanedIndexFiles indexFiles) {
         this.log = log;
-        additionPins = new AdditionPins(log, this::findGeneration);
+        additionPins = new AdditionPins(log, indexFiles, this::findGeneration);
     }
 
     AdditionPins getAdditionPins() {

@@ -5,6 +5,7 @@ import io.schemafence.plugin.base.BasePlanner;
 import io.schemafence.plugin.log.CommitLogArchive;
 import io.schemafence.plugin.metadata.MetadataEncoding;
 import io.schemafence.plugin.node.DrainHook;
+import io.schemafence.plugin.node.OrphanedIndexFiles;
 import io.schemafence.plugin.node.PluginThreads;
 import io.schemafence.protocol.log.Seal;
 import io.schemafence.protocol.log.SealedLog;
@@ -28,17 +29,18 @@ public final class LogContinuity implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LogContinuity.class);
 
     private final CommitLogArchive log = new CommitLogArchive();
-    private final BasePlanner planner = new BasePlanner(log);
+    private final BasePlanner planner;
     private final DrainHook drainHook = new DrainHook(() -> writeSeal(log::sealLog));
     private final SealFile file;
     private boolean closed;
 
-    private LogContinuity(String machineId) {
+    private LogContinuity(String machineId, OrphanedIndexFiles indexFiles) {
+        planner = new BasePlanner(log, indexFiles);
         file = new SealFile(log.getDirectory(), machineId);
     }
 
-    public static LogContinuity start(String machineId) {
-        LogContinuity continuity = new LogContinuity(machineId);
+    public static LogContinuity start(String machineId, OrphanedIndexFiles indexFiles) {
+        LogContinuity continuity = new LogContinuity(machineId, indexFiles);
         try {
             continuity.resumeSeal();
         } catch (Exception | LinkageError | AssertionError e) {

@@ -3,6 +3,7 @@ package io.schemafence.plugin.snapshot;
 import com.google.protobuf.Empty;
 import io.schemafence.plugin.base.BasePlanner;
 import io.schemafence.plugin.memtable.MemtableCapture;
+import io.schemafence.plugin.node.OrphanedIndexFiles;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.plugin.spool.Spool;
 import io.schemafence.plugin.transaction.TransactionFinisher;
@@ -33,16 +34,21 @@ public final class SnapshotHandlers implements AutoCloseable {
     private final MemtableCapture memtables;
     private final BasePlanner planner;
 
-    public SnapshotHandlers(String instanceId, Path spoolDirectory, SchemaConverter converter, BasePlanner planner) {
+    public SnapshotHandlers(
+            String instanceId,
+            Path spoolDirectory,
+            SchemaConverter converter,
+            BasePlanner planner,
+            OrphanedIndexFiles indexFiles) {
         this.instanceId = instanceId;
         this.converter = converter;
         LongSupplier handles = new AtomicLong()::incrementAndGet;
-        SstablePinner sstables = new SstablePinner(handles);
+        SstablePinner sstables = new SstablePinner(handles, indexFiles);
         memtables = new MemtableCapture(new Spool(spoolDirectory), handles);
         this.planner = planner;
         procedure = new SnapshotProcedure(memtables, sstables, new CutProcedure(planner, sstables), converter);
         rawSchema = new RawSchemaDump(sstables, converter, spoolDirectory);
-        snapshots = Snapshots.start(memtables, planner);
+        snapshots = Snapshots.start(memtables, planner, indexFiles);
     }
 
     public void register(MethodTable methods) {

@@ -2,6 +2,7 @@ package io.schemafence.plugin.snapshot;
 
 import io.schemafence.plugin.base.BasePlanner;
 import io.schemafence.plugin.memtable.MemtableCapture;
+import io.schemafence.plugin.node.OrphanedIndexFiles;
 import io.schemafence.plugin.node.PluginDirectory;
 import io.schemafence.plugin.node.PluginThreads;
 import io.schemafence.protocol.id.AttemptId;
@@ -22,15 +23,17 @@ final class Snapshots implements AutoCloseable {
             Executors.newSingleThreadScheduledExecutor(PluginThreads.createFactory("lease"));
     private final MemtableCapture memtables;
     private final BasePlanner planner;
+    private final OrphanedIndexFiles indexFiles;
     private volatile OptionalLong lastMinimumFreeBytes = OptionalLong.empty();
 
-    private Snapshots(MemtableCapture memtables, BasePlanner planner) {
+    private Snapshots(MemtableCapture memtables, BasePlanner planner, OrphanedIndexFiles indexFiles) {
         this.memtables = memtables;
         this.planner = planner;
+        this.indexFiles = indexFiles;
     }
 
-    static Snapshots start(MemtableCapture memtables, BasePlanner planner) {
-        Snapshots snapshots = new Snapshots(memtables, planner);
+    static Snapshots start(MemtableCapture memtables, BasePlanner planner, OrphanedIndexFiles indexFiles) {
+        Snapshots snapshots = new Snapshots(memtables, planner, indexFiles);
         var unused = snapshots.monitor.scheduleWithFixedDelay(snapshots::enforceLimits, 1, 1, TimeUnit.SECONDS);
         return snapshots;
     }
@@ -74,6 +77,7 @@ final class Snapshots implements AutoCloseable {
             });
             memtables.removeObsoleteImages();
             planner.enforceLimits(lastMinimumFreeBytes);
+            indexFiles.scheduleDeletion();
         } catch (RuntimeException | Error e) {
             // An exception would cancel the periodic task.
             PluginThreads.logFailure("Cannot check the snapshots' leases", e);

@@ -3,6 +3,7 @@ package io.schemafence.plugin.snapshot;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.MapMaker;
+import io.schemafence.plugin.node.OrphanedIndexFiles;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -32,16 +33,19 @@ final class SstablePinner {
 
     private final Interner<Set<Component>> componentSets = Interners.newWeakInterner();
     private final LongSupplier handles;
+    private final OrphanedIndexFiles indexFiles;
 
     /** Cassandra replaces {@code statistics} when it rewrites Statistics.db. */
     private record Revision(long handle, StatsMetadata statistics, Set<Component> components) {}
 
-    SstablePinner(LongSupplier handles) {
+    SstablePinner(LongSupplier handles, OrphanedIndexFiles indexFiles) {
         this.handles = handles;
+        this.indexFiles = indexFiles;
     }
 
     /** Adds the complete SSTables of a table and its legacy indexes to {@code pins}. Returns the table's pinned view. */
     View pinTable(ColumnFamilyStore table, List<Pin> pins) throws TimeoutException {
+        indexFiles.watchTable(table.getTracker());
         for (ColumnFamilyStore index : table.indexManager.getAllIndexColumnFamilyStores()) {
             pinStore(table.metadata.id, index, pins);
         }

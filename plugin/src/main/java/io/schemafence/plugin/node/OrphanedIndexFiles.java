@@ -1,0 +1,92 @@
+package io.schemafence.plugin.node;
+
+import com.google.common.collect.MapMaker;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import org.apache.cassandra.concurrent.ScheduledExecutors;
+import org.apache.cassandra.db.lifecycle.Tracker;
+import org.apache.cassandra.io.sstable.Descriptor;
+import org.apache.cassandra.io.sstable.format.SSTableFormat;
+import org.apache.cassandra.io.sstable.format.SSTableReader;
+import org.apache.cassandra.notifications.INotification;
+import org.apache.cassandra.notifications.INotificationConsumer;
+import org.apache.cassandra.notifications.SSTableListChangedNotification;
+
+/**
+ * Deletes the SAI and SASI files of the SSTables that Cassandra has deleted. Cassandra leaves them until the last input of the
+ * same compaction is released, which a pin delays. If it stops meanwhile, it refuses to start, because their modification time
+ * is not the one in its transaction log. Thread-safe. See journal/added-sstables.md.
+ */
+public final class OrphanedIndexFiles implements INotificationConsumer, AutoCloseable {
+    private final Set<Tracker> trackers =
+            Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
+    private final Map<Path, List<Path>> indexFilesByDataFile = new ConcurrentHashMap<>();
+    private boolean closed;
+
+    /** Must precede each pin of one of the table's SSTables. */
+    public synchronized void watchTable(Tracker tracker) {
+        if (!closed && trackers.add(tracker)) {
+            tracker.subscribe(this);
+        }
+    }
+
+    @Override
+    public void handleNotification(INotification notification, Object sender) {
+        if (notification instanceof SSTableListChangedNotification changed) {
+            try {
+                // An aborted compaction reports its inputs as removed too.
+                changed.removed.stream()
+                        .filter(SSTableReader::isMarkedCompacted)
+                        .forEach(this::recordIndexFiles);
+                scheduleDeletion();
+            } catch (RuntimeException | LinkageError | AssertionError e) {
+                PluginThreads.logFailure("Cannot list the index files of an obsolete SSTable", e);
+            }
+        }
+    }
+
+    private void recordIndexFiles(SSTableReader sstable) {
+        Descriptor descriptor = sstable.descriptor;
+        List<Path> files = sstable.getComponents().stream()
+                .filter(component -> !descriptor.getFormat().allComponents().contains(component))
+                .map(component -> descriptor.fileFor(component).toPath())
+                .toList();
+        if (!files.isEmpty()) {
+            indexFilesByDataFile.put(
+                    descriptor.fileFor(SSTableFormat.Components.DATA).toPath(), files);
+        }
+    }
+
+    /** Must be called about once a second. It uses the thread on which Cassandra deletes SSTables, so the two do not race. */
+    public void scheduleDeletion() {
+        if (!indexFilesByDataFile.isEmpty()) {
+            try {
+                ScheduledExecutors.nonPeriodicTasks.execute(this::deleteOrphanedFiles);
+            } catch (RejectedExecutionException e) {
+                // The node is drained.
+                deleteOrphanedFiles();
+            }
+        }
+    }
+
+    private void deleteOrphanedFiles() {
+        indexFilesByDataFile.forEach((dataFile, indexFiles) -> {
+            if (Files.notExists(dataFile)) {
+                indexFiles.forEach(PluginDirectory::deleteTemporaryFile);
+                indexFilesByDataFile.remove(dataFile);
+            }
+        });
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        trackers.forEach(tracker -> tracker.unsubscribe(this));
+    }
+}
