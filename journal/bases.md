@@ -86,10 +86,12 @@ An old answer is safe, because a cut compares the generations again.
 A listing is serial within a prefix, at 1,000 keys a request. A run every 2 s makes at least 5,400 objects an hour, and a
 session that holds one long-lived SSTable would be listed, with the runs of every retained backup, for as long as that
 SSTable exists. Bases are therefore under `bases/`, and runs under `log-N/` with 300 packs and segments each. A cut lists
-only the directories that it needs, 16 at a time. These figures are computed, not measured.
+only the directories that it needs, 32 at a time. These figures are computed, not measured.
 
-What remains serial is a backup's or a session's own packs: 1,000 for each 16 GiB. The first backup of a 3 TB node has
-about 190 pages, which every cut lists until compaction has replaced those files.
+A backup's or a session's own packs share one directory, so the first backup of a 3 TB node has about 190 pages. The caller knows which
+keys it expects, and now splits the listing after every 900th with `start-after`: 7 rounds of requests by calculation. New directories for packs would
+not have helped the backups that exist. The number of requests still follows the stored objects, because nothing else shows that one was deleted or archived.
+Recovery points do not list.
 
 ## The agent's own time in a cut
 
@@ -104,3 +106,16 @@ a load of about 70 on 32 cores. The time runs from the attempt's start to its ma
 Saving the new state is a further 305 of the attempt thread's 947 samples. It is inside both figures, but now follows the
 upload's completion, so the manifest does not wait for it. The rest is flat and linear in the entries: the reuse index, two
 passes that check each base's packs, and the manifest. Removing it needs an index that is kept between cuts.
+
+### On a real node
+
+One node had 9,000 tables and 5,000 Zipf writes a second to 4,000 of them, with MinIO on the same machine and a backup every 5 s
+(`bench ring backups --no-schema-changes`, 1ea3c40). At a load average of 30 on 32 cores, the manager took 0.57 s at the median (0.42 to 0.94, 30 backups). The agent made about
+12 requests for one, and a later node manifest had under 5 KB. A cut took about 290 ms of processor time in the agent, 100 ms in the plugin and 30 ms in the manager's thread.
+
+`SavedState` rebuilt its map of bases for each use. Deriving it once (588ebc6) took the samples in that class from 2,497 to 1,424 and 1,733, in runs before and after
+the control. The whole cut's gain is not shown: 330 and 520 ms against 420 ms, while the load average varied from 45 to 80 and the node's files grew.
+
+**A cut's processor time is still linear in the entries.** The profile has about twenty passes over them: the reuse index 24%, the upload
+22%, the manifest and header check 18%, and saving the state 18%. Caching the last cut's result was not built, because a schema change every few seconds alters some base's entry in every
+cut. The remedy is to keep each segment's packs, sizes and headers for its set of live entries, and to pass over segments.

@@ -55,8 +55,45 @@ We guessed that compression would dominate. With many tables, each entry's fixed
 for 1.6 KB of records, which also compress far worse. The first merger parsed each block once for every batch of tables, which was
 12% of the profile's Java samples. Cursors removed that, but their gain of 5% is within the noise. Heap sizes gained 30%.
 
-**With 9,000 active tables the goal is missed**, at 0.54 to 0.72 core. The next step is a change of format: one frame for
-a run's many small tables, divided by table only when runs are merged.
+With 9,000 active tables, that missed the goal at 0.54 to 0.72 core.
+
+### One extent for several small tables
+
+A new generator sent 50,000 records a second to 9,000 Zipf tables, and the shipper was measured from second 60 to 150. Its text compresses less.
+Each figure is the median and range of three runs on an idle machine with 32 cores.
+
+| Commit | Cores | Of that, JIT | GC | Stored / raw | Median tail of a cut |
+| --- | --- | --- | --- | --- | --- |
+| f4db1c5 | 0.52 (0.52 to 0.55) | 0.06 | 0.06 | 0.60 | 127 ms |
+| 9d45c8a: files under 8 KiB share extents of 16 KiB | 0.32 (0.29 to 0.32) | 0.05 | 0.03 | 0.47 | 46 ms |
+
+**The goal of 0.25 is still missed.** The profiles, in percent of the samples of async-profiler on a loaded machine:
+
+| | Compression | Decompression | Store client and encryption | GC | JIT | Reading the log | Samples |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 22 | 20 | 11 | 14 | 7 | 5 | 5,433 |
+| After | 23 | 6 | 15 | 13 | 12 (C2) | 8 | 3,303 |
+
+I had not expected 14% in the creation of a zstd context for each decompressed frame. With a tenth of the frames it is 1%, so contexts are still not pooled.
+What is left follows the bytes, of which 60% are compressed twice. A lower limit for copying would save some, and multiply the requests of a restore.
+
+A shared extent is one stored entry, which `SegmentReader` expands into one for each table. So verification, damage records and restores did not change.
+A new kind of entry would have needed a case in each. Extents stay small and merged runs share none, because a restore of one table reads all of its extent.
+A restore of many tables reads an extent once for each batch of consecutive tables.
+
+## The second merge level
+
+A day of one run a second was 2,700 merged runs in every manifest. Sixteen of those now become one final run, which leaves fewer than 220.
+
+| Question | Choice | Reason |
+| --- | --- | --- |
+| What is copied again? | Files under 16 KiB | With Zipf tables at peak, 10% of the bytes. The first level's 64 KiB would copy 24% by calculation |
+| When? | Once the retained log is four final runs long | A run is dropped only as a whole. With 30 s runs a final one spans four hours |
+| Which pack holds a small file? | One with only files that the next merge copies | A pack that was retained for its large files also kept the copied 60% |
+| How does a run name its objects? | A bitmap and the lengths for each series | A day at peak has about 125,000 objects with keys of 114 characters, which each cut parsed five times |
+
+I merged 16 generated runs with the peak's sizes, 8.6 GB of records, of which only the copied files had real bytes. It made 1,052 requests, uploaded
+292 MB with a segment of 4.2 MB, and completed in a heap of 112 MiB. The result takes 8.9 KB in the checkpoint for 739 objects.
 
 ## Large updates
 

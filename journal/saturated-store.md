@@ -79,6 +79,15 @@ slowest of 120 nodes 15% of an equal share of 3 GB/s, because a node that misses
 | Pause bases during a cut | Socket buffers drain for seconds, and the catalog and the log are written between cuts too |
 | Probe with a `PUT`, which would see slow disks too | It costs 12 times as much and leaves objects. A pack's blocked time shows them, later. That case has only a unit test |
 
+Six real nodes and agents then stored first bases of 150 MB each through 80 Mbit/s, under 500 writes a second and schema changes. One run each, at a varying load.
+A run is due after 30 s, so lag above that is waiting.
+
+| | Before (1ea3c40) | After |
+| --- | --- | --- |
+| Highest lag of the log in `status` | 54 s | 30 s |
+| Commit step of a backup of `system_auth`, median | 290 ms | 120 ms |
+| Bytes on the link | 9.4 MB/s | 8.2 MB/s |
+
 Backups without the log are not slowed: their packs are what the operator waits for.
 
 ## A backlog of log under `rate-limit`
