@@ -10,6 +10,7 @@ import io.schemafence.testkit.s3.S3Server;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Deque;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -46,7 +47,7 @@ public final class AcceptanceFixture implements AfterAllCallback, TestWatcher {
                 .thenApply(ignored -> cluster);
     }
 
-    /** Configures a cluster on a free subnet without starting it. */
+    /** Configures a cluster on a free subnet without starting it. It takes no recovery points unless {@code customizer} sets a window. */
     public TestCluster createCluster(Consumer<ClusterSettings.Builder> customizer) {
         ClusterSettings.Builder settings = ClusterSettings.builder()
                 .subnet(reserveSubnet())
@@ -55,6 +56,11 @@ public final class AcceptanceFixture implements AfterAllCallback, TestWatcher {
                         .putYaml("counter_write_request_timeout", "10s")
                         .putYaml("read_request_timeout", "10s"));
         customizer.accept(settings);
+        Map<String, Object> config = settings.build().config();
+        // Released versions reject the section, so only a continuous cluster gets the key.
+        if (config.containsKey(ClusterSettings.CONTINUOUS_KEY) && !config.containsKey(ClusterSettings.WINDOW_KEY)) {
+            settings.putConfig(ClusterSettings.WINDOW_KEY, 0);
+        }
         return registerResource(new TestCluster(createDirectory(), settings));
     }
 

@@ -68,7 +68,7 @@ class RecoveryPointIT {
                 S3Settings.forEndpoint(server.getEndpoint(), S3Server.ACCESS_KEY, S3Server.SECRET_KEY)));
         Consumer<ClusterSettings.Builder> customizer = settings -> server.configureCluster(settings, "points")
                 .continuous(true)
-                .putConfig("continuous.window", "20s")
+                .putConfig(ClusterSettings.WINDOW_KEY, "20s")
                 .putConfig("continuous.base_age", "10s")
                 .putConfig("repository.encryption_key_file", keyFile.toString());
         CompletableFuture<TestCluster> targetStart =

@@ -9,7 +9,8 @@ final class UnreadableManifestException extends StoreException {
 
     UnreadableManifestException(BackupId backupId, StoreException cause) {
         super(
-                "Cleanup stopped at a manifest of backup " + backupId + "; recover the object or expire that backup",
+                "Cleanup stopped at a manifest of backup " + backupId
+                        + "; recover the object or expire that backup, which recovery points can pin until continuous.window has passed",
                 cause);
         this.backupId = backupId;
     }

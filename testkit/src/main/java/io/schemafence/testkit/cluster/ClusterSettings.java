@@ -34,6 +34,7 @@ public record ClusterSettings(
         Map<String, Object> config,
         Map<String, String> environment) {
     public static final String CONTINUOUS_KEY = "continuous.enabled";
+    public static final String WINDOW_KEY = "continuous.window";
 
     private static final int MAX_ADDRESS_COUNT = 250;
 

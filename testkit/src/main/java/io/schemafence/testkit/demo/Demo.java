@@ -166,6 +166,7 @@ public final class Demo implements AutoCloseable {
                         .subnet(reservation.getSubnet())
                         .nodeCount(NODE_COUNT)
                         .continuous(true)
+                        .putConfig(ClusterSettings.WINDOW_KEY, 0)
                         .repository(directory.resolve("repository").toUri())
                         .configureNodes(NodeSettings.Builder::skipSyncCalls)
                         .build());
