@@ -14,6 +14,7 @@ import io.schemafence.protocol.agent.UploadProgress;
 import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.SessionId;
 import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.ClientLatencySample;
 import io.schemafence.protocol.plugin.MethodTable;
@@ -30,7 +31,9 @@ import io.schemafence.repository.store.StoredObject;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.OptionalLong;
+import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -130,6 +133,30 @@ class AttemptRegistryTest {
         assertThat(attempt.awaitProgress(TIMEOUT))
                 .returns("too little free space", UploadProgress::getError)
                 .returns(true, UploadProgress::getPermanent);
+    }
+
+    @Test
+    void runningPointsDoNotCountAgainstBackups() {
+        SessionId sessionId = new SessionId("session-20270108T020000Z-7f3a9c");
+        methods.register(
+                PluginMethods.CREATE_SNAPSHOT,
+                request -> listing.thenApply(objects -> PinnedSnapshot.getDefaultInstance())
+                        .join());
+        StartAttemptRequest.Builder request = StartAttemptRequest.newBuilder().setHostId(HOST_ID.toBytes());
+        request.getLogConfigurationBuilder().setSessionId(sessionId.value());
+        Random random = new Random(1);
+
+        Stream.concat(
+                        Stream.generate(() -> BackupId.generatePoint(sessionId, Instant.EPOCH, random))
+                                .limit(3),
+                        Stream.of(BackupId.generate()))
+                .forEach(id -> assertThat(registry.startAttempt(request.setBackupId(id.value())
+                                        .setAttemptId(AttemptId.generate().value())
+                                        .build())
+                                .getBackupId())
+                        .isEqualTo(id));
+
+        assertThat(registry.listAttempts()).hasSize(5).allMatch(Attempt::isRunning);
     }
 
     private void superviseAfter(Duration duration) {

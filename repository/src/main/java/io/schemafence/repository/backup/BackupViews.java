@@ -26,6 +26,7 @@ import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.catalog.RecordHeader;
 import io.schemafence.repository.catalog.ScheduleSlot;
 import io.schemafence.repository.coverage.UncountedReplica;
+import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.repository.store.CorruptObjectException;
 import io.schemafence.repository.store.ObjectNotFoundException;
 import io.schemafence.repository.store.ObjectStore;
@@ -114,7 +115,7 @@ public final class BackupViews {
                 null,
                 describeAll(manifest.map(RootManifest::getNodesList), BackupViews::describeNode),
                 describeAll(manifest.map(RootManifest::getKeyspaceCoverageList), BackupViews::describeCoverage),
-                describeAll(manifest.map(RootManifest::getTableProblemsList), BackupViews::describeProblem),
+                describeAll(manifest.map(BackupViews::listProblems), BackupViews::describeProblem),
                 describeAll(
                         manifest.map(RootManifest::getDroppedTablesList),
                         dropped -> dropped.getTable().getKeyspace() + "."
@@ -162,6 +163,15 @@ public final class BackupViews {
                 toCoverage(coverage.getLevel()),
                 coverage.getSystem(),
                 coverage.getRangesAtRiskCount());
+    }
+
+    /** Every recovery point omits the system keyspaces that no restore reads. */
+    private static List<TableProblem> listProblems(RootManifest manifest) {
+        return manifest.getTableProblemsList().stream()
+                .filter(problem -> problem.getKind() != TableProblem.Kind.OMITTED_FROM_POINT
+                        || !SystemKeyspaces.contains(problem.getKeyspace())
+                        || problem.getKeyspace().equals(SystemKeyspaces.AUTH))
+                .toList();
     }
 
     private static TableProblemView describeProblem(TableProblem problem) {
