@@ -13,7 +13,7 @@ import java.util.List;
  * @param window how long before the newest recovery point the others are retained; zero for no points
  */
 public record LogPolicy(Duration baseAge, List<TableSelection> selections, Duration window) {
-    public static final Duration DEFAULT_WINDOW = Duration.ZERO;
+    public static final Duration DEFAULT_WINDOW = Duration.ofHours(24);
     public static final Duration DEFAULT_BASE_AGE = Duration.ofHours(1);
 
     private static final Duration MIN_WINDOW = Duration.ofSeconds(10);
