@@ -83,3 +83,17 @@ tests:
       - expr: count by (job) (ALERTS{alertname="SchemafenceRecoveryPointStale", alertstate="firing"})
         eval_time: 7m
         exp_samples: [{labels: '{job="old"}', value: 1}, {labels: '{job="absent"}', value: 1}]
+
+  - name: an old or absent recovery point alerts, unless points are off
+    interval: 1m
+    input_series:
+      - {series: 'schemafence_recovery_points_enabled{job="recent"}', values: 1x20}
+      - {series: 'schemafence_recovery_point_age_seconds{job="recent"}', values: 45x20}
+      - {series: 'schemafence_recovery_points_enabled{job="old"}', values: 1x20}
+      - {series: 'schemafence_recovery_point_age_seconds{job="old"}', values: 0+60x20}
+      - {series: 'schemafence_recovery_points_enabled{job="absent"}', values: 1x20}
+      - {series: 'schemafence_recovery_points_enabled{job="off"}', values: 0x20}
+    promql_expr_test:
+      - expr: count by (job) (ALERTS{alertname="SchemafenceRecoveryPointStale", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{job="old"}', value: 1}, {labels: '{job="absent"}', value: 1}]

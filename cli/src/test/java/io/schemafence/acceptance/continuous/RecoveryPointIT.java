@@ -13,6 +13,7 @@ import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.acceptance.operations.RestClient;
 import io.schemafence.repository.Repository;
 import io.schemafence.repository.encryption.Keysets;
 import io.schemafence.repository.s3.S3ObjectStore;
@@ -59,7 +60,7 @@ class RecoveryPointIT {
     private static String pointId;
 
     @BeforeAll
-    static void destroyClusterUnderTraffic() throws IOException {
+    static void destroyClusterUnderTraffic() throws Exception {
         S3Server server = FIXTURE.startS3Proxy();
         Path keyFile = FIXTURE.createDirectory().resolve("keyset.json");
         var unused = Keysets.createKeyFile(keyFile);
@@ -82,7 +83,7 @@ class RecoveryPointIT {
         pointId = window.path("latest_id").asText();
     }
 
-    private static void runTrafficUntilDisaster(TestCluster source) {
+    private static void runTrafficUntilDisaster(TestCluster source) throws Exception {
         source.executeDdl(
                 "CREATE KEYSPACE shop WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 2}",
                 "CREATE TABLE shop.orders (k int PRIMARY KEY, v int)",
@@ -114,6 +115,15 @@ class RecoveryPointIT {
             String lastId = awaitNewPoint(source);
             assertThat(source.runJson("list").findValuesAsText("id")).containsExactly(backupId);
             assertThat(source.runJson("audit").toString()).doesNotContain(lastId);
+            assertThat(RestClient.create(
+                                    source.getCli().configFile().path(),
+                                    source.getManager(2).getUrl())
+                            .sendGet("/metrics")
+                            .body())
+                    .contains(
+                            "\nschemafence_recovery_points_enabled 1",
+                            "\nschemafence_recovery_point_age_seconds ",
+                            "\nschemafence_recovery_point_omitted_tables 1");
             assertThat(writer).isNotDone();
             source.getManager(2).kill();
             source.getAgents().forEach(ServiceProcess::kill);
