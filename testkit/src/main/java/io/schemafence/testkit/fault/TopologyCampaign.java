@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 
 /** Takes backups back to back, under writes and schema changes, while the ring changes, and restores each of them. */
 public final class TopologyCampaign {
@@ -22,6 +23,10 @@ public final class TopologyCampaign {
     private static final WorkloadSettings WORKLOAD =
             new WorkloadSettings(1, 1, 3, 2000, 200, 100, Duration.ofSeconds(1), 0);
 
+    /** An audit takes longer than a backup, so a slow change would otherwise queue audits for several times its duration. */
+    private static final int MAX_PENDING_AUDIT_COUNT = 30;
+
+    private final Semaphore auditPermits = new Semaphore(MAX_PENDING_AUDIT_COUNT);
     private final LocalCluster source;
     private final CampaignLog log;
     private final BackupAuditor auditor;
@@ -86,7 +91,9 @@ public final class TopologyCampaign {
                     command.output().path("id").asText(),
                     true,
                     BackupWindow.fromBackup(command.startMicros(), command.endMicros(), command.output()));
-            audits = audits.thenRunAsync(() -> auditor.auditBackup(backup), executor);
+            auditPermits.acquireUninterruptibly();
+            audits = audits.thenRunAsync(() -> auditor.auditBackup(backup), executor)
+                    .whenComplete((result, failure) -> auditPermits.release());
         }
         return command;
     }
