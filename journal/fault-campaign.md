@@ -234,7 +234,8 @@ full minute of a backup without the log would have sufficed there.
 
 Replicas take their bases at different moments, so another replica supplies what one loses at that boundary. We therefore also ran the
 [workload and checker](../docs/local-cluster.md#check-a-restore-of-any-cluster) on one node at f300a1f, with 1,000 writes a second, bases of 6 s
-and three kills of the agent. All 12 backups used bases, and restored with no violation in 169,144 rows. No build repeats that run.
+and three kills of the agent. All 12 backups used bases, and restored with no violation in 169,144 rows. `SingleReplicaCampaignIT` repeats
+that in each build, with 300 writes a second and restarts of each process. It caught the planted bug in its first restore.
 
 ### What operating it found
 
@@ -258,12 +259,35 @@ the deletion of all runs, after that of all bases, and after the repair of a rol
 
 ### The other acceptance tests with the log on
 
-`BucketPolicyIT`, `CloneIT`, `CrashIT`, `DiskLossIT`, `EncryptedS3IT`, `RecoveryIT` and `SchemaBarrierIT` pass. These assume plain snapshots, and were not changed:
+Turning the setting on for every test cluster proved little: the log starts after a cluster's first backup, which is the only one in many tests.
 
-| Test | Failed | Assumption |
-| --- | --- | --- |
-| `DamageIT`, `CatalogIntegrityIT` | 4 of 6, 1 of 6 | A backup of new rows writes packs and segments under its own prefix |
-| `BackupDuringRestoreIT` | 1 of 4 | Rows that were written before a rate limit make the backup slow. It passes if the limit precedes them |
-| `OwnershipIT` | 1 of 2 | Cleanup at once deletes everything of a decommissioned node. An open session keeps its part |
-| `FullRepositoryIT` | 1 of 3 | A backup fails in a full repository. This one succeeded, which led to the reserve's defect |
-| `RacingRestoreIT` | None of the 10 that ended in 500 s | Three took two minutes each, probably for the backlog under their rate limit |
+| Option | Result |
+| --- | --- |
+| Wait for bases before each backup | Rejected: the rows would all be in bases, and no record would be replayed |
+| Append a session to the catalog | Rejected: managers publish their settings only once the repository has an owner |
+| **Take and expire a backup at the first `CREATE TABLE`, and wait for bases after each one** | Chosen. A restore's target finds backups, and takes none |
+
+A helper of six restore tests set `gc_grace_seconds = 0`, so they passed on snapshots alone. Each cluster now prints how its backups
+stored their rows. This mode and the first test of the alerts found these defects:
+
+| Defect | Fix |
+| --- | --- |
+| A compression dictionary that was trained after the base was lost, and the restored table was 55 times larger | A newer dictionary invalidates the base |
+| `--schema-from target` was refused for a base's header, which names every column, although the table had no log | That header counts only with log |
+| While no agent answered, the lag stayed at its last value, 0.134 s, so nothing alerted | An unreachable cluster counts as a failed call to each agent |
+| The alert for fallbacks began its two hours again when the cause changed | It sums the causes |
+| Each retry of a run stored its segment or its packs again. Agents may not delete | A retry writes only the missing packs, and then the segment |
+| `expire` and `cleanup` freed 3 KB of 20 MB in a full repository. A session closes once a backup references it, and no backup fits | An operator's cleanup that leaves no space for a pack closes every session |
+
+Closing the sessions automatically was rejected: the agents would fill the space and lose their bases again and again.
+
+The other failures were assumptions of tests: that a backup writes under its own prefix, that it holds the files of the last flush, or that rows
+from before a rate limit make it slow. Such tests now find objects through the manifest, renew or invalidate a base, or set the limit first.
+No case is skipped. Four results hold for files in a base and not for rows in the log, and their tests arrange for the former:
+
+| Expectation | With the rows in the log or in an open session |
+| --- | --- |
+| A restore's peak disk use is within 1.5 times the final size | **3.9 times**: 158 MB for 40 MB, since each replica's log is sorted on disk. Removing duplicates would take repeated merges of the temporary files, and was not tried |
+| A restore keeps time windows and repaired rows apart | Six days of backdated rows shared one file for each disk, and rows that were repaired after the base were unrepaired |
+| `expire` frees a bucket that refuses every record | It frees nothing of an open session, which a new backup could pin |
+| Cleanup deletes all of a decommissioned node | Only after the session has closed |
