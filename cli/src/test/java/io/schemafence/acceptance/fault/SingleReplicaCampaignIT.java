@@ -48,7 +48,11 @@ class SingleReplicaCampaignIT {
                 cluster.getAgent(1)::stop,
                 cluster.getAgent(1)::kill,
                 cluster.getManager(1)::kill,
-                () -> { cluster.getAgent(1).kill(); cluster.getNode(1).stop(); cluster.getNode(1).start(); },
+                () -> {
+                    cluster.getAgent(1).kill();
+                    cluster.getNode(1).stop();
+                    cluster.getNode(1).start();
+                },
                 cluster.getNode(1)::kill);
         try (workload) {
             workload.createSchema(1);

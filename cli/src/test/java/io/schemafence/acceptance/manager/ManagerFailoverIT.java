@@ -150,7 +150,10 @@ class ManagerFailoverIT {
         // The second backup holds only node 1, whose previous capture failed.
         for (CassandraNode node : cluster.getNodes()) {
             int rowCount = table.appendRows(10, 1024);
-            JsonNode backup = FullSpool.callWhileFull(node, extension, () -> cluster.runJson("backup"));
+            JsonNode backup = FullSpool.callWhileFull(node, extension, () -> {
+                cluster.invalidateBases(table.getName());
+                return cluster.runJson("backup");
+            });
 
             assertThat(backup.path("coverage").asText()).isEqualTo("quorum");
             assertThat(Backups.getMissingAddresses(backup)).containsExactly(node.getAddress());

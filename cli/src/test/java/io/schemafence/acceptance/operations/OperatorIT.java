@@ -197,8 +197,9 @@ class OperatorIT {
         cluster.executeDdl("CREATE TABLE shop.images (id int PRIMARY KEY, content blob)");
         byte[] content = new byte[4 << 20];
         new Random(1).nextBytes(content);
-        cluster.runJson("rate-limit", "1B/s"); cluster.executeCql("INSERT INTO shop.images (id, content) VALUES (1, ?)", ByteBuffer.wrap(content));
-cluster.getNode(1).flushTables("shop");
+        cluster.runJson("rate-limit", "1B/s");
+        cluster.executeCql("INSERT INTO shop.images (id, content) VALUES (1, ?)", ByteBuffer.wrap(content));
+        cluster.getNode(1).flushTables("shop");
         String id = cluster.runJson("backup", "--detach").path("id").asText();
         Polling.waitUntil("manager 2 shows progress", () -> {
             String backup = client.sendGet("/api/v1/backups/" + id).body();

@@ -44,6 +44,10 @@ class DamageIT {
     void takeBackups() {
         operator.resetCluster();
         operator.createTables("shop", "items", "orders");
+        if (cluster.hasImplicitLog()) {
+            // Only a backup that uses bases ends the run with the first rows of both tables.
+            cluster.runJson("expire", operator.takeBackup(), "--yes");
+        }
         intactId = operator.takeBackup();
         operator.insertRow("shop.orders", 2);
         cluster.getNode(1).flushTables("shop");

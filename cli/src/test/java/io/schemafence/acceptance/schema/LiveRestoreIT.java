@@ -248,7 +248,11 @@ class LiveRestoreIT {
                         .asText())
                 .contains("partly_copy.dropped", "partly_copy.indexed", "Restored 1 of 3 tables");
         assertThat(cluster.executeCql("SELECT * FROM partly_copy.intact").all()).hasSize(1);
-        assertThat(cluster.runCli("status", "--json").parseJson().path("problems").toString()).contains("partly_copy.indexed")
+        assertThat(cluster.runCli("status", "--json")
+                        .parseJson()
+                        .path("problems")
+                        .toString())
+                .contains("partly_copy.indexed")
                 .doesNotContain("partly_copy.intact");
     }
 
