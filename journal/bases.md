@@ -113,6 +113,9 @@ One node had 9,000 tables and 5,000 Zipf writes a second to 4,000 of them, with 
 (`bench ring backups --no-schema-changes`, 1ea3c40). At a load average of 30 on 32 cores, the manager took 0.57 s at the median (0.42 to 0.94, 30 backups). The agent made about
 12 requests for one, and a later node manifest had under 5 KB. A cut took about 290 ms of processor time in the agent, 100 ms in the plugin and 30 ms in the manager's thread.
 
+When that node was idle and took a recovery point every 30 s (a03a4db), MinIO's trace of two minutes showed 4 requests a minute for its objects: two
+writes of a manifest, and the manager's reads of them.
+
 `SavedState` rebuilt its map of bases for each use. Deriving it once (588ebc6) took the samples in that class from 2,497 to 1,424 and 1,733, in runs before and after
 the control. The whole cut's gain is not shown: 330 and 520 ms against 420 ms, while the load average varied from 45 to 80 and the node's files grew.
 
