@@ -50,6 +50,7 @@ class SaturatedStoreIT {
         cluster.getAgent(2).putConfig("repository.s3.access_key_id", S3Server.ACCESS_KEY);
         cluster.getAgent(2).putConfig("repository.s3.secret_access_key_file", secondAgentSecretFile.toString());
         restartSecondAgent(S3Server.SECRET_KEY);
+        cluster.pauseRenewals();
     }
 
     @BeforeEach
@@ -97,6 +98,12 @@ class SaturatedStoreIT {
             cluster.executeCql("INSERT INTO shop.scratch (id, payload) VALUES (?, ?)", id, Orders.createPayload(id));
         }
         Orders.writeRows(cluster, 0, 20);
+        if (cluster.hasImplicitLog()) {
+            // The second backup ends the run with these rows, and later bases do not need it.
+            Orders.takeBackup(cluster);
+            Orders.takeBackup(cluster);
+            cluster.invalidateBases("shop.orders", "shop.scratch");
+        }
         String first = Orders.takeBackup(cluster);
         expireAllExcept(first);
         cluster.executeCql("TRUNCATE shop.scratch");
@@ -110,6 +117,7 @@ class SaturatedStoreIT {
         }
         expireAllExcept(planning);
         JsonNode adopting = cluster.runJson("backup");
+        cluster.closeSessions();
         expireAllExcept(adopting.path("id").asText());
 
         assertThat(adopting.path("repacked_bytes").asLong()).isGreaterThan(20L * Orders.ROW_SIZE);
