@@ -11,7 +11,7 @@ without raising client latency. An idle node may make five store requests a minu
 | How does a cut avoid the run in flight? | Uploads overlap, and are appended in order. A cut raises their rate to [20 MiB/s](continuous-measurements.md), and ends their retry delay | One upload at a time: a paced run is in flight half of the time |
 | And the packs of bases? | A cut's packs are under 1 MiB, so `UploadLimiter` lets them pass, in parallel, and they are hedged after 300 ms | A priority in the limiter, which would cross every store wrapper. An earlier run can still wait there |
 | Pack, then segment? | Both at once, with the planned keys. If a retry stores a pack under another key, another segment is written | A second round trip in every cut |
-| Memory in an outage | Three pending runs, five with cuts. Reading then stops, and the log stays in the node's segments | A spool: the segments are one already |
+| Memory in an outage | Three pending runs, five with cuts. The rest goes to the [spool](log-spool.md) | Only the node's segments, which last minutes |
 | A session ends during a write | Checked before each request and before the run is appended. The run is then written again | |
 | Marks of an idle node | A mark that follows neither a record nor a new epoch is omitted, and an empty range needs no object. In tests an idle hour takes 0 requests, and constant schema changes at most 2 a minute | A run every 30 s: 4 requests a minute before any merge. Holding the range: writes to excluded tables would fill the disk limit |
 | An unwritable checkpoint | The task fails visibly, and segments are released anyway. The plugin refuses an old position, so a restart is a gap | Retaining segments, which causes gaps without any restart |
