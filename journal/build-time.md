@@ -8,12 +8,14 @@ We had no idle machine. The times below are from single runs at load averages of
 | Change | Gain |
 | --- | --- |
 | Maven builds four modules at once | `plugin` and `agent`, 3:42 on the idle machine, leave the critical path |
-| `.ci/run` lints a copy beside the tests | From `protocol` to `cli`, the steps before each module's unit tests took 256 s, and now 44 s |
 | Unit tests run in several forks | Not measured by itself |
 | The searches for planted bugs use parallel streams | One of them ran for 57 s on one thread |
 | The longest cluster tests start first | `DiskLossIT`, 377 s, had finished last. The gain is at most the 2:33 above the bound |
 
 Without the cluster tests, `.ci/run` uses 70 CPU minutes. A profile of `SimulationTest` had no dominant method.
+
+a03a4db also linted a copy of the checkout beside the tests. Under load, that cut the steps before the unit tests from 256 s to 44 s.
+We removed it: CI then no longer ran the README's command, and two builds filled one Maven repository at once.
 
 `.mvn/maven.config` turns off resumed downloads, so that concurrent downloads of one artifact share no temporary file.
 
