@@ -267,10 +267,10 @@ class OperatorIT {
                 .isBetween(0.0, maximumAge);
         assertThat(findValue(metrics, "problems\\{code=\"certificate_expiring\"}"))
                 .isPositive();
-        // LogControlIT checks the metrics of the log, which this cluster does not keep.
+        // This cluster keeps no log and no recovery points, so it lacks their metrics.
         String rules = Files.readString(Path.of("src/main/distribution/prometheus/alerts.yaml"));
         assertThat(metrics)
-                .contains(Pattern.compile("schemafence_(?!log_)\\w+")
+                .contains(Pattern.compile("schemafence_(?!log_|recovery_point_)\\w+")
                         .matcher(rules)
                         .results()
                         .map(name -> "# TYPE " + name.group() + " ")
