@@ -90,7 +90,7 @@ public final class TestCluster extends LocalCluster {
         }
     }
 
-    /** After {@link #pauseRenewals}, makes the next backup take a snapshot of {@code tables}. */
+    /** After {@link #pauseRenewals}, makes the next backup take a snapshot of {@code tables}. It flushes them. */
     public void invalidateBases(String... tables) {
         if (hasImplicitLog()) {
             implicitLog.invalidateBases(tables);

@@ -144,22 +144,22 @@ class ManagerFailoverIT {
     @ParameterizedTest
     @ValueSource(strings = {"images", "hashes"})
     void nodeWithFullSpoolIsLeftOutAndItsNextCaptureIsComplete(String extension) throws IOException {
+        cluster.runJson("schedule", "pause");
         table.appendRows(10, 1024);
         cluster.runJson("backup");
 
         // The second backup holds only node 1, whose previous capture failed.
         for (CassandraNode node : cluster.getNodes()) {
+            cluster.invalidateBases(table.getName());
             int rowCount = table.appendRows(10, 1024);
-            JsonNode backup = FullSpool.callWhileFull(node, extension, () -> {
-                cluster.invalidateBases(table.getName());
-                return cluster.runJson("backup");
-            });
+            JsonNode backup = FullSpool.callWhileFull(node, extension, () -> cluster.runJson("backup"));
 
             assertThat(backup.path("coverage").asText()).isEqualTo("quorum");
             assertThat(Backups.getMissingAddresses(backup)).containsExactly(node.getAddress());
             assertThat(backup.path("missing_nodes").toString()).contains("Cannot write", "." + extension);
             table.assertRestoresRows(cluster, backup, rowCount);
         }
+        cluster.runJson("schedule", "resume");
     }
 
     @Test

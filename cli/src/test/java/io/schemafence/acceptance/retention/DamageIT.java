@@ -44,11 +44,13 @@ class DamageIT {
     void takeBackups() {
         operator.resetCluster();
         operator.createTables("shop", "items", "orders");
+        intactId = operator.takeBackup();
         if (cluster.hasImplicitLog()) {
             // Only a backup that uses bases ends the run with the first rows of both tables.
-            cluster.runJson("expire", operator.takeBackup(), "--yes");
+            String fallbackId = intactId;
+            intactId = operator.takeBackup();
+            cluster.runJson("expire", fallbackId, "--yes");
         }
-        intactId = operator.takeBackup();
         operator.insertRow("shop.orders", 2);
         cluster.getNode(1).flushTables("shop");
         writerId = operator.takeBackup();
