@@ -88,7 +88,20 @@ A run is due after 30 s, so lag above that is waiting.
 | Commit step of a backup of `system_auth`, median | 290 ms | 120 ms |
 | Bytes on the link | 9.4 MB/s | 8.2 MB/s |
 
-Backups without the log are not slowed: their packs are what the operator waits for.
+Backups are not slowed: their packs are what the operator waits for. At first, fallbacks above 64 MiB on a node were. By calculation,
+the start from 1 MiB/s then cost 10 s for 65 MiB and 23 s for 1 GiB on an idle store, and a wrong estimate could hold a backup at
+512 KiB/s until its deadline. The price of the removal is that large fallbacks on many nodes delay the log while that backup runs.
+
+All runs above lowered the rate after two slow probes. MinIO has almost no jitter, which hid that an idle store with a wide latency
+distribution looks the same. A model of the controller, with independent log-normal latencies (sigma 0.5) and no queue, gave these mean
+rates in MiB/s over an hour, of 128 at most. Eight probes are chosen. The saturated runs were not repeated with them.
+
+| Median latency | 2 slow probes | 4 | 8 |
+| --- | --- | --- | --- |
+| 25 ms | 12 | 127 | 128 |
+| 35 ms | 0.6 | 24 | 128 |
+| 45 ms | 0.5 | 1.1 | 76 |
+| 60 ms | 0.5 | 0.5 | 2.7 |
 
 ## A backlog of log under `rate-limit`
 

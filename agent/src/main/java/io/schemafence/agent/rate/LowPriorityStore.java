@@ -15,6 +15,7 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 
 /**
  * Paces large writes so that they use only the capacity that the other requests of all nodes leave. While it sends one, it
@@ -23,6 +24,9 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class LowPriorityStore extends ForwardingObjectStore {
     static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
     private static final String ABSENT_KEY = ObjectKeys.NODES_PREFIX + "latency-probe";
+
+    /** A queue delays every request. On an idle store with a wide latency distribution, many are slow, but rarely this many in a row. */
+    private static final int MIN_SLOW_PROBE_COUNT = 8;
 
     /** Slow disks and fair queuing delay no probe, but they block a pack's request for longer than this. */
     private static final Duration MAX_BLOCKED_TIME = Duration.ofSeconds(1);
@@ -88,9 +92,7 @@ public final class LowPriorityStore extends ForwardingObjectStore {
     }
 
     private void adjustRate() {
-        // One slow request is usually an outlier.
-        boolean isQueued = probeQueue();
-        finishInterval(isQueued && probeQueue());
+        finishInterval(IntStream.range(0, MIN_SLOW_PROBE_COUNT).allMatch(index -> probeQueue()));
     }
 
     /** Returns whether a request without a body waits in a queue, or fails. */

@@ -49,9 +49,6 @@ public final class Uploader {
     /** Background uploads hold their buffers while they are paced, so they have their own, fewer by this divisor. */
     private static final int BACKGROUND_DIVISOR = 2;
 
-    /** A cut with more to upload than this is storing bases, and must not delay the log or the other nodes' cuts. */
-    private static final long MAX_PRIORITY_CUT_BYTES = 64 << 20;
-
     private final ObjectStore lowPriorityStore;
     private final UploadResources resources;
     private final Supplier<UploadResources> backgroundResources;
@@ -160,7 +157,7 @@ public final class Uploader {
             UploadCounters counters)
             throws IOException, InterruptedException {
         boolean isRefresh = scope.isBackground() && !scope.isPoint();
-        UploadResources buffers = isRefresh ? backgroundResources.get() : resources;
+        UploadResources buffers = isRefresh ? backgroundResources.get().withStore(lowPriorityStore) : resources;
         buffers.pagePool()
                 .adaptToEntryCount(
                         snapshot.listHandles().size() + baseEntries.reused().size());
@@ -181,11 +178,9 @@ public final class Uploader {
                         + changes.unchanged().stream()
                                 .mapToLong(entry -> entry.getSummary().size())
                                 .sum());
-        boolean isLowPriority = isRefresh || (scope.hasSessions() && changes.changedBytes() > MAX_PRIORITY_CUT_BYTES);
-        UploadResources selected = isLowPriority ? buffers.withStore(lowPriorityStore) : buffers;
         startedUploadCount.incrementAndGet();
         try {
-            return new SnapshotUpload(selected, scope, reuseIndex, snapshot, changes, counters)
+            return new SnapshotUpload(buffers, scope, reuseIndex, snapshot, changes, counters)
                     .uploadChanges(baseEntries, throttle);
         } finally {
             endedUploadCount.incrementAndGet();

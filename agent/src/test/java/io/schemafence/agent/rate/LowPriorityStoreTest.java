@@ -10,7 +10,7 @@ import io.schemafence.repository.store.StoreException;
 import io.schemafence.repository.store.UploadLimiter;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.List;
+import java.util.Collections;
 import java.util.OptionalLong;
 import java.util.Queue;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,18 +40,18 @@ class LowPriorityStoreTest {
     }
 
     @Test
-    void twoSlowProbesLowerTheRate() {
-        probeLatencies.addAll(List.of(SLOW, SLOW));
+    void queueThatDelaysEveryProbeLowersTheRate() {
+        probeLatencies.addAll(Collections.nCopies(8, SLOW));
 
         writePack();
 
-        assertThat(probeCount).isEqualTo(3);
+        assertThat(probeCount).isEqualTo(9);
         assertThat(store.getRate()).isLessThan(StoreRateController.INITIAL_BYTES_PER_SECOND);
     }
 
     @Test
-    void oneSlowProbeIsIgnored() {
-        probeLatencies.add(SLOW);
+    void slowProbesBeforeAFastOneAreJitter() {
+        probeLatencies.addAll(Collections.nCopies(7, SLOW));
 
         writePack();
 

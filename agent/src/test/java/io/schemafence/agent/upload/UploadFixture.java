@@ -21,6 +21,7 @@ import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.StoredFile;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.SessionId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.id.WriterId;
 import io.schemafence.repository.manifest.NodeManifestReader;
@@ -46,6 +47,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -63,6 +65,7 @@ final class UploadFixture implements AutoCloseable {
     final Set<TableId> omittedTables = new HashSet<>();
     final MemoryObjectStore rawStore = new MemoryObjectStore();
     final Set<String> unacknowledgedKeys = ConcurrentHashMap.newKeySet();
+    final AtomicInteger probeCount = new AtomicInteger();
     final Set<String> archivedKeys = ConcurrentHashMap.newKeySet();
 
     private final Path directory = Files.createTempDirectory("upload-test");
@@ -70,7 +73,7 @@ final class UploadFixture implements AutoCloseable {
     private final ExecutorService executor = Executors.newCachedThreadPool();
     private final BlockingDeque<SourceReader> readers = Uploader.createReaders();
     private final AtomicInteger remainingPutCount = new AtomicInteger(Integer.MAX_VALUE);
-    private final List<WriterId> failedBackups = new ArrayList<>();
+    private final List<WriterId> resumableWriters = new ArrayList<>();
     private final MeteredObjectStore store = new MeteredObjectStore(new ForwardingObjectStore(rawStore) {
         @Override
         public synchronized void put(String key, ObjectContent content) {
@@ -84,6 +87,12 @@ final class UploadFixture implements AutoCloseable {
                 unacknowledgedKeys.add(key);
                 throw new UnknownOutcomeException(key, new IOException("injected timeout"));
             }
+        }
+
+        @Override
+        public OptionalLong findSize(String key) {
+            probeCount.incrementAndGet();
+            return super.findSize(key);
         }
 
         @Override
@@ -135,6 +144,11 @@ final class UploadFixture implements AutoCloseable {
         remainingPutCount.set(putCount);
     }
 
+    /** Makes the next backup pin an upload session, as with continuous backup. */
+    void pinSession() {
+        resumableWriters.add(SessionId.generate(Instant.EPOCH, random));
+    }
+
     /** Makes the next backup fail at its first object of {@code kind}. */
     void rejectPuts(String kind) {
         rejectedKind = kind;
@@ -168,10 +182,10 @@ final class UploadFixture implements AutoCloseable {
 
     @CanIgnoreReturnValue
     Backup backUp(SnapshotSource snapshot) throws Exception {
-        ReuseScope scope = createScope(List.copyOf(failedBackups));
+        ReuseScope scope = createScope(List.copyOf(resumableWriters));
         int readerCount = readers.size();
         writablePrefix = scope.getOwnPrefix();
-        failedBackups.add(scope.writerId());
+        resumableWriters.add(scope.writerId());
         Throttle throttle = new Throttle();
         long firstRequest = store.getRequestCount();
         try {
@@ -187,7 +201,7 @@ final class UploadFixture implements AutoCloseable {
                     .setBackupId(scope.writerId().value())
                     .build();
             baseManifests = List.of(uploader.writeManifest(manifest));
-            failedBackups.clear();
+            resumableWriters.clear();
             Backup backup = new Backup(
                     manifest,
                     throttle.getReadBytes(),

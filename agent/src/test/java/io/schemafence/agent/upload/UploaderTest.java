@@ -61,6 +61,16 @@ class UploaderTest {
     }
 
     @Test
+    void largeFallbackOfABackupIsNotPacedByTheStoreLatency() throws Exception {
+        fixture.pinSession();
+        node.writeSstable("large", 65 * MIB);
+
+        assertThat(fixture.backUp().uploadedBytes()).isGreaterThan(65L * MIB);
+
+        assertThat(fixture.probeCount).hasValue(0);
+    }
+
+    @Test
     void neitherDescribesNorReadsKnownHandles() throws Exception {
         writeSstables(300, 100);
         fixture.backUp();
