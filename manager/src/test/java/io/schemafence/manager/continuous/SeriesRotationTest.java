@@ -1,0 +1,53 @@
+package io.schemafence.manager.continuous;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemafence.protocol.selection.TableSelection;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class SeriesRotationTest {
+    private static final List<String> GLOBS =
+            List.of("shop.*", "shop.orders", "*.orders", "s*", "audit.*", "system_auth.*", "*.roles");
+
+    private final Random random = new Random(1);
+
+    @Test
+    void unionKeepsAnExcludeThatNoOtherScheduleSelects() {
+        TableSelection hourly = new TableSelection(List.of(), List.of("audit.*", "shop.*"));
+        TableSelection frequent = new TableSelection(List.of("shop.*"), List.of());
+
+        assertThat(SeriesRotation.uniteSelections(List.of(hourly, frequent)))
+                .isEqualTo(new TableSelection(List.of(), List.of("audit.*")));
+    }
+
+    @Test
+    void unionHasEverySelectedUserTableAndTheRolesOnlyIfSelected() {
+        for (int index = 0; index < 2_000; index++) {
+            List<TableSelection> selections = Stream.generate(() -> new TableSelection(chooseGlobs(), chooseGlobs()))
+                    .limit(1 + random.nextInt(3))
+                    .toList();
+
+            TableSelection union = SeriesRotation.uniteSelections(selections);
+
+            assertThat(union.matches("system_auth", "roles"))
+                    .as("roles of %s", selections)
+                    .isEqualTo(isSelected(selections, "system_auth", "roles"));
+            for (String keyspace : List.of("shop", "audit", "other")) {
+                assertThat(List.of("orders", "roles", "items"))
+                        .as("tables of %s in %s", keyspace, selections)
+                        .allMatch(table -> union.matches(keyspace, table) || !isSelected(selections, keyspace, table));
+            }
+        }
+    }
+
+    private static boolean isSelected(List<TableSelection> selections, String keyspace, String table) {
+        return selections.stream().anyMatch(selection -> selection.matches(keyspace, table));
+    }
+
+    private List<String> chooseGlobs() {
+        return GLOBS.stream().filter(glob -> random.nextInt(5) == 0).toList();
+    }
+}
