@@ -266,6 +266,8 @@ class ContinuousBackupIT {
 
         assertThat(findBase(id)).isPresent().isEqualTo(base);
         assertRestoresTable(cluster, id, ORDERS);
+        // The spool can end after the first cut, with marks that only a cut stores promptly.
+        takeBackup(cluster);
         await().atMost(TIMEOUT).untilAsserted(() -> assertThat(spool).isEmptyDirectory());
     }
 
