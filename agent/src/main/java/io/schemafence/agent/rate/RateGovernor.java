@@ -53,6 +53,7 @@ public final class RateGovernor {
     private static final double MIN_BACKGROUND_CAP_FRACTION = 0.125;
 
     private final TokenBucket cap = new TokenBucket(Throttle.MAX_READ_CREDIT);
+    private final TokenBucket logSends = new TokenBucket(Throttle.MAX_SEND_CREDIT);
     private final Throttle throttle = new Throttle(cap);
     private final Throttle backgroundThrottle = new Throttle(cap);
     private final Set<DoubleSupplier> backgroundRates = new HashSet<>();
@@ -96,8 +97,12 @@ public final class RateGovernor {
         applyRate();
         // A backlog is read much faster than it was logged, and its concurrent runs would saturate the link.
         double logRate = Math.min(getLogRate(), meanLogRate);
+        logSends.setRate(
+                nodeIdle
+                        ? Double.POSITIVE_INFINITY
+                        : Math.max(RunPacer.CUT_BYTES_PER_SECOND, LOG_RATE_RATIO * meanLogRate));
         return new RunPacer(
-                cap, nodeIdle ? throttle.getRate() : Math.min(throttle.getRate(), LOG_RATE_RATIO * logRate));
+                cap, logSends, nodeIdle ? throttle.getRate() : Math.min(throttle.getRate(), LOG_RATE_RATIO * logRate));
     }
 
     /** Registers an upload that uses {@link #getBackgroundThrottle}, by the rate below which it would fall behind. */

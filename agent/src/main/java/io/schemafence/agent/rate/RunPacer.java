@@ -18,11 +18,14 @@ public final class RunPacer {
     static final int CAP_STEP_BYTES = 64 << 10;
 
     private final TokenBucket cap;
+    private final TokenBucket allRuns;
     private final TokenBucket largeWrites = new TokenBucket(Throttle.MAX_SEND_CREDIT);
     private final TokenBucket smallWrites = new TokenBucket(Throttle.MAX_SEND_CREDIT);
 
-    RunPacer(TokenBucket cap, double bytesPerSecond) {
+    /** {@code allRuns} limits the sum of the runs that are sent concurrently. */
+    RunPacer(TokenBucket cap, TokenBucket allRuns, double bytesPerSecond) {
         this.cap = cap;
+        this.allRuns = allRuns;
         setRate(bytesPerSecond);
     }
 
@@ -40,7 +43,8 @@ public final class RunPacer {
 
     public ObjectContent paceContent(ObjectContent content) {
         return new PacedContent(
-                content, content.getLength() < UploadLimiter.LARGE_WRITE_BYTES ? smallWrites : largeWrites);
+                new PacedContent(content, allRuns),
+                content.getLength() < UploadLimiter.LARGE_WRITE_BYTES ? smallWrites : largeWrites);
     }
 
     /** Raises the rate to at least {@link #CUT_BYTES_PER_SECOND}, also for the requests that are being sent. */

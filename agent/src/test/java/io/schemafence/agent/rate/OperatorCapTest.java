@@ -11,7 +11,7 @@ class OperatorCapTest {
     void largeRunDelaysAnotherTransferByOneStep() {
         TokenBucket cap = new TokenBucket(Duration.ZERO);
         cap.setRate(1);
-        RunPacer pacer = new RunPacer(cap, Double.POSITIVE_INFINITY);
+        RunPacer pacer = new RunPacer(cap, new TokenBucket(Throttle.MAX_SEND_CREDIT), Double.POSITIVE_INFINITY);
 
         // Only a call that waits notices the interrupt.
         Thread.currentThread().interrupt();

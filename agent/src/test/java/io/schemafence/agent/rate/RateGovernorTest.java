@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
 import io.schemafence.protocol.plugin.ClientLatencySample;
+import io.schemafence.repository.store.ObjectContent;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 
 class RateGovernorTest {
@@ -175,6 +179,24 @@ class RateGovernorTest {
 
         assertThat(rates.subList(0, 5)).containsOnly(RunPacer.MIN_BYTES_PER_SECOND);
         assertThat(rates).isSorted().endsWith(RateController.INITIAL_RATE);
+    }
+
+    @Test
+    void appliesTheRateOfACutToTheSumOfItsRuns() {
+        sampleRateAfterWrites(0);
+        sampleRateAfterWrites(100);
+        int runCount = 4;
+        byte[] run = new byte[(int) (RunPacer.CUT_BYTES_PER_SECOND / 10)];
+        Stopwatch stopwatch = Stopwatch.createStarted();
+
+        IntStream.range(0, runCount).parallel().forEach(index -> {
+            RunPacer pacer = governor.createRunPacer(run.length, Duration.ZERO);
+            pacer.expediteWrites();
+            assertThat(pacer.paceContent(ObjectContent.of(run)).openStream()).satisfies((ThrowingConsumer<InputStream>)
+                    input -> assertThat(input.readAllBytes()).hasSameSizeAs(run));
+        });
+
+        assertThat(stopwatch.elapsed()).isGreaterThan(Duration.ofMillis(380));
     }
 
     @Test
