@@ -20,7 +20,7 @@ memtables and deletes all segments.
 
 **Writes.** Cassandra deletes a segment only after all of its writes are in live SSTables. So the plugin first links every
 active segment, consecutive or not, and then lists the SSTables. A write since the seal is in one of the two. An SSTable whose
-commit log interval ends after those of all sealed ones is a flush, and [joins the base](added-sstables.md). A replay ends in a
+commit log interval ends after those of all sealed ones, and not before the seal's segment, is a flush, and [joins the base](added-sstables.md). A replay ends in a
 flush, so it needs no rule of its own. My first plan, to prove that no segment ID was skipped, would have failed at each drop.
 
 **Other changes of files.** `system.compaction_history` has no file names, but exact byte counts. Outputs that are no longer live
@@ -31,7 +31,8 @@ the generation has not seen; they are then unexplained.
 
 **Schema.** Two definitions do not show that `durable_writes` was off in between, or that a table was created again with its
 ID. The seal holds the cluster metadata, and the next plugin executes the local log's entries on it for the ordinary listeners.
-That takes a second copy of the schema on the heap meanwhile, and is skipped if the schema has not changed.
+That takes a second copy of the schema on the heap meanwhile, and is skipped if the schema has not changed. The entries are read in pages,
+because a seal can be months old.
 
 **Rollback.** A disk image with a seal can be resumed twice, and both continuations use the same positions. Three checks
 separate them: the first read must not pass the sealed end, a base names the plugin instance that pinned it, and a cut within
@@ -57,9 +58,14 @@ epochs: no gain. A fourth logged the byte counts, and all 13 tables had been flu
 two plugins. Cassandra records only the uncompressed size of a flush, so the equation cannot hold. Accepting any excess input
 would let a flush hide a deleted file, so those tables still take a new base.
 
-With the checks disabled, `ContinuousRestartIT` fails for each of its seven changed tables.
+With the checks disabled, `ContinuousRestartIT` fails for each of the seven changed tables that it had then.
 
 ## What failed
 
 The first resumption crashed Cassandra's JVM. `ByteString.asReadOnlyByteBuffer()` has no accessible array, and Cassandra's
 `FastByteOperations` reads such a buffer as native memory. Pass it arrays.
+
+A flush was at first any SSTable that was newer than all sealed ones. After a deletion and `nodetool forcecompact` had left a table
+without files, the node's own earlier snapshot passed for one when it was copied back offline. It joined the base, the stored tombstones
+hid its rows, and the restored table was empty. The rule for imports, which compares timestamps, would reject the flushes of read repairs
+too. So the seal now has the commit log's segment, except for a table that is being flushed.

@@ -26,6 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -138,6 +139,7 @@ class ContinuousRestartIT {
                 "shop.file_added",
                 "shop.file_removed",
                 "shop.imported",
+                "shop.undeleted",
                 "shop.truncated",
                 "shop.scrubbed",
                 "shop.column_added_again",
@@ -148,8 +150,10 @@ class ContinuousRestartIT {
         // It has no SSTable, so only the metadata log reveals the drop.
         cluster.executeDdl(formatCreation("shop.recreated", recreatedId));
         Path exported = TableFiles.exportTable(attachedNode, "shop", "source");
+        Path beforeDeletion = TableFiles.exportTable(attachedNode, "shop", "undeleted");
         takeBackup(cluster);
         insertRows("shop.source", 3 * BATCH_ROW_COUNT);
+        purgeRows("undeleted");
 
         attachingAgent.stop();
         attachedNode.stop();
@@ -158,6 +162,9 @@ class ContinuousRestartIT {
                     file,
                     findTableDirectory("file_added")
                             .resolve(file.getFileName().toString().replaceFirst("-(\\d+)-", "-9$1-")));
+        }
+        for (Path file : listSstableFiles(beforeDeletion)) {
+            Files.copy(file, findTableDirectory("undeleted").resolve(file.getFileName()));
         }
         for (Path file : listSstableFiles(findTableDirectory("file_removed"))) {
             Files.delete(file);
@@ -182,10 +189,26 @@ class ContinuousRestartIT {
         String backupId = takeBackup(cluster);
 
         assertUsedLog(cluster, backupId, "shop.source");
+        assertRestoresTable(cluster, backupId, "shop.undeleted");
         assertThat(changedTables).allSatisfy(table -> assertAttachedNodeFellBack(backupId, table));
         assertAttachedNodeFellBack(backupId, "shop.recreated");
         List.of("shop.file_added", "shop.imported", "toggled.items")
                 .forEach(table -> assertRestoresTable(cluster, backupId, table));
+    }
+
+    /** Leaves the attached node without an SSTable of {@code table}, so that only the stored log has the tombstones. */
+    private static void purgeRows(String table) {
+        List<String> ids =
+                IntStream.range(0, BATCH_ROW_COUNT).mapToObj(Integer::toString).toList();
+        cluster.executeCql("DELETE FROM shop.%s WHERE id IN (%s)".formatted(table, String.join(", ", ids)));
+        attachedNode.flushTables("shop", table);
+        attachedNode
+                .runNodetool(Stream.concat(Stream.of("forcecompact", "shop", table), ids.stream())
+                        .toArray(String[]::new))
+                .requireSuccess();
+        Polling.waitUntil(
+                table + " has no SSTable",
+                () -> listSstableFiles(findTableDirectory(table)).isEmpty());
     }
 
     private static void assertAttachedNodeFellBack(String backupId, String table) {

@@ -1,6 +1,7 @@
 package io.schemafence.plugin.seal;
 
 import io.schemafence.protocol.log.SealedSstable;
+import io.schemafence.protocol.log.SealedTable;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -9,7 +10,7 @@ import java.util.function.ToLongFunction;
 /**
  * The difference between a table's sealed SSTables and its live ones. See journal/log-continuity.md.
  *
- * @param flushed the new SSTables with writes that this node logged after those of every sealed one
+ * @param flushed the new SSTables that this node flushed after the seal, by their commit log positions
  * @param rewritten the other new SSTables, which compactions must explain
  */
 record SstableBalance(List<SealedSstable> removed, List<SealedSstable> flushed, List<SealedSstable> rewritten) {
@@ -17,11 +18,13 @@ record SstableBalance(List<SealedSstable> removed, List<SealedSstable> flushed, 
                     SealedSstable::getCommitLogSegment)
             .thenComparingInt(SealedSstable::getCommitLogOffset);
 
-    static SstableBalance compareSstables(List<SealedSstable> sealed, List<SealedSstable> live) {
+    static SstableBalance compareSstables(SealedTable table, List<SealedSstable> live) {
+        List<SealedSstable> sealed = table.getSstablesList();
         SealedSstable newest = sealed.stream().max(BY_COMMIT_LOG_POSITION).orElse(SealedSstable.getDefaultInstance());
         List<SealedSstable> added = subtractSstables(live, sealed);
         List<SealedSstable> flushed = added.stream()
                 .filter(sstable -> BY_COMMIT_LOG_POSITION.compare(sstable, newest) > 0)
+                .filter(sstable -> sstable.getCommitLogSegment() >= table.getMinFlushSegment())
                 .toList();
         return new SstableBalance(subtractSstables(sealed, live), flushed, subtractSstables(added, flushed));
     }

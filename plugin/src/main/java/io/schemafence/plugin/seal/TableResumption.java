@@ -91,7 +91,7 @@ final class TableResumption implements ChangeListener {
     /** Pins the flushed SSTables at once, before a compaction deletes them. */
     private Observation joinFlushedSstables(ColumnFamilyStore store, SealedTable sealed, LiveSstables live) {
         SstableBalance balance = SstableBalance.compareSstables(
-                sealed.getSstablesList(), List.copyOf(live.readers().keySet()));
+                sealed, List.copyOf(live.readers().keySet()));
         List<SSTableReader> flushed = new ArrayList<>();
         for (SealedSstable sstable : balance.flushed()) {
             SSTableReader reader = requireNonNull(live.readers().get(sstable));

@@ -1,5 +1,6 @@
 package io.schemafence.plugin.seal;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.schemafence.plugin.base.BaseRules;
 import io.schemafence.plugin.base.TableGenerations;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.SystemKeyspace;
+import org.apache.cassandra.db.commitlog.CommitLog;
 import org.apache.cassandra.schema.KeyspaceMetadata;
 import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.tcm.ClusterMetadata;
@@ -40,6 +42,7 @@ final class TableSeals {
     private static Optional<SealedTable> sealTable(ColumnFamilyStore store, TableGenerations generations)
             throws IOException {
         long truncatedAtMillis = SystemKeyspace.getTruncatedAt(store.metadata.id);
+        long minFlushSegment = readMinFlushSegment(store);
         return LiveSstables.tryRead(store).flatMap(live -> {
             List<SealedSstable> sstables = List.copyOf(Maps.filterValues(live.readers(), generations::reflectsSstable)
                     .keySet());
@@ -47,9 +50,16 @@ final class TableSeals {
                     .sealGeneration(store.getTracker())
                     .map(table -> table.setTableId(SchemaConverter.convertId(store.metadata.id))
                             .setTruncatedAtMillis(truncatedAtMillis)
+                            .setMinFlushSegment(minFlushSegment)
                             .setTimeMillis(live.timeMillis())
                             .addAllSstables(sstables)
                             .build());
         });
+    }
+
+    /** A flush adds the table's next memtable, and then takes its commit log position. */
+    private static long readMinFlushSegment(ColumnFamilyStore store) {
+        long currentSegment = CommitLog.instance.getCurrentPosition().segmentId;
+        return Iterables.size(store.getTracker().getView().getAllMemtables()) == 1 ? currentSegment : 0;
     }
 }

@@ -3,6 +3,7 @@ package io.schemafence.plugin.seal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemafence.protocol.log.SealedSstable;
+import io.schemafence.protocol.log.SealedTable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -17,26 +18,28 @@ import org.junit.jupiter.api.RepetitionInfo;
 class SstableBalanceTest {
     private static final int SEED_COUNT = 50;
     private static final int SEALED_COUNT = 6;
+    private static final long MIN_FLUSH_SEGMENT = 10;
     private static final long PROCESS_START_MILLIS = 1000;
 
     private final List<SealedSstable> live = new ArrayList<>();
     private final List<CompactionHistory.Compaction> history = new ArrayList<>();
-    private List<SealedSstable> sealed;
+    private SealedTable sealed;
     private Random random;
 
     @BeforeEach
     void sealSstables(RepetitionInfo repetition) {
         random = new Random(repetition.getCurrentRepetition());
-        sealed = IntStream.rangeClosed(1, SEALED_COUNT)
-                .mapToObj(segment -> createSstable(segment, 0))
-                .toList();
-        live.addAll(sealed);
+        IntStream.rangeClosed(1, SEALED_COUNT).forEach(segment -> live.add(createSstable(segment, 0)));
+        sealed = SealedTable.newBuilder()
+                .addAllSstables(live)
+                .setMinFlushSegment(MIN_FLUSH_SEGMENT)
+                .build();
     }
 
     @RepeatedTest(SEED_COUNT)
     void explainsCompactionsAndFindsTheFlush() {
         compactRandomly();
-        SealedSstable flushed = createSstable(SEALED_COUNT + 1, PROCESS_START_MILLIS);
+        SealedSstable flushed = createSstable(MIN_FLUSH_SEGMENT, PROCESS_START_MILLIS);
         live.add(flushed);
 
         assertThat(isExplained()).isTrue();
@@ -46,6 +49,11 @@ class SstableBalanceTest {
     @RepeatedTest(SEED_COUNT)
     void detectsAnImport() {
         assertDetected(() -> live.add(createSstable(0, PROCESS_START_MILLIS)));
+    }
+
+    @RepeatedTest(SEED_COUNT)
+    void detectsAnImportOfAFlushFromBeforeTheSeal() {
+        assertDetected(() -> live.add(createSstable(MIN_FLUSH_SEGMENT - 1, PROCESS_START_MILLIS)));
     }
 
     @RepeatedTest(SEED_COUNT)
