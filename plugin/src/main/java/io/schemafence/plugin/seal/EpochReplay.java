@@ -16,6 +16,9 @@ import org.apache.cassandra.tcm.log.LocalLog;
 
 /** Computes each cluster metadata that the node has applied since a seal, from the node's own copy of the metadata log. */
 final class EpochReplay {
+    /** Bounds memory, since a node can run for months without a plugin. */
+    private static final int PAGE_EPOCH_COUNT = 4;
+
     private final List<ChangeListener> listeners;
     private ClusterMetadata metadata;
 
@@ -42,10 +45,14 @@ final class EpochReplay {
         }
         EpochReplay replay = new EpochReplay(
                 MetadataEncoding.decodeValue(ClusterMetadata.serializer, seal.getClusterMetadata()), listeners);
-        Iterator<Entry> entries =
-                log.storage().getEntries(sealedEpoch, current.epoch).iterator();
-        while (entries.hasNext()) {
-            replay.applyEntry(entries.next());
+        for (long start = seal.getEpoch(); start < current.epoch.getEpoch(); start += PAGE_EPOCH_COUNT) {
+            long end = Math.min(start + PAGE_EPOCH_COUNT, current.epoch.getEpoch());
+            Iterator<Entry> entries = log.storage()
+                    .getEntries(Epoch.create(start), Epoch.create(end))
+                    .iterator();
+            while (entries.hasNext()) {
+                replay.applyEntry(entries.next());
+            }
         }
         replay.skipToEpoch(current.epoch);
     }
