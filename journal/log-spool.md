@@ -14,6 +14,9 @@ minutes. An hour is 61 GB of segments, or 15 GB compressed.
 The shipping task waits up to 2 s after each failure, which would limit the spool to one response of 4 MiB in that time. So it
 reads the whole backlog before it reports a failure.
 
+A resumed plugin detects a rollback only by the position of its first call, and the spool starts before the pending runs. Its call could
+therefore pass that check, and join two histories. Until the spool has reached the tail, each of its reads follows one at the tail's end.
+
 ## Measurement
 
 One run of a temporary harness, with one node, S3Proxy and `commitlog_total_space: 384MiB`. Neither the agent nor the manager

@@ -207,6 +207,13 @@ final class LogFollower {
     /** Starts before the pending runs, which are only in memory. Returns whether more is readable. */
     private boolean spoolRange(ConfigureLogRequest configuration, Log log) {
         nextSpoolingNanos = context.ticker().read() + SPOOLING_INTERVAL.toNanos();
+        // A resumed plugin detects a rollback of its disk by the position of its first call.
+        if (getDurablePosition(log) < log.tail().getEnd()
+                && !readPluginRange(configuration, Optional.of(log), log.tail().getEnd())
+                        .getLogId()
+                        .equals(log.id())) {
+            return false;
+        }
         ReadLogResponse response = readPluginRange(configuration, Optional.of(log), getDurablePosition(log));
         if (!response.getLogId().equals(log.id()) || response.getEnd() == response.getStart()) {
             return false;

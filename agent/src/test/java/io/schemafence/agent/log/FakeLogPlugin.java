@@ -46,6 +46,7 @@ final class FakeLogPlugin implements AutoCloseable {
     private long end = 100;
     private long storedPosition;
     private long readPosition;
+    private long maxReadPosition = Long.MAX_VALUE;
     private long epoch = 1;
 
     record TableRecord(TableId tableId, LogRecord record) {}
@@ -94,6 +95,14 @@ final class FakeLogPlugin implements AutoCloseable {
         logId = "";
     }
 
+    /** Resumes the log from a disk image with a seal at {@code position}. */
+    synchronized void rollBackLog(long position) {
+        records.tailMap(position, false).clear();
+        marks.tailMap(position, false).clear();
+        end = position;
+        maxReadPosition = position;
+    }
+
     synchronized LogCut cutLog() {
         return LogCut.newBuilder().setLogId(logId).setPosition(end).build();
     }
@@ -122,7 +131,10 @@ final class FakeLogPlugin implements AutoCloseable {
             throw new PluginException(CallStatus.Code.RESOURCE_EXHAUSTED, "too little free space");
         }
         ReadLogResponse.Builder response = ReadLogResponse.newBuilder().setMessagingVersion(MESSAGING_VERSION);
-        if (!logId.isEmpty() && logId.equals(request.getLogId()) && request.getAfter() >= storedPosition) {
+        if (!logId.isEmpty()
+                && logId.equals(request.getLogId())
+                && request.getAfter() >= storedPosition
+                && request.getAfter() <= maxReadPosition) {
             storedPosition = Math.max(storedPosition, request.getStoredPosition());
             response.setStart(request.getAfter());
         } else {
@@ -130,6 +142,7 @@ final class FakeLogPlugin implements AutoCloseable {
             storedPosition = end;
             response.setStart(end).setGapCause("the log was not continued");
         }
+        maxReadPosition = Long.MAX_VALUE;
         Map<TableId, ByteArrayOutputStream> outputs = new HashMap<>();
         Map<TableId, LogRecords.Writer> writers = new HashMap<>();
         readPosition = end;

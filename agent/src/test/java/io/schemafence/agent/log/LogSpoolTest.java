@@ -88,6 +88,21 @@ class LogSpoolTest {
     }
 
     @Test
+    void endsTheLogIfTheNodeIsRolledBackBehindThePendingRuns() throws Exception {
+        long sealedPosition = fixture.plugin.cutLog().getPosition();
+        ByteString update = LogFixture.createUpdate(random, 1 << 20);
+        while (fixture.plugin.getReadPosition() == fixture.plugin.cutLog().getPosition()) {
+            fixture.plugin.addRecord(0, update);
+            fixture.readLog();
+        }
+
+        fixture.plugin.rollBackLog(sealedPosition);
+        writeLog(Duration.ofMinutes(1));
+
+        assertThat(fixture.shipper.getStatus().getLogId()).isEqualTo("log-2");
+    }
+
+    @Test
     void endsTheLogAndFreesTheSpaceWhenTheDiskIsLow() throws Exception {
         writeLog(Duration.ofMinutes(10));
         fixture.minFreeBytes = Long.MAX_VALUE;
