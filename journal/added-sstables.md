@@ -64,7 +64,10 @@ So any pin on one of several inputs could do this, a plain snapshot's too. Added
 | Let no SSTable with an index join | The new base's snapshot has the same fault, for longer |
 | Pin the other inputs too | They are released before the notification, and a small pinned file would retain a large one |
 | Hard links in place of all references | Removes the cause, but costs eight or more links for each SSTable of each snapshot |
-| Delete an obsolete SSTable's index files once its `Data.db` is gone (chosen) | A stop within about a second of the input's release can still leave them, as it can with Cassandra's own streams and validations |
+| Delete an obsolete SSTable's index files once its `Data.db` is gone (chosen) | A crash within about a second of the input's release can still leave them, as it can with Cassandra's own streams and validations |
+
+The deletion also runs after a drain, which discards the queued tasks of Cassandra's executor. The first version waited for a
+`RejectedExecutionException`, which that executor does not throw during a shutdown.
 
 ## Measurement
 

@@ -106,7 +106,7 @@ public final class Plugin implements AutoCloseable {
         resources.push(placements);
         ReplicaMonitor replica = ReplicaMonitor.start(path, placements::getLastChangeEpoch);
         resources.push(replica);
-        OrphanedIndexFiles indexFiles = new OrphanedIndexFiles();
+        OrphanedIndexFiles indexFiles = OrphanedIndexFiles.start();
         resources.push(indexFiles);
         LogContinuity log = LogContinuity.start(machineId, indexFiles);
         resources.push(log);

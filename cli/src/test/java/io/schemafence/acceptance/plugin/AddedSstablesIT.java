@@ -41,6 +41,7 @@ class AddedSstablesIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
 
+    private static final String DISK_FAILURE = "io.schemafence.testnode:type=DiskFailure";
     private static final String ADDITION_STALL = "io.schemafence.testkit:type=AdditionStall";
 
     private static TestCluster cluster;
@@ -202,6 +203,35 @@ class AddedSstablesIT {
         assertThat(cluster.executeOnNode(1, ConsistencyLevel.ONE, "SELECT id FROM shop.addition_pin")
                         .all())
                 .hasSize(4);
+    }
+
+    @Test
+    void nodeStartsAfterDrainThatDiscardsQueuedDeletions() throws IOException {
+        tables.createTable("shop.drained", 0);
+        cluster.executeDdl("CREATE INDEX ON shop.drained (id) USING 'sai'");
+        List<Path> pinnedFiles = flushIndexedSstable("drained");
+        plugin.client()
+                .call(
+                        PluginMethods.CREATE_SNAPSHOT,
+                        PluginProbe.describeSnapshot("shop.drained").build());
+        node.compactTables("shop", "drained");
+        node.getJmx().createMBean(DISK_FAILURE, "io.schemafence.testnode.DiskFailure");
+        node.getJmx().invoke(DISK_FAILURE, "stallDeletions");
+        // Cassandra deletes these when the pin of one input ends, and another input stays pinned.
+        for (Path file :
+                Iterables.filter(pinnedFiles, pinned -> !pinned.toString().contains("-SAI+"))) {
+            Files.delete(file);
+        }
+
+        node.runNodetool("drain").requireSuccess();
+        node.stop();
+        node.start();
+
+        plugin.awaitReady();
+        createStallBean();
+        assertThat(cluster.executeOnNode(1, ConsistencyLevel.ONE, "SELECT id FROM shop.drained")
+                        .all())
+                .hasSize(2);
     }
 
     private static void createStallBean() {

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.RejectedExecutionException;
 import org.apache.cassandra.concurrent.ScheduledExecutors;
 import org.apache.cassandra.db.lifecycle.Tracker;
 import org.apache.cassandra.io.sstable.Descriptor;
@@ -27,7 +26,19 @@ public final class OrphanedIndexFiles implements INotificationConsumer, AutoClos
     private final Set<Tracker> trackers =
             Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
     private final Map<Path, List<Path>> indexFilesByDataFile = new ConcurrentHashMap<>();
+
+    /** A drain discards the tasks of {@link #scheduleDeletion} that have not run. */
+    private final DrainHook drainHook = new DrainHook(this::deleteOrphanedFiles);
+
     private boolean closed;
+
+    private OrphanedIndexFiles() {}
+
+    public static OrphanedIndexFiles start() {
+        OrphanedIndexFiles indexFiles = new OrphanedIndexFiles();
+        indexFiles.drainHook.registerHook();
+        return indexFiles;
+    }
 
     /** Must precede each pin of one of the table's SSTables. */
     public synchronized void watchTable(Tracker tracker) {
@@ -66,12 +77,7 @@ public final class OrphanedIndexFiles implements INotificationConsumer, AutoClos
     /** Must be called about once a second. It uses the thread on which Cassandra deletes SSTables, so the two do not race. */
     public void scheduleDeletion() {
         if (!indexFilesByDataFile.isEmpty()) {
-            try {
-                ScheduledExecutors.nonPeriodicTasks.execute(this::deleteOrphanedFiles);
-            } catch (RejectedExecutionException e) {
-                // The node is drained.
-                deleteOrphanedFiles();
-            }
+            ScheduledExecutors.nonPeriodicTasks.execute(this::deleteOrphanedFiles);
         }
     }
 
@@ -87,6 +93,7 @@ public final class OrphanedIndexFiles implements INotificationConsumer, AutoClos
     @Override
     public synchronized void close() {
         closed = true;
+        drainHook.close();
         trackers.forEach(tracker -> tracker.unsubscribe(this));
     }
 }
