@@ -28,17 +28,24 @@ final class BackupRequestOption {
         if (!usesApi) {
             return () -> ring.getCli().run("backup", "--json").parseJson();
         }
-        PrintWriter discarded = new PrintWriter(Writer.nullWriter());
-        Output output = new Output(discarded, discarded, true);
-        ManagerClient client = new ManagerClient(
-                Configuration.load(ring.getCli().configFile().path()).getClientSettings(), output);
+        ManagerClient client = createClient(ring);
         return () -> Unchecked.call(() -> {
             BackupId id = BackupId.generate();
             return client.awaitOperation(
                     client.sendRequest(ApiCall.of("POST", "backups")
                             .withBody(JsonTrees.createObject().put("id", id.value()))),
                     ApiCall.getOperation(id),
-                    new ProgressLine(output, running -> ""));
+                    new ProgressLine(createSilentOutput(), running -> ""));
         });
+    }
+
+    static ManagerClient createClient(Ring ring) {
+        return new ManagerClient(
+                Configuration.load(ring.getCli().configFile().path()).getClientSettings(), createSilentOutput());
+    }
+
+    private static Output createSilentOutput() {
+        PrintWriter discarded = new PrintWriter(Writer.nullWriter());
+        return new Output(discarded, discarded, true);
     }
 }

@@ -45,6 +45,11 @@ final class RingBackupsCommand implements Callable<Integer> {
             description = "Traffic before the warm-up backup (default: ${DEFAULT-VALUE}).")
     int warmUpSeconds = 60;
 
+    @Option(
+            names = "--points",
+            description = "Also report the age of the newest recovery point, and the rows that each must restore.")
+    boolean observesPoints;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         checkInput(intervalSeconds > 0, "--interval-seconds must be positive, but is %s", intervalSeconds);
@@ -52,7 +57,12 @@ final class RingBackupsCommand implements Callable<Integer> {
         Report report = new Report(stdout);
         Ring ring = options.openRing();
         try (RowClient client = ring.openClient();
-                Traffic traffic = trafficOptions.startTraffic(client, ring.getDataset())) {
+                Traffic traffic = trafficOptions.startTraffic(client, ring.getDataset());
+                RecoveryPointObserver observer =
+                        new RecoveryPointObserver(BackupRequestOption.createClient(ring), traffic, report, stdout)) {
+            if (observesPoints) {
+                observer.start();
+            }
             RingBackupTimer timer = new RingBackupTimer(requestOption.createRequester(ring), traffic, report, stdout);
             TimeUnit.SECONDS.sleep(warmUpSeconds);
             timer.measureBackup("warm-up backup");

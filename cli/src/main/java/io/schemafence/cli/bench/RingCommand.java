@@ -62,6 +62,11 @@ final class RingCommand {
                     List<String> managers,
             @Option(names = "--nodes-per-machine", paramLabel = "COUNT", defaultValue = "1") int nodesPerMachine,
             @Option(names = "--tokens", paramLabel = "COUNT", defaultValue = "4") int tokenCount,
+            @Option(
+                            names = "--token-seed",
+                            paramLabel = "NUMBER",
+                            description = "Draw random tokens from this seed, instead of spacing them evenly.")
+                    Optional<Long> tokenSeed,
             @Option(names = "--heap", paramLabel = "SIZE", defaultValue = "256m") String heap,
             @Option(names = "--full-size-nodes", description = "Use production JVM flags and thread pools.")
                     boolean fullSizeNodes,
@@ -86,6 +91,7 @@ final class RingCommand {
                         machines,
                         nodesPerMachine,
                         tokenCount,
+                        tokenSeed.orElse(null),
                         heap,
                         fullSizeNodes,
                         collector,
@@ -246,11 +252,19 @@ final class RingCommand {
     }
 
     @Command(name = "check", description = "Read every row, and compare with the acknowledged rows.")
-    void checkRows(@Mixin RingOptions options, @Mixin RowOptions rows) throws IOException {
+    void checkRows(
+            @Mixin RingOptions options,
+            @Mixin RowOptions rows,
+            @Option(names = "--no-counters", description = "Skip the counter table, which recovery points omit.")
+                    boolean countersSkipped)
+            throws IOException {
         Ring ring = options.openRing();
         RowChecker checker = new RowChecker(ring.getDataset(), rows.parsePrefixes(ring.getDataset()));
         try (RowClient client = ring.openClient()) {
-            report.addSample("checked rows", (double) checker.checkTables(client, rows::isInShard));
+            report.addSample("checked rows", (double)
+                    (countersSkipped
+                            ? checker.checkTablesExceptCounters(client, rows::isInShard)
+                            : checker.checkTables(client, rows::isInShard)));
         }
     }
 }

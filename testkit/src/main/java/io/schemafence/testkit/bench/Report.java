@@ -19,12 +19,12 @@ public final class Report {
         this.log = log;
     }
 
-    public void addSample(String figure, double value) {
+    public synchronized void addSample(String figure, double value) {
         samplesByFigure.computeIfAbsent(figure, key -> new ArrayList<>()).add(value);
         log.printf(Locale.ROOT, "%s: %.3f%n", figure, value).flush();
     }
 
-    double getLastSample(String figure) {
+    synchronized double getLastSample(String figure) {
         List<Double> samples = samplesByFigure.getOrDefault(figure, List.of());
         return samples.get(samples.size() - 1);
     }
@@ -52,7 +52,7 @@ public final class Report {
     }
 
     /** Summarizes every figure, with {@code mainFigure} last. */
-    public List<Summary> summarizeFigures(String mainFigure) {
+    public synchronized List<Summary> summarizeFigures(String mainFigure) {
         List<Summary> summaries = new ArrayList<>();
         samplesByFigure.forEach((figure, samples) -> summaries.add(new Summary(
                 figure,

@@ -32,6 +32,13 @@ public final class RowChecker {
     public long checkTables(RowClient client, LongPredicate filter) {
         if (dataset.mixed() && filter.test(0)) {
             Counters.checkCounters(Counters.readCounters(client), prefixes);
+        }
+        return checkTablesExceptCounters(client, filter);
+    }
+
+    /** Like {@link #checkTables}, for the restore of a recovery point. */
+    public long checkTablesExceptCounters(RowClient client, LongPredicate filter) {
+        if (dataset.mixed() && filter.test(0)) {
             prefixes.forEach(prefix -> SchemaChanges.checkTemporaryTables(client, prefix));
         }
         return checkRows(client, filter, Dataset::getQualifiedName);

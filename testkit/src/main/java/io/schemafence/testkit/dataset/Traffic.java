@@ -72,13 +72,16 @@ public final class Traffic implements AutoCloseable {
 
     /** Runs {@code backup}, which returns an ID, and records the requests acknowledged before it and sent until its end. */
     public ObservedBackup observeBackup(Supplier<String> backup) {
-        long writeCount = writes.countAcknowledgedRequests();
-        long changeCount = schemaChanges.countAcknowledgedRequests();
+        StreamPrefix initialPrefix = getPrefix();
         String id = backup.get();
-        return new ObservedBackup(
-                id,
-                Stream.concat(existingRows.stream(), Stream.of(createPrefix(writeCount, changeCount)))
-                        .toList());
+        return new ObservedBackup(id, listExpectedRows(initialPrefix));
+    }
+
+    /** Returns the arguments of the {@link RowChecker} for a finished backup that started after {@code initialPrefix}. */
+    public List<StreamPrefix> listExpectedRows(StreamPrefix initialPrefix) {
+        StreamPrefix prefix = createPrefix(
+                initialPrefix.rowCount(), initialPrefix.schemaChanges().acknowledgedCount());
+        return Stream.concat(existingRows.stream(), Stream.of(prefix)).toList();
     }
 
     /** Returns the requests that were acknowledged and sent so far. */

@@ -10,12 +10,15 @@ import io.schemafence.testkit.cluster.ServiceProcess;
 import io.schemafence.testkit.dataset.Dataset;
 import io.schemafence.testkit.process.JvmProfile;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns the nodes of a ring to machines, ports, racks and tokens. Node 0 is the seed, on the first machine.
  *
+ * @param tokenSeed the seed of random tokens, or null for evenly spaced ones
  * @param heap the maximum heap of each node, such as {@code 3g}
  * @param fullSizeNodes whether nodes have production JVM flags and Cassandra's default thread pools, for latency measurements
  * @param collector applies to full-size nodes only
@@ -24,6 +27,7 @@ public record RingLayout(
         List<String> machines,
         int nodesPerMachine,
         int tokensPerNode,
+        @Nullable Long tokenSeed,
         String heap,
         boolean fullSizeNodes,
         GarbageCollector collector,
@@ -59,8 +63,16 @@ public record RingLayout(
                 machines.get(nodeIndex / nodesPerMachine), ServiceProcess.AGENT_PORT + nodeIndex % nodesPerMachine);
     }
 
-    /** Spaces all tokens evenly. Neighbours are in different racks. */
+    /** Evenly spaced tokens have their neighbours in different racks. */
     List<Long> computeTokens(int nodeIndex) {
+        if (tokenSeed != null) {
+            return new SplittableRandom(tokenSeed)
+                    .longs()
+                    .skip((long) nodeIndex * tokensPerNode)
+                    .limit(tokensPerNode)
+                    .boxed()
+                    .toList();
+        }
         long spacing = Long.divideUnsigned(-1, (long) countNodes() * tokensPerNode);
         return LongStream.range(0, tokensPerNode)
                 .mapToObj(index -> Long.MIN_VALUE + 1 + (index * countNodes() + nodeIndex) * spacing)
