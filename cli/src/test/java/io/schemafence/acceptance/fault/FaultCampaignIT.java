@@ -37,8 +37,10 @@ class FaultCampaignIT {
                 Integer.getInteger("campaign.faults", 8),
                 Duration.ofSeconds(Long.getLong("campaign.fault.seconds", 8)),
                 Integer.getInteger("campaign.writes.per.second", 100));
-        Optional<S3Server> store =
-                Boolean.getBoolean("campaign.directory") ? Optional.empty() : Optional.of(fixture.startS3Proxy());
+        Optional<S3Server> store = Boolean.getBoolean("campaign.directory")
+                ? Optional.empty()
+                : Optional.of(Boolean.getBoolean("campaign.minio") ? fixture.startMinio() : fixture.startS3Proxy());
+        Duration window = Duration.ofSeconds(isContinuous ? Long.getLong("campaign.window.seconds", 0) : 0);
         URI directoryRepository = fixture.createDirectory().toUri();
         Consumer<ClusterSettings.Builder> sharedSettings = settings -> {
             settings.repository(directoryRepository).configureNodes(node -> node.putYaml("auto_snapshot", false));
@@ -46,6 +48,9 @@ class FaultCampaignIT {
                 settings.configureNodes(FaultCampaignIT::useTrieFormats);
             }
             LogUsage.configureCluster(settings, isContinuous);
+            if (!window.isZero()) {
+                settings.putConfig(ClusterSettings.WINDOW_KEY, window.toSeconds() + "s");
+            }
             store.ifPresent(server -> server.configureCluster(settings, "campaign"));
         };
         CompletableFuture<TestCluster> target = fixture.startClusterAsync(sharedSettings.andThen(
@@ -60,12 +65,14 @@ class FaultCampaignIT {
         source.start();
         LogUsage logUsage = new LogUsage(source);
 
-        CampaignLog log = FaultCampaign.runCampaign(source, injector, target.join(), campaign, logUsage::addBackup);
+        CampaignLog log =
+                FaultCampaign.runCampaign(source, injector, target.join(), campaign, window, logUsage::addBackup);
 
         log.getCounts().forEach((name, count) -> System.out.println(name + ": " + count));
         assertThat(log.getViolations()).isEmpty();
         assertThat(log.getCounts().get("faults")).isEqualTo(campaign.faultCount());
         assertThat(log.getCounts().get("rows checked")).isPositive();
+        assertThat(log.getCounts().containsKey("points checked")).isEqualTo(!window.isZero());
         logUsage.assertUsage(isContinuous);
     }
 

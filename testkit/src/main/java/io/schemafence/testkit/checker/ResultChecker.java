@@ -102,7 +102,7 @@ public final class ResultChecker {
                         < observation.command().startMicros());
     }
 
-    /** A final status never changes, and a committed backup stays listed until a client asks to expire it. */
+    /** A final status never changes, and a committed backup stays listed until a client asks to expire it. Recovery points are unlisted. */
     private static Optional<String> findLaterContradiction(String id, Observation first, List<CommandRecord> commands) {
         long expiryMicros = commands.stream()
                 .filter(command -> command.arguments().containsAll(List.of("expire", id)))
@@ -117,6 +117,7 @@ public final class ResultChecker {
             boolean mustList = command.arguments().get(0).equals("list")
                     && command.exitCode() == 0
                     && command.endMicros() < expiryMicros
+                    && !id.startsWith("point-")
                     && !first.getStatus().equals("failed");
             if (command.startMicros() > first.command().endMicros()
                     && status.map(value -> !value.equals(first.getStatus())).orElse(mustList)) {

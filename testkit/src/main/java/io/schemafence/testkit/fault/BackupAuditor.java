@@ -16,6 +16,7 @@ import io.schemafence.testkit.cluster.LocalCluster;
 import io.schemafence.testkit.cluster.NodeSettings;
 import io.schemafence.testkit.process.Polling;
 import io.schemafence.testkit.workload.History;
+import io.schemafence.testkit.workload.Operation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,8 +38,12 @@ final class BackupAuditor {
             .withMaxAttempts(20)
             .build()));
 
-    /** A committed backup, and the interval in which a client saw it run. */
-    record Backup(String id, boolean restorable, BackupWindow window) {}
+    /** A committed backup or recovery point, and the interval in which a client saw it run. */
+    record Backup(String id, boolean restorable, BackupWindow window, List<String> omittedTables) {
+        Backup(String id, boolean restorable, BackupWindow window) {
+            this(id, restorable, window, List.of());
+        }
+    }
 
     private final LocalCluster target;
     private final CqlSession targetSession;
@@ -53,10 +58,16 @@ final class BackupAuditor {
     }
 
     void auditBackup(Backup backup) {
+        tryAuditBackup(backup).forEach(command -> log.addViolation(Violation.Kind.UNUSABLE_BACKUP, command.toString()));
+    }
+
+    /** Records wrong rows as violations, and returns the commands that failed although they must succeed for a retained backup. */
+    synchronized List<CommandRecord> tryAuditBackup(Backup backup) {
+        List<CommandRecord> failedCommands = new ArrayList<>();
         CommandRecord verification = log.runCommand(target.getCli(), "verify", backup.id(), "--read-data");
         log.addCount("backups verified", 1);
         if (verification.exitCode() != 0) {
-            log.addViolation(Violation.Kind.UNUSABLE_BACKUP, verification.toString());
+            failedCommands.add(verification);
         }
         List<String> arguments = new ArrayList<>(List.of(
                 "restore",
@@ -69,19 +80,26 @@ final class BackupAuditor {
         if (!backup.restorable()) {
             arguments.addAll(List.of("--schema-from", "newest"));
         }
+        if (!backup.omittedTables().isEmpty()) {
+            arguments.add("--allow-incomplete");
+        }
         CommandRecord restore = log.runCommand(target.getCli(), arguments.toArray(String[]::new));
         if (restore.exitCode() == 0) {
             checkRows(backup, targetSession, "");
         } else if (backup.restorable()) {
-            log.addViolation(Violation.Kind.UNUSABLE_BACKUP, restore.toString());
+            failedCommands.add(restore);
         }
         dropKeyspace(targetSession, FaultCampaign.KEYSPACE);
+        return failedCommands;
     }
 
     /** Reads at ONE, because every replica of a restored table must be complete. */
     void checkRows(Backup backup, CqlSession session, String keyspacePrefix) {
+        List<Operation> operations = history.getOperations().stream()
+                .filter(operation -> !backup.omittedTables().contains(operation.table()))
+                .toList();
         CheckReport report = RETRY.get(() -> new RestoreChecker(session, ConsistencyLevel.ONE)
-                .checkRestore(history.getOperations(), backup.window(), keyspacePrefix));
+                .checkRestore(operations, backup.window(), keyspacePrefix));
         log.addCount(backup.restorable() ? "restores checked" : "restores of data-only backups checked", 1);
         log.addCount("rows checked", report.rowCount());
         report.violations().stream()

@@ -12,6 +12,7 @@ import io.schemafence.testkit.workload.TruncatedTable;
 import io.schemafence.testkit.workload.Workload;
 import io.schemafence.testkit.workload.WorkloadSettings;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Random;
@@ -39,11 +40,13 @@ public final class FaultCampaign {
     private final TruncatedTable truncatedTable;
     private final CampaignLog log;
     private final BackupAuditor auditor;
+    private final PointAuditor pointAuditor;
     private final Random random;
     private final BackupOperator operator;
     private final ExecutorService clientExecutor = Executors.newCachedThreadPool();
     private long messagesPerBackup;
     private long messagesPerRestore;
+    private volatile boolean auditsPoints;
 
     private FaultCampaign(
             LocalCluster source,
@@ -52,6 +55,7 @@ public final class FaultCampaign {
             LocalCluster target,
             CqlSession targetSession,
             CampaignSettings settings,
+            Duration window,
             Consumer<String> auditListener) {
         this.source = source;
         this.session = session;
@@ -61,6 +65,8 @@ public final class FaultCampaign {
         this.truncatedTable = new TruncatedTable(session, workload.getHistory(), KEYSPACE);
         this.log = new CampaignLog(source.getDirectory().resolve("campaign.jsonl"));
         this.auditor = new BackupAuditor(target, targetSession, workload.getHistory(), log);
+        this.pointAuditor = new PointAuditor(target.getCli(), log, auditor, window);
+        this.auditsPoints = !window.isZero();
         this.random = new Random(settings.seed());
         this.operator = new BackupOperator(source.getCli(), log, auditor, random, auditListener);
     }
@@ -70,6 +76,7 @@ public final class FaultCampaign {
      *
      * @param source a running cluster of three or more nodes, created with {@code injector}
      * @param target a running, empty one-node cluster with the same repository
+     * @param window the {@code continuous.window} of {@code source}
      * @param auditListener receives the ID of each restorable backup after its audit, before it can expire
      */
     public static CampaignLog runCampaign(
@@ -77,12 +84,13 @@ public final class FaultCampaign {
             FaultInjector injector,
             LocalCluster target,
             CampaignSettings settings,
+            Duration window,
             Consumer<String> auditListener)
             throws IOException {
         try (CqlSession session = source.openSession();
                 CqlSession targetSession = target.openSession()) {
-            FaultCampaign campaign =
-                    new FaultCampaign(source, session, injector, target, targetSession, settings, auditListener);
+            FaultCampaign campaign = new FaultCampaign(
+                    source, session, injector, target, targetSession, settings, window, auditListener);
             campaign.runRounds(Round.planRounds(
                     settings,
                     injector.getSupportedKinds(),
@@ -104,6 +112,7 @@ public final class FaultCampaign {
             workload.setTableDropsEnabled(false);
             workload.start();
             runFaultFreeBackup();
+            Future<?> pointAudits = clientExecutor.submit(this::auditPoints);
             for (Round round : rounds) {
                 log.appendEvent("round", round.toString());
                 workload.setTableDropsEnabled(round.dropsTables());
@@ -115,6 +124,8 @@ public final class FaultCampaign {
                 }
             }
             runFaultFreeBackup();
+            auditsPoints = false;
+            Unchecked.run(pointAudits::get);
             operator.auditAfterCleanup();
             source.getNodes().forEach(BackupAuditor::awaitReleasedPins);
             log.addResults(workload);
@@ -123,6 +134,12 @@ public final class FaultCampaign {
             operator.close();
             log.appendEvent("counts", log.getCounts());
             workload.getHistory().writeFile(source.getDirectory().resolve("history.jsonl"));
+        }
+    }
+
+    private void auditPoints() {
+        while (auditsPoints) {
+            pointAuditor.auditSample(pointAuditor.listPoints());
         }
     }
 

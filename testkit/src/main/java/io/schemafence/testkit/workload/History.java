@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.CqlSession;
-import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.cql.Statement;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.SequenceWriter;
 import io.schemafence.testkit.cluster.Documents;
@@ -61,20 +61,37 @@ public final class History {
 
     /** Records and sends {@code operation}. The result is whether it was acknowledged, and is never a failure. */
     CompletableFuture<Boolean> sendOperation(CqlSession session, Operation operation, ConsistencyLevel consistency) {
-        operationsByStart.put(operation.startMicros(), operation);
-        SimpleStatement statement = operation
-                .toStatement()
-                .setConsistencyLevel(consistency)
-                .setTimeout(Duration.ofSeconds(operation.kind().isSchemaChange() ? 30 : 5));
+        return sendStatement(session, operation.toStatement(), List.of(operation), consistency);
+    }
+
+    /** Like {@link #sendOperation}, for a {@code statement} that has the effect of all {@code operations}. */
+    CompletableFuture<Boolean> sendStatement(
+            CqlSession session, Statement<?> statement, List<Operation> operations, ConsistencyLevel consistency) {
+        operations.forEach(operation -> operationsByStart.put(operation.startMicros(), operation));
+        Duration timeout = Duration.ofSeconds(operations.get(0).kind().isSchemaChange() ? 30 : 5);
         Operation.Outcome success = requireNonNull(SUCCESS_OUTCOMES.get(consistency));
-        return session.executeAsync(statement)
+        return session.executeAsync(statement.setConsistencyLevel(consistency).setTimeout(timeout))
                 .handle((result, failure) -> {
-                    operationsByStart.put(
-                            operation.startMicros(),
-                            operation.withOutcome(
-                                    nextTimestamp(), failure == null ? success : Operation.Outcome.UNKNOWN));
+                    recordOutcome(operations, failure == null ? success : Operation.Outcome.UNKNOWN);
                     return failure == null;
                 })
                 .toCompletableFuture();
+    }
+
+    /** Makes the mutations and truncations that ended after {@code startMicros} optional, because the cluster itself has lost some. */
+    public void recordRollback(long startMicros) {
+        recordOutcome(
+                getOperations().stream()
+                        .filter(operation -> !operation.kind().isSchemaChange()
+                                && operation.outcome() != Operation.Outcome.UNKNOWN
+                                && operation.endMicros() > startMicros)
+                        .toList(),
+                Operation.Outcome.UNKNOWN);
+    }
+
+    void recordOutcome(List<Operation> operations, Operation.Outcome outcome) {
+        long endMicros = nextTimestamp();
+        operations.forEach(
+                operation -> operationsByStart.put(operation.startMicros(), operation.withOutcome(endMicros, outcome)));
     }
 }

@@ -25,6 +25,7 @@ final class SchemaChanger {
     private final AtomicLong acknowledgedCount = new AtomicLong();
     private volatile List<Target> targets = List.of();
     private volatile boolean tableDropsEnabled = true;
+    private boolean paused;
 
     SchemaChanger(CqlSession session, History history, WorkloadSettings settings) {
         this.session = session;
@@ -37,6 +38,10 @@ final class SchemaChanger {
         tableDropsEnabled = enabled;
     }
 
+    synchronized void setPaused(boolean isPaused) {
+        paused = isPaused;
+    }
+
     List<Target> getTargets() {
         return targets;
     }
@@ -47,6 +52,9 @@ final class SchemaChanger {
 
     /** Executes one random change and waits for its outcome. */
     synchronized void changeSchema() {
+        if (paused) {
+            return;
+        }
         List<Target> droppableTargets = targets.stream()
                 .filter(candidate -> tableDropsEnabled || !candidate.column().isEmpty())
                 .toList();

@@ -90,6 +90,11 @@ public final class Workload implements AutoCloseable {
         schemaChanger.setTableDropsEnabled(enabled);
     }
 
+    /** Returns when no schema change is in flight. Cassandra can fail a stream whose table changes. */
+    public void setSchemaChangesPaused(boolean paused) {
+        schemaChanger.setPaused(paused);
+    }
+
     public History getHistory() {
         return history;
     }
