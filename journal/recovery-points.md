@@ -79,3 +79,9 @@ catalog's prefixes did.
 
 Not measured: points under load or on more than three nodes, and the cost of the transaction barrier every 30 s on a cluster
 that uses Paxos heavily. Accord's sync point is skipped, because its tables are omitted.
+
+## The order of points
+
+The catalog orders the series, but the time in the IDs orders the points of one series. A review found that after a failover from a
+manager with a fast clock, `latest-point` named that manager's last point for up to an hour. Raising the next ID's time would have
+claimed writes that the point lacks. So a manager that sees a point from its future opens a new series.

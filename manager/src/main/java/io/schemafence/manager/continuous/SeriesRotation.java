@@ -39,8 +39,12 @@ final class SeriesRotation {
                         Comparators.min(MAX_POINT_INTERVAL, policy.window().dividedBy(MIN_POINT_COUNT)));
     }
 
-    /** Returns the opening of series {@code id}, unless the open one has pinned what a backup would pin now. */
-    static Optional<PointEvents.SeriesOpened> findOpening(CatalogState state, SessionId id) {
+    /**
+     * Returns the opening of series {@code id}, unless the open one has pinned what a backup would pin now.
+     *
+     * @param hasFuturePoint whether the open series has a point from a faster clock, which would sort after the next point
+     */
+    static Optional<PointEvents.SeriesOpened> findOpening(CatalogState state, SessionId id, boolean hasFuturePoint) {
         return findActivePolicy(state)
                 .map(LogPolicy::getLoggedSelections)
                 .map(selections -> new PointEvents.SeriesOpened(
@@ -50,7 +54,7 @@ final class SeriesRotation {
                                 Lists.transform(state.selectBaseBackups(selections), BackupEntry::id),
                                 List.of(),
                                 List.copyOf(state.sessions().open().keySet()))))
-                .filter(opening -> state.findOpenSeries()
+                .filter(opening -> hasFuturePoint || state.findOpenSeries()
                         .filter(open -> open.selection().equals(opening.selection())
                                 && open.pins()
                                         .backups()

@@ -163,6 +163,18 @@ class PointControlTest {
     }
 
     @Test
+    void pointAfterOneFromAFastClockIsTheLatest() throws InterruptedException {
+        environment.logPolicy = new LogPolicy(Duration.ofHours(1), List.of(), Duration.ofDays(1));
+        manager.publishLogPolicy(true);
+        runManagers(Duration.ofSeconds(50), startManager("original", Duration.ofMinutes(20)));
+        BackupId futureId = BackupId.parse(readWindow().latestId());
+
+        runManagers(Duration.ofSeconds(50), manager);
+
+        assertThat(BackupId.parse(readWindow().latestId()).parseTime()).isBefore(futureId.parseTime());
+    }
+
+    @Test
     void repairRemovesThePointsThatARollbackHasRevived() throws InterruptedException {
         ObjectStore store = environment.checker.getUncheckedStore();
         Map<String, byte[]> older = store.list(ObjectKeys.CATALOG_PREFIX)
