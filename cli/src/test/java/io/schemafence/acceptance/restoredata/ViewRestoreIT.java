@@ -12,6 +12,9 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.schemafence.testkit.cluster.CqlSessions;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import java.util.Set;
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.servererrors.WriteTimeoutException;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -136,11 +139,20 @@ class ViewRestoreIT {
 
         JsonNode restore = cluster.runJson("restore", backUpKeyspace(cluster, "sparse"), "--replace", "--yes");
 
-        assertThat(readLocalKeys(cluster, 1, "SELECT k FROM sparse.by_key")).hasSize(600);
+        assertThat(readSparseViewKeys(1)).hasSize(600);
         awaitBuiltViews("sparse", 1);
         cluster.runJson("restore", restore.get("safety_backup_id").asText(), "--replace", "--yes");
-        assertThat(readLocalKeys(cluster, 2, "SELECT k FROM sparse.by_key")).hasSize(600);
+        assertThat(readSparseViewKeys(2)).hasSize(600);
         assertThat(cluster.getNodes()).noneMatch(node -> node.readLog().contains("Could not process the entry"));
+    }
+
+    /** Reads in small pages, because one page of over 500 rows exceeds the tombstone limit if one replica serves them all. */
+    private static Set<Integer> readSparseViewKeys(int nodeNumber) {
+        SimpleStatement query = SimpleStatement.newInstance("SELECT k FROM sparse.by_key")
+                .setNode(CqlSessions.awaitNode(cluster.getSession(), cluster.getNode(nodeNumber).getAddress()))
+                .setConsistencyLevel(ConsistencyLevel.ONE)
+                .setPageSize(100);
+        return Set.copyOf(cluster.getSession().execute(query).map(row -> row.getInt(0)).all());
     }
 
     @Test
