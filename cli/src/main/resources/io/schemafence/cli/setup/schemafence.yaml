@@ -49,10 +49,8 @@ backup:
   #require_all_replicas: true
 
 # Stores the commit log of the scheduled tables at all times, so that a backup has little left to upload.
-# Under load, a backup then takes about 1 s instead of 36 s. It is off because it raises the client p99 of a busy node
-# by a third or more (journal/continuous-measurements.md). Turn it on if backup time matters more than that.
 continuous:
-  enabled: false
+  enabled: true
   #base_age: 1h
   # Keeps a recovery point of every 30 s for this long, with all log and bases of that time. 0 takes none.
   #window: 24h
