@@ -12,18 +12,18 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.schemafence.testkit.cluster.CqlSessions;
-import com.datastax.oss.driver.api.core.cql.SimpleStatement;
-import java.util.Set;
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.servererrors.WriteTimeoutException;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.testkit.cluster.CqlSessions;
 import io.schemafence.testkit.process.Polling;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -149,10 +149,12 @@ class ViewRestoreIT {
     /** Reads in small pages, because one page of over 500 rows exceeds the tombstone limit if one replica serves them all. */
     private static Set<Integer> readSparseViewKeys(int nodeNumber) {
         SimpleStatement query = SimpleStatement.newInstance("SELECT k FROM sparse.by_key")
-                .setNode(CqlSessions.awaitNode(cluster.getSession(), cluster.getNode(nodeNumber).getAddress()))
+                .setNode(CqlSessions.awaitNode(
+                        cluster.getSession(), cluster.getNode(nodeNumber).getAddress()))
                 .setConsistencyLevel(ConsistencyLevel.ONE)
                 .setPageSize(100);
-        return Set.copyOf(cluster.getSession().execute(query).map(row -> row.getInt(0)).all());
+        return Set.copyOf(
+                cluster.getSession().execute(query).map(row -> row.getInt(0)).all());
     }
 
     @Test

@@ -103,7 +103,8 @@ public final class PointService {
         boolean hasFuturePoint = knownIds.stream().anyMatch(id -> id.parseTime().isAfter(clock.instant()));
         CatalogState state = catalog.appendIfPresent(
                 managerId,
-                current -> SeriesRotation.findOpening(current, newSeriesId, hasFuturePoint).map(CatalogEvent.class::cast));
+                current -> SeriesRotation.findOpening(current, newSeriesId, hasFuturePoint)
+                        .map(CatalogEvent.class::cast));
         Optional<PointSeries> series =
                 SeriesRotation.findPointInterval(state).flatMap(interval -> state.findOpenSeries());
         if (series.isEmpty()) {

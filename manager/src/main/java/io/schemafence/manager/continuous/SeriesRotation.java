@@ -54,15 +54,16 @@ final class SeriesRotation {
                                 Lists.transform(state.selectBaseBackups(selections), BackupEntry::id),
                                 List.of(),
                                 List.copyOf(state.sessions().open().keySet()))))
-                .filter(opening -> hasFuturePoint || state.findOpenSeries()
-                        .filter(open -> open.selection().equals(opening.selection())
-                                && open.pins()
-                                        .backups()
-                                        .containsAll(opening.pins().backups())
-                                && open.pins()
-                                        .sessions()
-                                        .containsAll(opening.pins().sessions()))
-                        .isEmpty());
+                .filter(opening -> hasFuturePoint
+                        || state.findOpenSeries()
+                                .filter(open -> open.selection().equals(opening.selection())
+                                        && open.pins()
+                                                .backups()
+                                                .containsAll(opening.pins().backups())
+                                        && open.pins()
+                                                .sessions()
+                                                .containsAll(opening.pins().sessions()))
+                                .isEmpty());
     }
 
     /** Returns the series that ended at least a window before {@code newestPoint}, which must be in the open series. */

@@ -15,10 +15,12 @@ import io.schemafence.protocol.format.UserTypeDefinition;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.protocol.id.TableId;
 import io.schemafence.repository.verify.BackupDamage;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class UserTypeFieldsTest {
@@ -103,6 +105,7 @@ class UserTypeFieldsTest {
                         .setName("shop")
                         .addTypes(UserTypeDefinition.newBuilder().setType(type)))
                 .addTables(TableDefinition.newBuilder()
+                        .setId(new TableId(new UUID(0, 1)).toBytes())
                         .setKeyspace("shop")
                         .setName("people")
                         .addColumns(ColumnDefinition.newBuilder()
