@@ -3,6 +3,7 @@ package io.schemafence.agent.restore;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.schemafence.agent.rate.RateGovernor;
+import io.schemafence.agent.restore.estimate.PlannedSizes;
 import io.schemafence.agent.restore.estimate.RestoreEstimator;
 import io.schemafence.agent.restore.worker.SstableWorker;
 import io.schemafence.agent.restore.worker.WorkerCommand;
@@ -91,20 +92,22 @@ public final class NodeStaging implements Closeable {
 
     RestoreEstimate estimateRestore(StagingPlan request) throws IOException, InterruptedException {
         try (NodePlan plan = resolvePlan(request)) {
-            RestoreEstimate.Builder estimate = new RestoreEstimator(
+            PlannedSizes sizes = new RestoreEstimator(
                             plan.sources(), resources.getStore(), manifestReaders, resources.getWorker())
-                    .estimateRestore(plan.tables(), request.getTrialMerge(), Instant.now())
-                    .setFreeBytes(plan.computeFreeBytes());
+                    .estimateRestore(plan.tables(), request.getTrialMerge(), Instant.now());
+            RestoreEstimate.Builder estimate = sizes.estimate().toBuilder().setFreeBytes(plan.computeFreeBytes());
+            TrialMerge trial =
+                    new TrialMerge(resources, plan, plan.getDirectories().createTemporaryPath());
             if (request.getTrialMerge() || estimate.getRestoredBytes() > estimate.getFreeBytes() / 2) {
-                estimate.setRestoredBytes(Math.round((double) estimate.getRestoredBytes() * measureSizeRatio(plan)));
+                estimate.setRestoredBytes(Math.round((double) estimate.getRestoredBytes() * measureSizeRatio(trial)));
             }
-            return estimate.build();
+            return estimate.setLogSortBytes(sizes.computeLogSortBytes(trial::getSizeRatio))
+                    .build();
         }
     }
 
     /** Returns 1, which assumes that no row is overwritten, if the trial fails or takes too long. */
-    private double measureSizeRatio(NodePlan plan) throws InterruptedException {
-        TrialMerge trial = new TrialMerge(resources, plan, plan.getDirectories().createTemporaryPath());
+    private static double measureSizeRatio(TrialMerge trial) throws InterruptedException {
         ExecutorService executor = StagingPipeline.createThreadPool("restore-trial", 1);
         try {
             return executor.submit(trial::measureSizeRatio).get(TRIAL_TIMEOUT.toSeconds(), TimeUnit.SECONDS);

@@ -101,7 +101,8 @@ final class TrialMerge implements SstableDestination {
     @Override
     public void completeTable(PlannedTable table, List<BuildResult> results) {}
 
-    private double getSizeRatio(TableId tableId) {
+    /** Returns the ratio for one table, or 1 if it has not been measured. */
+    double getSizeRatio(TableId tableId) {
         double expected = expectedBytes.getOrDefault(tableId, 0.0);
         return expected > 0 ? writtenBytes.getOrDefault(tableId, 0.0) / expected : 1;
     }

@@ -74,8 +74,6 @@ class TopologyRestoreIT {
                 node.flushTables("full_copy");
                 node.compactTables("full_copy", "large");
             });
-            // The bound on disk space is that of files. The log of each replica needs its own temporary space.
-            source.renewBases("full_copy.large");
             for (int index = 0; index < 90; index++) {
                 source.executeOnNode(
                         index % 3 + 1,

@@ -55,7 +55,8 @@ final class ReplicaChecks {
     }
 
     private RestorePreview.Node checkFreeSpace(ClusterMember node, RestoreEstimate estimate) {
-        long peakBytes = estimate.getRestoredBytes() * 3 / 2;
+        long peakBytes =
+                estimate.getRestoredBytes() + Math.max(estimate.getRestoredBytes() / 2, estimate.getLogSortBytes());
         if (peakBytes > estimate.getFreeBytes()) {
             findings.addProblem("Node " + node.getAddress() + " needs up to " + peakBytes + " bytes of disk, but has "
                     + estimate.getFreeBytes() + " free");

@@ -11,7 +11,6 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -28,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An external merge sort of serialized updates. It drops duplicates, so a write that several replicas have logged is decoded
- * once. Not thread-safe.
+ * once, and its files stay within 1.25 times the distinct updates plus {@code spareDiskBytes}. Not thread-safe.
  */
 final class LogSorter implements Closeable {
     /** The heap that an update takes beyond its bytes. */
@@ -50,19 +49,41 @@ final class LogSorter implements Closeable {
     private final List<LogUpdate> buffer = new ArrayList<>();
     private final Deque<SortedFile> files = new ArrayDeque<>();
     private final Queue<ListenableFuture<?>> pendingSpills = new ArrayDeque<>();
+    private final long spareDiskBytes;
     private long bufferBytes;
 
-    LogSorter(Path directory, long memoryBytes) {
+    /** The updates in the files and the buffer. Like the next sizes, it is uncompressed. */
+    private long storedBytes;
+
+    /** A lower bound on the distinct updates: the result of the last merge, or the largest input. */
+    private long distinctBytes;
+
+    private long currentInputBytes;
+    private int currentInputIndex;
+
+    LogSorter(Path directory, long memoryBytes, long spareDiskBytes) {
         this.directory = directory;
         this.memoryBytes = memoryBytes;
+        this.spareDiskBytes = spareDiskBytes;
     }
 
     void addUpdate(LogUpdate update) throws IOException {
         buffer.add(update);
         bufferBytes += UPDATE_OVERHEAD_BYTES + update.getSize();
-        if (bufferBytes >= memoryBytes / (1 + MAX_PENDING_SPILL_COUNT)) {
+        storedBytes += update.getSize();
+        currentInputBytes = update.getSize() + (update.getInputIndex() == currentInputIndex ? currentInputBytes : 0);
+        currentInputIndex = update.getInputIndex();
+        distinctBytes = Math.max(distinctBytes, currentInputBytes);
+        if (bufferBytes < memoryBytes / (1 + MAX_PENDING_SPILL_COUNT)) {
+            return;
+        }
+        if (storedBytes > distinctBytes + distinctBytes / 4 + spareDiskBytes) {
+            compactFiles();
+        } else {
             spillBuffer();
         }
+        buffer.clear();
+        bufferBytes = 0;
     }
 
     /** Returns the distinct updates in order. The iterator throws {@link UncheckedIOException}. */
@@ -70,17 +91,15 @@ final class LogSorter implements Closeable {
         if (files.isEmpty()) {
             return sortBuffer(buffer);
         }
-        spillBuffer();
         awaitSpills(0);
         for (int count = countMergeableFiles(); count < files.size(); count = countMergeableFiles()) {
             // The last intermediate merge rewrites no more files than the final one requires.
             int mergedCount = Math.min(count, files.size() - count + 1);
-            createFile().writeUpdates(mergeFiles(mergedCount));
-            for (int index = 0; index < mergedCount; index++) {
-                files.remove().close();
-            }
+            replaceFiles(mergedCount, mergeUpdates(openFiles(mergedCount)));
         }
-        return mergeFiles(files.size());
+        List<Iterator<LogUpdate>> inputs = openFiles(files.size());
+        inputs.add(sortBuffer(buffer));
+        return mergeUpdates(inputs);
     }
 
     /** Deletes the files. */
@@ -121,8 +140,22 @@ final class LogSorter implements Closeable {
                     return file;
                 },
                 SPILL_THREADS));
-        buffer.clear();
-        bufferBytes = 0;
+    }
+
+    /** Merges the files and the buffer into one file without duplicates. */
+    private void compactFiles() throws IOException {
+        Iterator<LogUpdate> updates = sortUpdates();
+        replaceFiles(files.size(), updates);
+        storedBytes = files.element().updateBytes;
+        distinctBytes = storedBytes;
+    }
+
+    /** Writes {@code updates} to a new last file, and removes the first {@code count} files. */
+    private void replaceFiles(int count, Iterator<LogUpdate> updates) throws IOException {
+        createFile().writeUpdates(updates);
+        for (int index = 0; index < count; index++) {
+            files.remove().close();
+        }
     }
 
     private void awaitSpills(int remainingCount) throws IOException {
@@ -132,7 +165,7 @@ final class LogSorter implements Closeable {
     }
 
     private SortedFile createFile() throws IOException {
-        SortedFile file = new SortedFile(Files.createTempFile(directory, "log-", ".tmp"));
+        SortedFile file = new SortedFile(new SegmentedFile(directory));
         files.add(file);
         return file;
     }
@@ -151,11 +184,15 @@ final class LogSorter implements Closeable {
         return Math.max(2, count);
     }
 
-    private PeekingIterator<LogUpdate> mergeFiles(int count) throws IOException {
+    private List<Iterator<LogUpdate>> openFiles(int count) throws IOException {
         List<Iterator<LogUpdate>> inputs = new ArrayList<>();
         for (SortedFile file : Iterables.limit(files, count)) {
             inputs.add(file.readUpdates());
         }
+        return inputs;
+    }
+
+    private static PeekingIterator<LogUpdate> mergeUpdates(List<Iterator<LogUpdate>> inputs) {
         return dropDuplicates(Iterators.mergeSorted(inputs, LogUpdate.ORDER));
     }
 
@@ -167,28 +204,30 @@ final class LogSorter implements Closeable {
 
     /** A compressed temporary file that is written once, then read once. */
     private static final class SortedFile implements Closeable {
-        private final Path path;
+        private final SegmentedFile file;
         private final Closer readers = Closer.create();
         private long remainingCount;
+        private long updateBytes;
         private long maxUpdateBytes;
 
-        SortedFile(Path path) {
-            this.path = path;
+        SortedFile(SegmentedFile file) {
+            this.file = file;
         }
 
         void writeUpdates(Iterator<LogUpdate> updates) throws IOException {
-            try (BufferedDataOutputStreamPlus output = SpillFile.openOutput(path)) {
+            try (BufferedDataOutputStreamPlus output = file.openOutput()) {
                 while (updates.hasNext()) {
                     LogUpdate update = updates.next();
                     update.writeTo(output);
                     remainingCount++;
+                    updateBytes += update.getSize();
                     maxUpdateBytes = Math.max(maxUpdateBytes, update.getSize());
                 }
             }
         }
 
         Iterator<LogUpdate> readUpdates() throws IOException {
-            NIODataInputStream input = readers.register(SpillFile.openInput(path));
+            NIODataInputStream input = readers.register(file.openInput());
             return new AbstractIterator<>() {
                 @Override
                 protected @Nullable LogUpdate computeNext() {
@@ -203,8 +242,9 @@ final class LogSorter implements Closeable {
 
         @Override
         public void close() throws IOException {
-            Files.deleteIfExists(path);
-            readers.close();
+            try (file) {
+                readers.close();
+            }
         }
     }
 }

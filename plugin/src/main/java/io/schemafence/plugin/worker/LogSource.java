@@ -68,12 +68,12 @@ final class LogSource implements PartitionSource, Closeable {
 
     private PeekingIterator<LogUpdate> updates = Iterators.peekingIterator(Collections.emptyIterator());
 
-    /** Creates an empty source whose temporary files are in {@code directory}. */
-    LogSource(Path directory, TableLayout layout, long memoryBytes) {
+    /** Creates an empty source whose temporary files are in {@code directory}. Duplicates may take {@code spareDiskBytes} there. */
+    LogSource(Path directory, TableLayout layout, long memoryBytes, long spareDiskBytes) {
         this.directory = directory;
         this.layout = layout;
         this.memoryBytes = memoryBytes;
-        sorter = new LogSorter(directory, memoryBytes);
+        sorter = new LogSorter(directory, memoryBytes, spareDiskBytes);
     }
 
     /**

@@ -4,11 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.Channels;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import net.jpountz.lz4.LZ4BlockInputStream;
-import net.jpountz.lz4.LZ4BlockOutputStream;
 import org.apache.cassandra.db.DecoratedKey;
 import org.apache.cassandra.db.DeletionTime;
 import org.apache.cassandra.db.SerializationHeader;
@@ -30,10 +26,8 @@ import org.jspecify.annotations.Nullable;
  * it takes one row at a time and little memory, so a merge can write hundreds at once.
  */
 final class SpillFile implements PartitionSource, Closeable {
-    private static final int BUFFER_SIZE = 16 << 10;
-
     private final Version version = BigFormat.getInstance().getLatestVersion();
-    private final Path path;
+    private final SegmentedFile file;
     private final SerializationHeader header;
     private final SerializationHelper helper;
     private final PartitionDecoder decoder;
@@ -44,21 +38,11 @@ final class SpillFile implements PartitionSource, Closeable {
     private long maxRowBytes;
 
     SpillFile(Path directory, TableLayout layout, EncodingStats stats) throws IOException {
-        path = Files.createTempFile(directory, "spill-", ".tmp");
+        file = new SegmentedFile(directory);
         header = layout.createHeader(stats);
         helper = new SerializationHelper(header);
         decoder = new PartitionDecoder(layout, header.toComponent(), version);
-        output = openOutput(path);
-    }
-
-    static BufferedDataOutputStreamPlus openOutput(Path path) throws IOException {
-        return new BufferedDataOutputStreamPlus(
-                Channels.newChannel(new LZ4BlockOutputStream(Files.newOutputStream(path))), BUFFER_SIZE);
-    }
-
-    static NIODataInputStream openInput(Path path) throws IOException {
-        return new NIODataInputStream(
-                Channels.newChannel(LZ4BlockInputStream.newBuilder().build(Files.newInputStream(path))), BUFFER_SIZE);
+        output = file.openOutput();
     }
 
     void appendPartition(UnfilteredRowIterator partition) throws IOException {
@@ -122,7 +106,7 @@ final class SpillFile implements PartitionSource, Closeable {
 
     @Override
     public void seekAfter(long token) throws IOException {
-        input = openInput(path);
+        input = file.openInput();
     }
 
     @Override
@@ -148,12 +132,13 @@ final class SpillFile implements PartitionSource, Closeable {
     /** Deletes the file. */
     @Override
     public void close() throws IOException {
-        Files.deleteIfExists(path);
-        if (input != null) {
-            input.close();
-            input = null;
+        try (file) {
+            if (input != null) {
+                input.close();
+                input = null;
+            }
+            closeOutput();
         }
-        closeOutput();
     }
 
     private void closeOutput() throws IOException {

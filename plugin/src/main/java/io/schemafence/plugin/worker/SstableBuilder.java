@@ -30,7 +30,11 @@ final class SstableBuilder {
         }
         BuildResult.Builder result = BuildResult.newBuilder();
         try (InputFiles files = new InputFiles(request.getStreamSocket());
-                LogSource logs = new LogSource(Path.of(request.getOutputDirectory()), layout, logMemoryBytes)) {
+                LogSource logs = new LogSource(
+                        Path.of(request.getOutputDirectory()),
+                        layout,
+                        logMemoryBytes,
+                        request.getDisk().getSpareBytes())) {
             double[] readFractions = new double[request.getInputsCount()];
             for (int index = 0; index < readFractions.length; index++) {
                 if (request.getInputs(index).hasLog()) {

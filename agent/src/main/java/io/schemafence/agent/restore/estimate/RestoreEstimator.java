@@ -15,6 +15,7 @@ import io.schemafence.repository.pack.PackReader;
 import io.schemafence.repository.store.ObjectStore;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,11 +45,11 @@ public final class RestoreEstimator {
      * @param thorough whether to look for expired rows in every table. Otherwise, of more than {@link #SAMPLE_SIZE} tables only
      *     those with a default TTL are examined, because the restore waits for the result
      */
-    public RestoreEstimate.Builder estimateRestore(List<PlannedTable> tables, boolean thorough, Instant now)
-            throws IOException {
+    public PlannedSizes estimateRestore(List<PlannedTable> tables, boolean thorough, Instant now) throws IOException {
         Map<TableId, Double> weights = drawSample(sources.sumSavedBytes(tables), SAMPLE_SIZE);
         double restoredBytes = 0;
         double downloadBytes = 0;
+        List<PlannedSizes.LogTask> logTasks = new ArrayList<>();
         for (List<PlannedTable> group : sources.groupTables(
                 tables.stream().filter(table -> weights.containsKey(table.id())).toList())) {
             for (SourceNodes.TableEntries table : sources.readEntries(group)) {
@@ -60,9 +61,15 @@ public final class RestoreEstimator {
                                 .mapToLong(BuildTask::expectedBytes)
                                 .sum();
                 downloadBytes += weight * (double) DownloadEstimate.estimateBytes(tasks);
+                for (BuildTask task : tasks) {
+                    long requiredBytes = task.computeRequiredBytes();
+                    if (requiredBytes > task.expectedBytes()) {
+                        logTasks.add(new PlannedSizes.LogTask(table.table().id(), task.expectedBytes(), requiredBytes));
+                    }
+                }
             }
         }
-        return RestoreEstimate.newBuilder()
+        RestoreEstimate estimate = RestoreEstimate.newBuilder()
                 .setRestoredBytes(Math.round(restoredBytes))
                 .setDownloadBytes(Math.round(downloadBytes))
                 .addAllExpiredRows(findExpiredRows(
@@ -71,7 +78,9 @@ public final class RestoreEstimator {
                                 : tables.stream()
                                         .filter(RestoreEstimator::hasDefaultTtl)
                                         .toList(),
-                        now));
+                        now))
+                .build();
+        return new PlannedSizes(estimate, logTasks);
     }
 
     private static boolean hasDefaultTtl(PlannedTable table) {

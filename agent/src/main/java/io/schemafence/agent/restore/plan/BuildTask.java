@@ -41,12 +41,12 @@ public record BuildTask(
 
     /** Returns the disk space that the task needs: its SSTables, and the temporary files in which its logs are sorted. */
     public long computeRequiredBytes() {
-        return expectedBytes
-                + (long) inputs.stream()
-                        .filter(input -> input.source().isLog())
-                        .mapToDouble(input ->
-                                (double) input.source().size() * input.source().computeFraction(input.ranges()))
-                        .sum();
+        long logBytes = (long) inputs.stream()
+                .filter(input -> input.source().isLog())
+                .mapToDouble(
+                        input -> (double) input.source().size() * input.source().computeFraction(input.ranges()))
+                .sum();
+        return expectedBytes + Math.min(logBytes, expectedBytes / 2 + disk.getSpareBytes());
     }
 
     /** Returns the merge of one input alone. */

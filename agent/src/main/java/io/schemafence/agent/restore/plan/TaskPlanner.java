@@ -111,14 +111,21 @@ final class TaskPlanner {
         boolean separate = Iterables.size(Iterables.limit(baseTasks, 2)) > 1
                 || Math.min(sumBytes(logs), sumBytes(bases)) >= MIN_LOG_TASK_BYTES;
         return separate
-                ? Iterables.concat(planUnsliced(logs, disk, ranges, true), baseTasks)
-                : planUnsliced(entries, disk, ranges, besideCopies);
+                ? Iterables.concat(
+                        planUnsliced(logs, disk, ranges, true, estimateMergedBytes(bases, ranges) / 2), baseTasks)
+                : planUnsliced(entries, disk, ranges, besideCopies, 0);
     }
 
     private Iterable<BuildTask> planUnsliced(
-            List<ReplicaEntry> entries, TargetDisk disk, ImmutableRangeSet<Long> ranges, boolean overlapping) {
-        return planSlices(
-                entries, List.of(ranges), disk, describeDisk(disk, estimateMergedBytes(entries, ranges), overlapping));
+            List<ReplicaEntry> entries,
+            TargetDisk disk,
+            ImmutableRangeSet<Long> ranges,
+            boolean overlapping,
+            long spareBytes) {
+        DiskContents contents = describeDisk(disk, estimateMergedBytes(entries, ranges), overlapping).toBuilder()
+                .setSpareBytes(spareBytes)
+                .build();
+        return planSlices(entries, List.of(ranges), disk, contents);
     }
 
     private static long sumBytes(List<ReplicaEntry> entries) {
@@ -148,7 +155,7 @@ final class TaskPlanner {
         List<ReplicaEntry> indexed =
                 entries.stream().filter(source -> !isCostlyToSlice(source)).toList();
         return Iterables.concat(
-                planUnsliced(unindexed, disk, ranges, true), planSlices(indexed, slices, disk, contents));
+                planUnsliced(unindexed, disk, ranges, true, 0), planSlices(indexed, slices, disk, contents));
     }
 
     private static boolean isCostlyToSlice(ReplicaEntry source) {

@@ -118,6 +118,18 @@ class TaskPlannerTest {
                 .allMatch(input -> input.source().isLog());
         assertThat(tasks.get(0).disk().getOverlapping()).isTrue();
         assertThat(tasks.get(0).computeRequiredBytes()).isEqualTo(4 * GIBIBYTE);
+        assertThat(tasks.get(0).disk().getSpareBytes()).isEqualTo(4 * GIBIBYTE);
+    }
+
+    @Test
+    void reservesOneAndAHalfReplicasForLogsWithoutABase() {
+        List<ReplicaEntry> logs = IntStream.range(0, 3)
+                .mapToObj(node -> createLog(node, 2 * GIBIBYTE, TokenRanges.WHOLE_RING))
+                .toList();
+
+        assertThat(planTasks(logs, false))
+                .extracting(BuildTask::computeRequiredBytes)
+                .containsExactly(3 * GIBIBYTE);
     }
 
     @Test

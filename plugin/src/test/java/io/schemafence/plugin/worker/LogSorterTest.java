@@ -1,0 +1,83 @@
+package io.schemafence.plugin.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LogSorterTest {
+    private static final int UPDATE_COUNT = 2000;
+    private static final int UPDATE_BYTES = 10_000;
+    private static final long DISTINCT_BYTES = (long) UPDATE_COUNT * UPDATE_BYTES;
+
+    @TempDir
+    Path directory;
+
+    @BeforeAll
+    static void initializeCassandra() {
+        WorkerMain.initializeCassandra();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 7})
+    void filesAndOutputOfThreeReplicasStayWithinOneAndAHalfTimesTheDistinctUpdates(int nodeCount) throws IOException {
+        Random random = new Random(nodeCount);
+        List<LogUpdate> expected = new ArrayList<>();
+        for (int key = 0; key < UPDATE_COUNT; key++) {
+            expected.add(createUpdate(0, key));
+        }
+        expected.sort(LogUpdate.ORDER);
+
+        try (LogSorter sorter = new LogSorter(directory, 8 << 20, 0)) {
+            for (int node = 0; node < nodeCount; node++) {
+                List<LogUpdate> log = new ArrayList<>();
+                for (int key = 0; key < UPDATE_COUNT; key++) {
+                    if ((key + node) % nodeCount < 3) {
+                        log.add(createUpdate(node, key));
+                    }
+                }
+                Collections.shuffle(log, random);
+                for (LogUpdate update : log) {
+                    sorter.addUpdate(update);
+                    assertThat(sumFileSizes()).isLessThan(DISTINCT_BYTES * 13 / 10);
+                }
+            }
+            Iterator<LogUpdate> sorted = sorter.sortUpdates();
+            assertThat(sumFileSizes()).isGreaterThan(DISTINCT_BYTES / 2);
+            long outputBytes = 0;
+            for (LogUpdate update : expected) {
+                assertThat(sorted.next()).usingComparator(LogUpdate.ORDER).isEqualTo(update);
+                outputBytes += UPDATE_BYTES;
+                assertThat(outputBytes + sumFileSizes()).isLessThan(DISTINCT_BYTES * 3 / 2);
+            }
+            assertThat(sorted).isExhausted();
+        }
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    /** Returns an incompressible update, of which only the key can be parsed. */
+    private static LogUpdate createUpdate(int inputIndex, int key) throws IOException {
+        byte[] bytes = new byte[UPDATE_BYTES];
+        new Random(key).nextBytes(bytes);
+        ByteBuffer.wrap(bytes).put((byte) Integer.BYTES).putInt(key);
+        return new LogUpdate(inputIndex, LogFixture.MESSAGING_VERSION, bytes);
+    }
+
+    private long sumFileSizes() throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.mapToLong(file -> file.toFile().length()).sum();
+        }
+    }
+}
