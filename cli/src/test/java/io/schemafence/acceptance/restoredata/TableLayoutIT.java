@@ -86,7 +86,6 @@ class TableLayoutIT {
             node.flushTables("saved", "events");
         }
         flushTable("events");
-        cluster.renewBases("saved.events");
 
         restoreTable("events");
 

@@ -11,11 +11,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.apache.cassandra.db.compression.CompressionDictionary;
 import org.apache.cassandra.db.transform.Transformation;
@@ -66,11 +64,11 @@ final class SstableMerge implements Closeable {
                     .mapToLong(input -> getRepairedAt(input.source(), request))
                     .min()
                     .orElseThrow();
-            Set<Long> windowEnds =
-                    TimeWindows.findWindowEnds(request.getTable().getOptions().getCompactionMap(), sources);
+            Optional<TimeWindows.Plan> windows =
+                    TimeWindows.planWindows(request.getTable().getOptions().getCompactionMap(), sources);
             PartitionMerge merge = new PartitionMerge(request.getLimitMemory() ? reduceSources(sources) : sources);
             long expectedBytes = (long) ((double) request.getExpectedBytes() * sumBytes(sources) / sumBytes(inputs));
-            for (PartitionMerge window : windowEnds.size() > 1 ? splitWindows(merge, windowEnds) : List.of(merge)) {
+            for (PartitionMerge window : windows.isPresent() ? splitWindows(merge, windows.get()) : List.of(merge)) {
                 writeSeries(window, expectedBytes, repairedAt);
             }
         }
@@ -118,14 +116,11 @@ final class SstableMerge implements Closeable {
         }
     }
 
-    private List<PartitionMerge> splitWindows(PartitionMerge merge, Set<Long> windowEnds) throws IOException {
-        NavigableMap<Long, SpillFile> files = new TreeMap<>();
-        for (long windowEnd : windowEnds) {
-            files.put(windowEnd, createSpillFile(merge));
-        }
-        merge.mergePartitions(new TimeWindows(files));
+    private List<PartitionMerge> splitWindows(PartitionMerge merge, TimeWindows.Plan plan) throws IOException {
+        TimeWindows splitter = new TimeWindows(plan, () -> createSpillFile(merge));
+        merge.mergePartitions(splitter);
         List<PartitionMerge> windows = new ArrayList<>();
-        for (SpillFile file : files.values()) {
+        for (SpillFile file : splitter.getFiles()) {
             windows.add(new PartitionMerge(List.of(file.finishWriting())));
         }
         return windows;

@@ -2,12 +2,15 @@ package io.schemafence.plugin.worker;
 
 import com.google.common.math.LongMath;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.apache.cassandra.db.DeletionTime;
@@ -22,23 +25,47 @@ import org.apache.cassandra.db.rows.Unfiltered;
 import org.apache.cassandra.db.rows.UnfilteredRowIterator;
 
 /**
- * Divides merged rows among the time windows that the saved SSTables had, so that each window still expires as a whole.
+ * Divides merged rows among the time windows that the saved SSTables had, and the later ones of logged rows, so that each
+ * window still expires as a whole.
  * Replicas flush at different times, so rows are assigned by their own timestamps and not by their files.
  */
 final class TimeWindows implements PartitionMerge.PartitionConsumer {
+    /** Clients can choose any timestamps, and each window takes an open file and 150 KB of heap. */
+    static final int MAX_ADDED_WINDOW_COUNT = 64;
+
     /** By the last write timestamp of their window. */
-    private final NavigableMap<Long, SpillFile> files;
+    private final NavigableMap<Long, SpillFile> files = new TreeMap<>();
 
     private final Set<SpillFile> startedFiles = new HashSet<>();
+    private final Plan plan;
+    private final FileFactory fileFactory;
+    private final long lastSavedWindowEnd;
 
-    TimeWindows(NavigableMap<Long, SpillFile> files) {
-        this.files = files;
+    interface FileFactory {
+        SpillFile createFile() throws IOException;
     }
 
-    /** Returns the last write timestamp of each source's window, or nothing if the table has no time windows. */
-    static Set<Long> findWindowEnds(Map<String, String> compaction, List<MergeSource> sources) {
+    /**
+     * The windows that are known before the merge.
+     *
+     * @param windowEnds the last write timestamp of each source's window, which is {@link Long#MAX_VALUE} if unknown
+     * @param maxWindowCount the limit on those and the ones that the merge adds
+     */
+    record Plan(long windowLength, Set<Long> windowEnds, int maxWindowCount) {}
+
+    TimeWindows(Plan plan, FileFactory fileFactory) throws IOException {
+        this.plan = plan;
+        this.fileFactory = fileFactory;
+        for (long windowEnd : plan.windowEnds()) {
+            files.put(windowEnd, fileFactory.createFile());
+        }
+        lastSavedWindowEnd = Objects.requireNonNullElse(files.lowerKey(Long.MAX_VALUE), Long.MIN_VALUE);
+    }
+
+    /** Returns empty if the table has no time windows, or all rows of {@code sources} belong to one. */
+    static Optional<Plan> planWindows(Map<String, String> compaction, List<MergeSource> sources) {
         if (!OutputLayout.hasStrategy(compaction, TimeWindowCompactionStrategy.class)) {
-            return Set.of();
+            return Optional.empty();
         }
         TimeUnit resolution = TimeUnit.valueOf(
                 compaction.getOrDefault(TimeWindowCompactionStrategyOptions.TIMESTAMP_RESOLUTION_KEY, "MICROSECONDS"));
@@ -47,11 +74,16 @@ final class TimeWindows implements PartitionMerge.PartitionConsumer {
                         compaction.getOrDefault(TimeWindowCompactionStrategyOptions.COMPACTION_WINDOW_SIZE_KEY, "1")),
                 TimeUnit.valueOf(compaction.getOrDefault(
                         TimeWindowCompactionStrategyOptions.COMPACTION_WINDOW_UNIT_KEY, "DAYS")));
-        return sources.stream()
-                .map(input -> input.source().getMaxTimestamp())
-                .map(timestamp ->
-                        LongMath.saturatedAdd(timestamp, windowLength - 1 - Math.floorMod(timestamp, windowLength)))
+        Set<Long> windowEnds = sources.stream()
+                .map(input -> computeWindowEnd(input.source().getMaxTimestamp(), windowLength))
                 .collect(Collectors.toSet());
+        boolean hasLog = sources.stream().anyMatch(input -> input.source() instanceof LogSource);
+        int maxWindowCount = windowEnds.size() + (hasLog ? MAX_ADDED_WINDOW_COUNT : 0);
+        return maxWindowCount > 1 ? Optional.of(new Plan(windowLength, windowEnds, maxWindowCount)) : Optional.empty();
+    }
+
+    Collection<SpillFile> getFiles() {
+        return files.values();
     }
 
     @Override
@@ -111,7 +143,18 @@ final class TimeWindows implements PartitionMerge.PartitionConsumer {
         return file;
     }
 
-    private SpillFile findFile(long timestamp) {
+    private static long computeWindowEnd(long timestamp, long windowLength) {
+        return LongMath.saturatedAdd(timestamp, windowLength - 1 - Math.floorMod(timestamp, windowLength));
+    }
+
+    /** Always returns the same file for one timestamp: it gets its window at the first call, or no window is added any more. */
+    private SpillFile findFile(long timestamp) throws IOException {
+        if (timestamp > lastSavedWindowEnd && files.size() < plan.maxWindowCount()) {
+            long windowEnd = computeWindowEnd(timestamp, plan.windowLength());
+            if (!files.containsKey(windowEnd)) {
+                files.put(windowEnd, fileFactory.createFile());
+            }
+        }
         return Objects.requireNonNullElseGet(files.ceilingEntry(timestamp), files::lastEntry)
                 .getValue();
     }

@@ -44,6 +44,7 @@ import org.apache.cassandra.db.DeletionTime;
 import org.apache.cassandra.db.LivenessInfo;
 import org.apache.cassandra.db.marshal.Int32Type;
 import org.apache.cassandra.db.marshal.UserType;
+import org.apache.cassandra.db.partitions.ImmutableBTreePartition;
 import org.apache.cassandra.db.partitions.PartitionUpdate;
 import org.apache.cassandra.db.rows.BTreeRow;
 import org.apache.cassandra.db.rows.Cell;
@@ -168,6 +169,32 @@ class LogSourceTest {
         assertThat(Path.of(request.getOutputDirectory())).isDirectoryNotContaining("glob:**.tmp");
     }
 
+    /** Timestamps in seconds span 17 windows of a minute, and in minutes more windows than a merge adds. */
+    @Property(seed = "3", tries = 10, shrinking = ShrinkingMode.OFF)
+    void timeWindowsTogetherHoldExactlyTheLoggedRows(@ForAll long seed, @ForAll boolean overLimit) throws IOException {
+        RandomUpdates generator = new RandomUpdates(new Random(seed), 100);
+        LogRecord[] records = IntStream.rangeClosed(1, 400)
+                .mapToObj(position -> LogFixture.createRecord(position, generator.generateUpdate(newTable)))
+                .toArray(LogRecord[]::new);
+        BuildSstableRequest.Builder request = createRequest().addInputs(writeLog(newTable, records));
+        request.getTableBuilder()
+                .getOptionsBuilder()
+                .putCompaction("class", "TimeWindowCompactionStrategy")
+                .putCompaction("compaction_window_unit", "MINUTES")
+                .putCompaction("timestamp_resolution", overLimit ? "MINUTES" : "SECONDS");
+
+        BuildResult windows = SstableBuilder.buildSstables(request.build());
+
+        BuildResult undivided = SstableBuilder.buildSstables(
+                createRequest().addInputs(writeLog(newTable, records)).build());
+        assertThat(windows.getSstablesList())
+                .hasSizeBetween(
+                        overLimit ? TimeWindows.MAX_ADDED_WINDOW_COUNT : 15,
+                        overLimit ? TimeWindows.MAX_ADDED_WINDOW_COUNT + 1 : 17);
+        assertThat(describeMergedRows(windows)).hasSizeGreaterThan(400).isEqualTo(describeMergedRows(undivided));
+        assertThat(Path.of(request.getOutputDirectory())).isDirectoryNotContaining("glob:**.tmp");
+    }
+
     @Property(seed = "2", tries = 60, shrinking = ShrinkingMode.OFF)
     void updateThatDoesNotTakeExactlyItsLengthMakesItsInputUnreadable(@ForAll long seed) throws IOException {
         Random random = new Random(seed);
@@ -276,6 +303,23 @@ class LogSourceTest {
         List<String> expected = new ArrayList<>();
         describePartition(deletion.unfilteredIterator(), expected);
         assertThat(actual).hasSize(2).isEqualTo(expected);
+    }
+
+    private List<String> describeMergedRows(BuildResult result) {
+        ListMultimap<DecoratedKey, UnfilteredRowIterator> versions = MultimapBuilder.treeKeys(DecoratedKey.comparator)
+                .arrayListValues()
+                .build();
+        LogFixture.scanPartitions(
+                result,
+                newTable,
+                partition -> versions.put(
+                        partition.partitionKey(),
+                        ImmutableBTreePartition.create(partition).unfilteredIterator()));
+        List<String> lines = new ArrayList<>();
+        Multimaps.asMap(versions)
+                .values()
+                .forEach(list -> describePartition(UnfilteredRowIterators.merge(list), lines));
+        return lines;
     }
 
     private String findFailure(MergeInput.Builder input) throws IOException {
