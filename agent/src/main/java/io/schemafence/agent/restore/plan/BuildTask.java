@@ -1,6 +1,8 @@
 package io.schemafence.agent.restore.plan;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.schemafence.agent.restore.stream.SavedFile;
@@ -41,12 +43,20 @@ public record BuildTask(
 
     /** Returns the disk space that the task needs: its SSTables, and the temporary files in which its logs are sorted. */
     public long computeRequiredBytes() {
-        long logBytes = (long) inputs.stream()
-                .filter(input -> input.source().isLog())
-                .mapToDouble(
-                        input -> (double) input.source().size() * input.source().computeFraction(input.ranges()))
-                .sum();
-        return expectedBytes + Math.min(logBytes, expectedBytes / 2 + disk.getSpareBytes());
+        double logBytes = 0;
+        double maxBytesPerToken = 0;
+        RangeSet<Long> logRanges = TreeRangeSet.create();
+        for (TaskInput input : inputs) {
+            if (input.source().isLog()) {
+                double inputBytes = (double) input.source().size() * input.source().computeFraction(input.ranges());
+                logBytes += inputBytes;
+                maxBytesPerToken = Math.max(maxBytesPerToken, inputBytes / TokenSets.countTokens(input.ranges()));
+                logRanges.addAll(input.ranges());
+            }
+        }
+        // Replicas renew their bases at different times, so the longest log can exceed expectedBytes, which is a mean.
+        double outputBytes = Math.max((double) expectedBytes, Math.min(logBytes, maxBytesPerToken * TokenSets.countTokens(logRanges)));
+        return Math.round(outputBytes + Math.min(logBytes, outputBytes / 2 + (double) disk.getSpareBytes()));
     }
 
     /** Returns the merge of one input alone. */

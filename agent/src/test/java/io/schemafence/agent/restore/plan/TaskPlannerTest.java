@@ -122,9 +122,9 @@ class TaskPlannerTest {
     }
 
     @Test
-    void reservesOneAndAHalfReplicasForLogsWithoutABase() {
+    void reservesOneAndAHalfTimesTheLongestLogWithoutABase() {
         List<ReplicaEntry> logs = IntStream.range(0, 3)
-                .mapToObj(node -> createLog(node, 2 * GIBIBYTE, TokenRanges.WHOLE_RING))
+                .mapToObj(node -> createLog(node, (2 * GIBIBYTE) >> node, TokenRanges.WHOLE_RING))
                 .toList();
 
         assertThat(planTasks(logs, false))
