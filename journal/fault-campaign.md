@@ -287,7 +287,7 @@ No case is skipped. Four results hold for files in a base and not for rows in th
 
 | Expectation | With the rows in the log or in an open session |
 | --- | --- |
-| A restore's peak disk use is within 1.5 times the final size | **3.9 times**: 158 MB for 40 MB, since each replica's log is sorted on disk. Removing duplicates would take repeated merges of the temporary files, and was not tried |
-| A restore keeps time windows and repaired rows apart | Six days of backdated rows shared one file for each disk, and rows that were repaired after the base were unrepaired |
+| A node with four data directories downloads each saved byte once | **1.3 to 1.8 times** (212 and 291 MB for 160 MB), and by calculation up to 4: see [log-replay.md](log-replay.md#several-data-directories) |
+| A restore keeps repaired rows apart | Rows that were repaired after the base are unrepaired. That is sound: the next repair covers them again |
 | `expire` frees a bucket that refuses every record | It frees nothing of an open session, which a new backup could pin |
 | Cleanup deletes all of a decommissioned node | Only after the session has closed |

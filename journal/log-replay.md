@@ -45,6 +45,43 @@ Cassandra's row merge takes time in proportion to its number of inputs for each 
 tree with a fan-in of 8. Beyond the memory limit it writes batches to `SpillFile`s, which it merges 8 at a time.
 `LogMemoryTest` restores 800,000 updates of one key, over 200 MB, in a heap of 96 MiB. One row must still fit in memory.
 
+## Disk space
+
+With the log on, `TopologyRestoreIT` peaked at 158 MB for a table of 40 MB that was wholly in the log: 3.9 times, against a
+limit of 1.5. The logs are read one after another, so duplicates met only in the last merge, beside its output.
+
+| Option | Result |
+| --- | --- |
+| Read the logs in turns, so that duplicates meet in memory | Not built: replicas start at different bases and hold different ranges, so nothing bounds their distance |
+| Keep a set of the updates' hashes | Not built: its memory grows with the log, and a collision loses a write |
+| Sort one token range at a time | Not built: each range downloads the whole log |
+| Delete temporary files in segments of 256 KiB as they are read | By calculation 3 times alone |
+| Merge the files when they exceed 1.25 times the distinct updates | By calculation 2.25 times alone |
+| **Both** | **1.24 times**: 50.2 MB for 40.4 MB |
+
+The merges take time. Sorting three replicas of a million incompressible updates of 324 bytes took 5.1 and 5.8 s without them, and
+**17.0 and 18.5 s** with them, at a load average of 25. So duplicates may also take half the size of the table's bases, whose own merge
+needs no temporary files outside time windows. Three logs of up to 2/7 of their base then need no extra merge. Using all
+free space for duplicates would be faster, but breaks the limit.
+
+The bound is on distinct updates. A log of overwrites still exceeds 1.5 times its final size, because the sort decodes nothing. The
+manager's check used only the final size, so such a restore would have failed while staging. Each agent now reports what its largest log task
+needs beyond that task's output. Of more than 64 tables it examines the estimate's sample, which has every large one.
+
+## Time windows
+
+The windows came from the saved files' maximum timestamps, which a log lacks, so six days of logged rows shared one file.
+Collecting timestamps first would decode each update twice. The merge now adds a window when it meets a row that is newer than all
+saved files. Clients choose timestamps, so it adds at most 64. Both ends of a range deletion must reach one file, and they do:
+a timestamp gets its window when it is first seen, or the set of windows is already final.
+
+## Several data directories
+
+Each data directory has its own task, which reads all of the log. Concurrent tasks share an extent only while both hold it. With four
+directories, `TableLayoutIT` downloaded 212 and 291 MB in two runs, for 160 MB of log and a limit of 176. **This is not fixed**, and that test
+renews its base. Retaining the extents until every task has read them would break the bound on disk space. One task for all directories
+would too, unless it sorted on each disk; that needs a request with several output directories and reservations.
+
 ## Planning
 
 A slice cannot seek in a log. So the logs of a sliced table get one task of their own for each data directory, which starts

@@ -57,6 +57,8 @@ class TableLayoutIT {
         createTable("spread", "'class': 'SizeTieredCompactionStrategy'");
         TableRows.insertBlobs(cluster, "saved.spread", 0, 4000, 10_000);
         flushTable("spread");
+        // The bound on downloads is that of files. Each data directory reads all of a log.
+        cluster.renewBases("saved.spread");
 
         JsonNode restore = restoreTable("spread");
 

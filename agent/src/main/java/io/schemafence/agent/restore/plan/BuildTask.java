@@ -48,14 +48,16 @@ public record BuildTask(
         RangeSet<Long> logRanges = TreeRangeSet.create();
         for (TaskInput input : inputs) {
             if (input.source().isLog()) {
-                double inputBytes = (double) input.source().size() * input.source().computeFraction(input.ranges());
+                double inputBytes =
+                        (double) input.source().size() * input.source().computeFraction(input.ranges());
                 logBytes += inputBytes;
                 maxBytesPerToken = Math.max(maxBytesPerToken, inputBytes / TokenSets.countTokens(input.ranges()));
                 logRanges.addAll(input.ranges());
             }
         }
         // Replicas renew their bases at different times, so the longest log can exceed expectedBytes, which is a mean.
-        double outputBytes = Math.max((double) expectedBytes, Math.min(logBytes, maxBytesPerToken * TokenSets.countTokens(logRanges)));
+        double outputBytes = Math.max(
+                (double) expectedBytes, Math.min(logBytes, maxBytesPerToken * TokenSets.countTokens(logRanges)));
         return Math.round(outputBytes + Math.min(logBytes, outputBytes / 2 + (double) disk.getSpareBytes()));
     }
 
