@@ -67,7 +67,7 @@ class ModuleRulesTest {
                 .check(CLASSES);
     }
 
-    /** The repacker writes a reserved key, which it cannot replace. The last two classes write to memory. */
+    /** The repacker writes a reserved key, which it cannot replace. The spool is on the local disk, and the last two classes write to memory. */
     @Test
     void writesObjectsThroughObjectWrites() {
         assertThat(CLASSES.stream()
@@ -78,7 +78,12 @@ class ModuleRulesTest {
                                         && access.getTargetOwner().isAssignableTo(ObjectStore.class)))
                         .map(JavaClass::getSimpleName))
                 .containsExactlyInAnyOrder(
-                        "ObjectWrites", "MetadataCopies", "Repacker", "ManifestRepair", "RepositoryDescriptor");
+                        "ObjectWrites",
+                        "MetadataCopies",
+                        "Repacker",
+                        "LogSpool",
+                        "ManifestRepair",
+                        "RepositoryDescriptor");
     }
 
     @Test
