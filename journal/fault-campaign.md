@@ -291,3 +291,26 @@ No case is skipped. Four results hold for files in a base and not for rows in th
 | A restore keeps repaired rows apart | Rows that were repaired after the base are unrepaired. That is sound: the next repair covers them again |
 | `expire` frees a bucket that refuses every record | It frees nothing of an open session, which a new backup could pin |
 | Cleanup deletes all of a decommissioned node | Only after the session has closed |
+
+## Restarts, the spool and recovery points
+
+The fault campaign only kills nodes, so it never resumes a log, and its outages are too short for the spool. Adding kinds would have
+changed the draws of every seed, and three replicas would hide the losses in question. The
+[continuity campaign](../docs/reliability.md#the-continuity-campaign) therefore has its own scenarios and shares the checker. It is not
+part of each build, which has no 15 minutes to spare. A point has no request, so its window runs from the time in its ID to the end of the first listing that shows it.
+
+| Planted bug | Result |
+| --- | --- |
+| The spool's second file loses its records | Caught: all 5 restores after the outage, with 65 to 108 violations each, and none of the 8 before it |
+| SSTables that were flushed while no plugin ran do not join the base | **Missed**. Other tables kept the segments alive, so the log had those writes too |
+| The same, with a `DROP TABLE` in place of the flush | Caught in the next backup and the next point, with 32 violations each |
+
+Two more mistakes were in the campaign:
+
+- The first old disk was a plain copy, which the plugin rejects by an inode number before it looks at anything else. The scenario now keeps that inode, as a disk image would.
+- The first run (seed 1, 16 scenarios, the default window) failed, because the checker expected `list` to show points. Its 56 restores, 26 of them points, had no wrong row in 2,363,503.
+
+Left as they are, since they cost only time:
+
+- When the store returns, both managers take a point, and each then stands by for the other. The next point came after 46 and 47 s, not 30.
+- A backup was `incomplete` when a decommission ended while it waited for a killed agent: the only replica of the old placement had left.
