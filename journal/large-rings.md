@@ -75,3 +75,71 @@ With the paced capture (c5dfe39) and a quieter control (40 to 97 ms), the ratios
 paced already. The cause is not profiled. Untested suspects: the capture scans a changed memtable whole, for 13 to 20 s
 here; its spool writes are not limited by bytes and compete with the commit log; and backups 30 s apart make the floor of
 twice the rate of new bytes override the latency controller.
+
+## Continuous backup on 24 nodes
+
+The log had run on six nodes at most, so we rehearsed the 120-node scenario at a fifth of its size: one run, with the product of 8a1420c and
+the benchmark of be43077. [Performance](../docs/performance.md#24-nodes-and-9000-tables) has the figures. It ended ten minutes after the last
+first base, so it contains no renewal by age. Neither the previous release nor a peer ran on this ring.
+
+### The slow backups
+
+Five of 21 took over 5 s. We guessed full collections, which pause these nodes for 3 to 6 s. That explains one (8.0 s), and two
+of those with a node missing (9.1 and 7.5 s), when coverage needed the paused node. In the other four, the snapshot step took 4.5 to 8.2 s,
+with no long collection on the slowest nodes.
+
+We then took thread dumps of six nodes during four later backups, which slowed those backups. None had so slow a snapshot, so the cause is inferred.
+
+| The cut's thread was in | Meanwhile |
+| --- | --- |
+| `BasePlanner.createPlan`, runnable, in most dumps, with no dominant frame | Mostly the flush of every dirty table for `DROP TABLE`, which leaves no idle time. Often a second `createPlan` for the agent's poll |
+| `resolveDropEpoch`, which reads and applies each metadata entry up to the drop | The node's own metadata thread was applying schema changes |
+
+So a cut's work follows the number of tables, and competes for two cores, with only the C1 compiler. Not built: a plan that is kept between cuts,
+and going on without a slow node that answers but that coverage does not need.
+
+### Requests and bytes
+
+MinIO's trace of 380 s with 20 backups and 13 points has 29,364 requests, including the benchmark's poll each second.
+
+| Agents' requests | Count | MB |
+| --- | --- | --- |
+| Writes of the log | 3,666 | 1,697 |
+| Reads for its merge | 4,111 | 763 |
+| Listings | 7,439 | 114 |
+| Writes for backups | 3,015 | 14 |
+| Writes for new and ineligible tables | 2,380 | 9 |
+| Writes for points | 312 | 1 |
+
+Cuts end the runs of all nodes together, so all reach 32 runs together, and merged within one minute. At this low rate a merge copies
+nearly the whole log. The first bases took 5.9 GB after a first backup of 4.7 GB; we infer that it had captured memtables, which the first drop was still flushing.
+
+### A healthy node was left out of the first backup
+
+That backup has normal priority and saturated the store: a pack took up to 78 s, the schema's write 6.5 s, and `status` 2 to 4 s.
+MinIO ended one `PUT` with 503 after 32 s and 2.8 MB. The trace shows no second attempt in the next 70 s, and the agent logged no hedge. The manager
+went on without the node, 34 s after its last stored pack. We infer that the client was blocked in a send, and that the hedge's delay, four times a mean
+latency which saturation had raised, exceeded the manager's 20 s without progress. A cap on that delay is untried; it must not bring back
+[hedges of draining sockets](saturated-store.md). During the first bases, `status` took 0.7 s at the median of 17 calls, and 5.0 s once, during a full collection.
+
+### The restore
+
+We had planned on `--own-files`. It was correctly refused, because the newest point lacked the destroyed node. With other random tokens nearly every target
+needs rows of every source, and downloads its small SSTables and its log whole: 222 GiB, as the agents count it, for 7.1 GiB. Planning took 50 s and the schema 152 s.
+
+| First nine minutes | Requests | GB | Mean KB |
+| --- | --- | --- | --- |
+| Packs of the log | 697,567 | 11.8 | 17 |
+| Packs of bases and backups | 202,258 | 27.4 | 136 |
+| Segments | 85,706 | 2.8 | 33 |
+
+That filled about a fifth of the tables. MinIO's four cores were saturated at 1,900 requests a second, without a bandwidth cap, and a node was 70% idle. After 18 minutes we restarted
+16 agents with an 8-core copy of the store as their endpoint. They resumed, and the rate rose from about 100 to 450 MB/s.
+
+By calculation, 120 nodes have five times the data and about 100 readers of each byte: 4 TB and 90 million requests. The remedy is to read each source once and to
+send its rows to their targets. It is not built.
+
+A temporary program ran `RowChecker` on each table some minutes after its import. It had passed 3,417 of the 4,000 populated tables, with the largest and the
+created and dropped ones, when the machines' time ended. `bench ring check` had run for 90 s by then, without a result.
+
+`system_auth` has one replica on these rings, so backups warned of missing roles once a node was lost.
