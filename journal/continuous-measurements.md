@@ -30,10 +30,18 @@ renewals that crowd into the remaining time. So the `background` ratio overstate
 | `nodetool snapshot` and restic, the slowest node | 4 | 62 s | 29.5 (28.7 to 33.3) | Not measured |
 | The alternative, at 6bc713d: files in the background, no log | 10 | 31 s | 16.5 (15.8 to 19.8) | 2.9 |
 | The first working version, f07d616 | 29 | 13 s | 1.16 (0.88 to 1.47) | Not measured |
-| Final: f6c71db with the change of ed21f9b | 149 | 13 or 26 s | 0.87 (0.62 to 1.75) | 0.42 |
+| The second: f6c71db with the change of ed21f9b | 149 | 13 or 26 s | 0.87 (0.62 to 1.75) | 0.42 |
+| be430779, with recovery points and idle priority | 69 | 13 s | 1.22 (0.80 to 2.03) | 0.26, before most renewals |
 
-The first and final versions both took 0.44 s in the manager. Their difference is the command, on other client machines.
-The final build is behind every current figure of the manual. Its 149 backups exclude the 23 with a low CPU weight, below.
+The first and second versions both took 0.44 s in the manager. Their difference is the command, on other client machines.
+The second's 149 backups exclude the 23 with a low CPU weight, below.
+
+be430779 is behind the manual's figures. **It is slower than the second version: 0.66 s in the manager.** The two never ran on one ring. Its backups all come from the first
+five minutes of new JVMs, where the second version's first five took 1.05 and 1.12 s against 1.3 to 1.5 now. On two other rings it took 0.6 s through the API after
+16 minutes. Idle priority is not the cause: alternating on one ring, 15 backups each took 0.60 and 0.58 s. The shared limit on a cut's runs (cc5efdf) can add up to
+0.25 s, calculated, when a run is in flight. The rest is unexplained.
+
+The three rings ran 883ab03 and restic in different orders, but be430779 always last, so these runs do not fully alternate. Two rings had by then been restored from 883ab03's backup.
 
 The alternative is the same code with `gc_grace_seconds = 599`, which makes every table ineligible; it still ships the unused log. Its backups were
 not restored. The background's 5 MB/s cannot follow 15 MB/s of compaction output on each node, so a backup still uploads 1.2 GB, in half of its
@@ -62,33 +70,33 @@ On two rings with the mixed load, alternating with each backup, it raised the me
 So we pace the tail, and removed `CPUWeight`. The weight was set through the agent's autogroup. `IOWeight` was not measured.
 A tail of 6 MiB now takes 300 ms, at which its packs are hedged; one ring's agents logged 3 hedges in 86 backups.
 
-## What is left
+## Other findings
 
-**Client latency misses its goal**: write p99 is 1.35 [1.15, 1.64] times the control's between backups, and 2.2 times during one.
-Other rings with a normal CPU weight gave 1.10, 1.11 and 1.17 between backups under Shenandoah, and 1.6 and 2.0 under G1. We did not find the cause.
+[Client latency](idle-priority.md) has its own entry, which revisits the agent's priority.
 
-| Threads of one node at 6bc713d, over 15 s | Cores |
-| --- | --- |
-| Cassandra, without the plugin | 1.44 |
-| Plugin | 0.01 |
-| Agent: encoding and uploads | 0.04 |
-| Agent: collector and compilers | 0.03 |
+**Four tables lost their bases without a fault** at be430779, on one node of a ring whose agents were paused for 12 s in every 41. A backup 5 s after the end of a renewal of 11 tables
+reported `no_base` for them, uploaded 163 MB and took 10.3 s. The backup before it had used all 100 bases. Two minutes later another node uploaded 76 MB, in a backup of 5.7 s. We have not found the cause.
 
-That is 2% of the machine, so the mean does not explain it. Untested suspects: a run is compressed in one burst of 16 MiB; every uploaded
-byte crosses the same tunnel as the requests; renewals and merges crowd into the unpaused time. During a backup, the command's JVM also starts
-on the client's machine. Our control for that, a command that takes no backup, had a wrong argument and was not repeated.
-
-Half of a backup's time is that command. The manager's 0.44 s are three serial steps of 0.1 to 0.15 s each, on nodes that are two thirds busy.
+Almost half of a backup's time is the command. The rest is three serial steps of 0.1 to 0.3 s each, on nodes that are two thirds busy.
 
 **883ab03 does not triple the p99 of schema changes**, as one earlier ring had suggested. With inserts and `ALTER` alone, as then, eight backups
 on one ring gave 1.04 [0.93, 1.41] for 218 statements, while the control windows differed by 1.33 [0.86, 2.03]. With so few statements the p99 is nearly the maximum.
 
-**A restore of 1,000 tables may have become slower.** Alternating on two machines, 883ab03 took 10.0 and 10.2 s against the final
-build's 18.5 and 17.2 s on one, but 15.2 and 17.3 s against 16.6 and 15.8 s on the other. We did not profile it.
+**A restore of 1,000 tables may have become slower.** Alternating on two machines, 883ab03 took 10.0 and 10.2 s against the second
+version's 18.5 and 17.2 s on one, but 15.2 and 17.3 s against 16.6 and 15.8 s on the other. We did not profile it.
 
 ## Faults
 
-The manual's pairs of figures come from two rings. On one, the agents had the low CPU weight until shortly before their fault, and the manager died
+Before a restart kept the log (2bf0342), a backup during a rolling restart had not ended after 105 s. Now the slowest of 27 takes 8.1 s.
+Our first `repair` fault showed nothing: it spent up to half a minute on the metadata keyspace, and the next fault ended it. It was repeated on a fourth ring, and had not finished the first user keyspace after six minutes. Six backups spent 1.5 to 7.3 s in the upload.
+One took 23 s, because one node took 20 s to pin its tables while the others took 60 ms. That node had one table with a changed generation, and a table was dropped during this backup. We suspect a wait
+for that `DROP TABLE` on the saturated disk, but have no thread dump.
+
+The rest of this section is about the second version. It took 7.3 s with a killed manager, 3.6 and 4.1 with a killed agent, 2.4 and 5.3 with a paused member, and 5.2 and 6.7 with a
+killed node. With the only CMS member paused for 70 s, a backup was listed as `data_only` after 56 s. The other nodes had stored their data after 0.2 s.
+The next attempt was `restorable` 1 s after the pause.
+
+Those pairs come from two rings. On one, the agents had the low CPU weight until shortly before their fault, and the manager died
 before the request reached it (1.9 s), which we left out. 6bc713d took 6.8 s with a killed manager, 5.7 s with a paused member and 6.2 s
 with a killed node; its agent was killed too late to matter. 883ab03's faults came 5 s into the backup, and ours after 0.45 to 0.7 s of the command.
 
@@ -114,5 +122,5 @@ has lost a write, with a newer clock, which then wins on every replica. Counter 
 ## The default
 
 f46b4b4 had `init` turn continuous backup on before client latency was measured. The p99 then rose by 33 to 100% between
-backups, which is all the time, against a limit of 10% during a backup. An hourly backup that takes 36 s instead of 1 s
-harms nobody as much, so `init` writes `enabled: false` until the cause is found. `demo` and `local up --continuous` use the log.
+backups, and b5ced83 turned it off. 7951eb6 turned it on again, and its message rests on a [ratio of 1.00 that did not hold](idle-priority.md#what-is-left).
+It stays on because the product's interface requires that of `init`. The price is about 4 ms of write p99 on a quiet ring, which the README and the generated file state.

@@ -26,7 +26,7 @@ yield to latency anyway, since they have to keep up. So they are not controlled 
 The controller limits only what a backup or a restore adds. Ignoring their windows instead would leave a large node with no baseline.
 
 The prototype raised write p99 by 8% with the log at twice its rate, bases at 5 MB/s and the lowest CPU priority. We kept the
-rates, and [dropped the priority](continuous-measurements.md#two-changes). Two floors come from the store client: `UploadLimiter` halves its limit for a
+rates, and [changed the priority](idle-priority.md). Two floors come from the store client: `UploadLimiter` halves its limit for a
 request under 1 MiB/s, and a small write is hedged after 300 ms even if it progresses. Hence 4 MiB/s for large writes, and 12 MiB/s for small ones.
 
 Three separate limits would add up to three times the operator's cap, so all transfers also share one token bucket.

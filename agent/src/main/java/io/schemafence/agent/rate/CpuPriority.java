@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Lets the agent use only idle processor time, unless someone waits for it or it is starved. It sets {@code cpu.idle} of
  * the agent's cgroup, because a thread's own priority has no effect outside its cgroup. Thread-safe. See
- * journal/client-latency.md.
+ * journal/idle-priority.md.
  */
 public final class CpuPriority {
     /** How often one thread must call {@link #updatePriority}. */

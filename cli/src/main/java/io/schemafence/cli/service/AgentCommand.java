@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 
 @Command(name = "agent", description = "Run a node's agent in the foreground, as the user that runs Cassandra.")
 final class AgentCommand extends ServiceCommand {
-    /** Without it, the log raises client latency (journal/client-latency.md). No default can know that a cgroup excludes Cassandra. */
+    /** Without it, the log raises client latency (journal/idle-priority.md). No default can know that a cgroup excludes Cassandra. */
     @Option(
             names = "--cpu-cgroup",
             paramLabel = "DIR",

@@ -49,6 +49,7 @@ backup:
   #require_all_replicas: true
 
 # Stores the commit log of the scheduled tables at all times, so that a backup has little left to upload.
+# On busy nodes, it raised the write p99 from 15 to 20 ms (docs/performance.md).
 continuous:
   enabled: true
   #base_age: 1h
