@@ -314,3 +314,25 @@ Left as they are, since they cost only time:
 
 - When the store returns, both managers take a point, and each then stands by for the other. The next point came after 46 and 47 s, not 30.
 - A backup was `incomplete` when a decommission ended while it waited for a killed agent: the only replica of the old placement had left.
+
+## After the last change of the log's replay
+
+The two campaigns were repeated at 8f041c3 with new seeds, and the manual has those runs. At 6bd7959, seed 2 had checked 79 restores
+after 19 scenarios, and 26 after 18 random faults, also without a violation.
+
+All cluster tests ran with the log on at 1e6f260, except the three that need Chromium or another JDK. One failed, and is not fixed:
+`SaturatedStoreIT.slowNodeIsSavedInOneAttemptWithoutHedgingAPack`. On its link of 2 MiB/s, a pack of the log was hedged after 7.5 s beside the
+backup's packs. The log has its own store client, whose hedger does not see that the other client is sending.
+
+### Power loss with a sealed log
+
+One machine ran `local up --nodes 1 --continuous` at 8f041c3, with a directory repository and the periodic commit log. A throwaway client
+inserted rows and recorded each acknowledgement. The machine lost its unsynced writes just after a backup, twice. An orderly restart came between the two.
+
+| Power loss | Acknowledged before the backup | Of those, not restored | Lost by Cassandra | Differences between the next backup and the live table |
+| --- | --- | --- | --- | --- |
+| First | 45,991 | 0 | 5,732 | 0 of 40,495 |
+| Second | 535,865 | 0 | 5,472 | 0 of 571,232 |
+
+`status` counted no gap either time, probably because the agent's unsynced checkpoint was lost too. An earlier attempt could not restart at all:
+`local up` does not sync its configuration and certificates, which were then empty. We repeated it with a `sync` after the start.
