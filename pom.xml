@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.schemafence</groupId>
   <artifactId>schemafence</artifactId>
-  <version>0.2.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <description>Schema-fenced incremental backup and restore for Apache Cassandra 6</description>
   <licenses>
