@@ -85,7 +85,9 @@ final class TableReasons {
         for (TableProblem problem : manifest.getTableProblemsList()) {
             boolean isUnknownTable = problem.getKeyspace().isEmpty();
             if ((problem.getPreventsRestore() || requireAllReplicas)
-                    && (isUnknownTable || tableIds.contains(problem.getTableId()))) {
+                    && (isUnknownTable
+                            || problem.getKind() == TableProblem.Kind.DROPPED_BY_RESTORE
+                            || tableIds.contains(problem.getTableId()))) {
                 String name = isUnknownTable
                         ? TableId.fromBytes(problem.getTableId()).toString()
                         : problem.getKeyspace() + "." + problem.getTable();
@@ -102,7 +104,7 @@ final class TableReasons {
             case HEADER_MISMATCH -> ReasonCode.HEADER_MISMATCH;
             case TRUNCATED_DURING_SNAPSHOT -> ReasonCode.TRUNCATED_DURING_SNAPSHOT;
             case CORRUPT_SOURCE_FILE -> ReasonCode.CORRUPT_SOURCE_FILE;
-            case RESTORE_IN_PROGRESS -> ReasonCode.RESTORE_UNFINISHED;
+            case RESTORE_IN_PROGRESS, DROPPED_BY_RESTORE -> ReasonCode.RESTORE_UNFINISHED;
             case OMITTED_FROM_POINT -> ReasonCode.OMITTED_FROM_POINT;
             case ACCORD_TABLE -> ReasonCode.ACCORD_TABLE;
             case UNFINISHED_TRANSACTIONS -> ReasonCode.UNFINISHED_TRANSACTIONS;

@@ -161,6 +161,13 @@ public final class TableStatements {
                 + CqlText.renderMap(table.getOptions().getCompactionMap());
     }
 
+    /** Sets or removes the comment of the first partition key column. */
+    public static String renderFirstColumnComment(TableDefinition table) {
+        ColumnDefinition column = table.getColumns(0);
+        String comment = column.getAnnotations().getComment();
+        return "COMMENT ON COLUMN " + qualifyName(table) + "." + quoteIdentifier(column.getName()) + " IS " + (comment.isEmpty() ? "NULL" : quoteText(comment));
+    }
+
     public static String renderDrop(TableDefinition table) {
         return (table.hasView() ? "DROP MATERIALIZED VIEW " : "DROP TABLE ") + qualifyName(table);
     }
