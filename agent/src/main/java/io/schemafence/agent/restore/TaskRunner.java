@@ -182,7 +182,7 @@ final class TaskRunner {
 
     /** An outage of the store or a full disk is no reason to skip a replica. */
     private static void throwReadFailure(TaskInput input, Throwable failure) {
-        throw DamagedObjects.findKey(failure).isPresent()
+        throw DamagedObjects.isUnreadable(failure)
                 ? input.describeFailure(Throwables.getRootCause(failure))
                 : new CompletionException(failure);
     }

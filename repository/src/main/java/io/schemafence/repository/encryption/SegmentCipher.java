@@ -68,11 +68,25 @@ final class SegmentCipher {
             return aead.decrypt(ciphertext, createAssociatedData(key, segmentIndex));
         } catch (GeneralSecurityException e) {
             long keyId = Integer.toUnsignedLong(ByteBuffer.wrap(ciphertext).getInt(1));
-            if (ciphertext[0] == 1 && !keyIds.contains(keyId)) {
+            if (ciphertext[0] == 1
+                    && !keyIds.contains(keyId)
+                    && keyIds.stream().noneMatch(knownId -> isEncryptedWith(knownId, key, segmentIndex, ciphertext))) {
                 throw new EncryptionKeyException("Object " + key + " names encryption key " + keyId + ", but " + keyFile
                         + " holds only " + keyIds + ". Install the current key file");
             }
             throw new CorruptObjectException(key, "segment " + segmentIndex + " fails authentication");
+        }
+    }
+
+    /** The tag does not cover the key ID, so a segment whose ID is corrupt still authenticates under its real key. */
+    private boolean isEncryptedWith(long keyId, String key, long segmentIndex, byte[] ciphertext) {
+        try {
+            var unused = aead.decrypt(
+                    ByteBuffer.wrap(ciphertext.clone()).putInt(1, (int) keyId).array(),
+                    createAssociatedData(key, segmentIndex));
+            return true;
+        } catch (GeneralSecurityException e) {
+            return false;
         }
     }
 

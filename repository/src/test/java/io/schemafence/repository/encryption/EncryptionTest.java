@@ -75,8 +75,19 @@ class EncryptionTest {
         byte[] ciphertext = ciphertexts.get("object");
         ciphertext[index % ciphertext.length]++;
         ciphertexts.put("object", ciphertext);
-        assertThatThrownBy(() -> store.get("object"))
-                .isInstanceOfAny(CorruptObjectException.class, EncryptionKeyException.class);
+        assertThatThrownBy(() -> store.get("object")).isInstanceOf(CorruptObjectException.class);
+    }
+
+    @Test
+    void changedKeyIdIsCorruption() {
+        store.put("object", new byte[100]);
+        byte[] intact = ciphertexts.get("object");
+        for (int bitIndex = 0; bitIndex < Integer.SIZE; bitIndex++) {
+            byte[] changed = intact.clone();
+            changed[1 + bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+            ciphertexts.put("object", changed);
+            assertThatThrownBy(() -> store.get("object")).isInstanceOf(CorruptObjectException.class);
+        }
     }
 
     @Test

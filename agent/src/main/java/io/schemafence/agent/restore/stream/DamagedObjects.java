@@ -1,6 +1,7 @@
 package io.schemafence.agent.restore.stream;
 
 import com.google.common.base.Throwables;
+import io.schemafence.repository.encryption.EncryptionKeyException;
 import io.schemafence.repository.store.CorruptObjectException;
 import io.schemafence.repository.store.ObjectNotFoundException;
 import io.schemafence.repository.store.StoreException;
@@ -23,12 +24,17 @@ public final class DamagedObjects {
         return Optional.empty();
     }
 
-    /** Runs {@code read}, and returns its failure if a damaged object is the cause. Any other failure is thrown. */
+    /** Also true for a segment that names an unknown key: it may be overwritten, but that is no proof of damage. */
+    public static boolean isUnreadable(Throwable failure) {
+        return findKey(failure).isPresent() || Throwables.getRootCause(failure) instanceof EncryptionKeyException;
+    }
+
+    /** Runs {@code read}, and returns its failure if an unreadable object is the cause. Any other failure is thrown. */
     public static Optional<StoreException> catchDamage(Runnable read) {
         try {
             read.run();
             return Optional.empty();
-        } catch (ObjectNotFoundException | CorruptObjectException e) {
+        } catch (ObjectNotFoundException | CorruptObjectException | EncryptionKeyException e) {
             return Optional.of(e);
         }
     }
