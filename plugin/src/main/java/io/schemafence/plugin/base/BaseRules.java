@@ -2,6 +2,7 @@ package io.schemafence.plugin.base;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
+import io.schemafence.plugin.memtable.EncodingDefects;
 import io.schemafence.protocol.log.FallbackCause;
 import java.time.Duration;
 import java.util.Optional;
@@ -56,6 +57,9 @@ public final class BaseRules {
             return Optional.of(FallbackCause.FALLBACK_CAUSE_COUNTER);
         } else if (table.isCompactTable()) {
             return Optional.of(FallbackCause.FALLBACK_CAUSE_COMPACT_STORAGE);
+        } else if (EncodingDefects.hasMisorderedColumn(table.regularAndStaticColumns())) {
+            // The commit log lacks the deletions of such a column.
+            return Optional.of(FallbackCause.FALLBACK_CAUSE_COLUMN_NAME);
         } else if (isExpired(table, MIN_GC_GRACE)) {
             return Optional.of(FallbackCause.FALLBACK_CAUSE_GC_GRACE);
         }

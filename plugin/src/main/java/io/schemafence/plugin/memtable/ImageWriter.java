@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.security.SecureRandom;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.apache.cassandra.db.DeletionTime;
 import org.apache.cassandra.db.SerializationHeader;
 import org.apache.cassandra.db.rows.SerializationHelper;
@@ -39,6 +40,7 @@ final class ImageWriter {
     private final SpoolWriter hashOutput;
     private final RowHashes previousHashes;
     private final MemtableGuard guard;
+    private final UnaryOperator<UnfilteredRowIterator> encodingAdapter;
     private final SerializationHelper helper;
     private final Hasher checksums = SHA256_AND_CRC32.newHasher();
     private final long headerHash;
@@ -59,6 +61,7 @@ final class ImageWriter {
         this.previousHashes = previousHashes;
         this.guard = guard;
         helper = new SerializationHelper(header);
+        encodingAdapter = EncodingDefects.createAdapter(header.columns());
         SerializationHeader.Component component = header.toComponent();
         // Equal bytes are an equal row only under an equal header.
         try (DataOutputBuffer headerBytes = new DataOutputBuffer()) {
@@ -70,7 +73,8 @@ final class ImageWriter {
         new MemtableImageHeader(VERSION, component, partitionCountEstimate).write(output);
     }
 
-    void writePartition(UnfilteredRowIterator partition) throws IOException {
+    void writePartition(UnfilteredRowIterator source) throws IOException {
+        UnfilteredRowIterator partition = encodingAdapter.apply(source);
         long token = partition.partitionKey().getToken().getLongValue();
         previousHashes.seekToken(token);
         long start = startRow();

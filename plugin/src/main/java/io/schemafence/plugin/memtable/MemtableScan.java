@@ -97,6 +97,11 @@ final class MemtableScan {
                 try (UnfilteredRowIterator rows = partition.unfilteredIterator()) {
                     // Both are read after the rows were fixed, so they describe every cell of them.
                     RegularAndStaticColumns columns = partition.columns();
+                    if (EncodingDefects.isNegative(rows.partitionLevelDeletion())) {
+                        // The image replaces it with row deletions, of which that of the static row needs a static
+                        // column.
+                        columns = columns.mergeTo(rows.metadata().regularAndStaticColumns());
+                    }
                     TableMetadata currentTable = store.metadata();
                     if (currentTable != table || !header.columns().includes(columns)) {
                         finishImage(writer);

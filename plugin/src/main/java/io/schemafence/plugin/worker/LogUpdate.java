@@ -110,7 +110,7 @@ final class LogUpdate {
                 metadata,
                 key,
                 rows.partitionLevelDeletion(),
-                metadata.regularAndStaticColumns(),
+                layout.getMergeColumns(),
                 staticRow,
                 false,
                 rows.stats()) {

@@ -2,9 +2,11 @@ package io.schemafence.plugin.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemafence.plugin.memtable.EncodingDefects;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.function.UnaryOperator;
 import org.apache.cassandra.db.DecoratedKey;
 import org.apache.cassandra.db.DeletionTime;
 import org.apache.cassandra.db.SerializationHeader;
@@ -30,6 +32,7 @@ final class SpillFile implements PartitionSource, Closeable {
     private final SegmentedFile file;
     private final SerializationHeader header;
     private final SerializationHelper helper;
+    private final UnaryOperator<UnfilteredRowIterator> encodingAdapter;
     private final PartitionDecoder decoder;
     private final BufferedDataOutputStreamPlus output;
     private @Nullable NIODataInputStream input;
@@ -41,11 +44,13 @@ final class SpillFile implements PartitionSource, Closeable {
         file = new SegmentedFile(directory);
         header = layout.createHeader(stats);
         helper = new SerializationHelper(header);
+        encodingAdapter = EncodingDefects.createAdapter(header.columns());
         decoder = new PartitionDecoder(layout, header.toComponent(), version);
         output = file.openOutput();
     }
 
-    void appendPartition(UnfilteredRowIterator partition) throws IOException {
+    void appendPartition(UnfilteredRowIterator source) throws IOException {
+        UnfilteredRowIterator partition = encodingAdapter.apply(source);
         startPartition(partition.partitionKey(), partition.partitionLevelDeletion(), partition.staticRow());
         while (partition.hasNext()) {
             appendRow(partition.next());

@@ -69,7 +69,10 @@ final class SstableBuilder {
             }
         } catch (UnreadableInputException e) {
             if (e.getInputIndex() == MergeSource.INTERMEDIATE) {
-                throw new IOException("Cannot read a temporary file in " + request.getOutputDirectory(), e);
+                throw new IOException(
+                        "Cannot merge the logs or read a temporary file in " + request.getOutputDirectory() + ": "
+                                + e.getMessage(),
+                        e);
             }
             return BuildResult.newBuilder()
                     .setUnreadableInput(UnreadableInput.newBuilder()

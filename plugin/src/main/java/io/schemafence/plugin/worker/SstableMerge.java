@@ -1,6 +1,7 @@
 package io.schemafence.plugin.worker;
 
 import com.google.common.io.Closer;
+import io.schemafence.plugin.memtable.EncodingDefects;
 import io.schemafence.protocol.plugin.BuildSstableRequest;
 import io.schemafence.protocol.plugin.SstableSettings;
 import io.schemafence.protocol.plugin.StagedSstable;
@@ -14,8 +15,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.apache.cassandra.db.compression.CompressionDictionary;
+import org.apache.cassandra.db.rows.UnfilteredRowIterator;
 import org.apache.cassandra.db.transform.Transformation;
 import org.apache.cassandra.io.sstable.Component;
 import org.apache.cassandra.io.sstable.Descriptor;
@@ -118,7 +121,8 @@ final class SstableMerge implements Closeable {
 
     private List<PartitionMerge> splitWindows(PartitionMerge merge, TimeWindows.Plan plan) throws IOException {
         TimeWindows splitter = new TimeWindows(plan, () -> createSpillFile(merge));
-        merge.mergePartitions(splitter);
+        UnaryOperator<UnfilteredRowIterator> encodingAdapter = EncodingDefects.createAdapter(layout.getMergeColumns());
+        merge.mergePartitions(partition -> splitter.appendPartition(encodingAdapter.apply(partition)));
         List<PartitionMerge> windows = new ArrayList<>();
         for (SpillFile file : splitter.getFiles()) {
             windows.add(new PartitionMerge(List.of(file.finishWriting())));

@@ -1,11 +1,13 @@
 package io.schemafence.plugin.worker;
 
+import io.schemafence.plugin.memtable.EncodingDefects;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.apache.cassandra.db.SerializationHeader;
 import org.apache.cassandra.db.compaction.ShardTracker;
 import org.apache.cassandra.db.rows.UnfilteredRowIterator;
@@ -27,6 +29,7 @@ final class SstableSeries implements PartitionMerge.PartitionConsumer, AutoClose
     private final TableMetadata metadata;
     private final OutputLayout layout;
     private final Contents contents;
+    private final UnaryOperator<UnfilteredRowIterator> encodingAdapter;
     private final Map<Descriptor, Set<Component>> sstables = new LinkedHashMap<>();
     private @Nullable SSTableWriter writer;
     private long writtenKeyCount;
@@ -45,6 +48,7 @@ final class SstableSeries implements PartitionMerge.PartitionConsumer, AutoClose
         this.metadata = metadata;
         this.layout = layout;
         this.contents = contents;
+        encodingAdapter = EncodingDefects.createAdapter(contents.header().columns());
     }
 
     @Override
@@ -60,10 +64,10 @@ final class SstableSeries implements PartitionMerge.PartitionConsumer, AutoClose
         if (writer == null) {
             writer = createWriter();
         }
-        writer.append(
+        writer.append(encodingAdapter.apply(
                 writer.descriptor.version.hasUIntDeletionTime()
                         ? partition
-                        : Transformation.apply(partition, new ExpirationCheck()));
+                        : Transformation.apply(partition, new ExpirationCheck())));
         writtenKeyCount++;
     }
 

@@ -51,6 +51,9 @@ final class SstableVerification {
                                 input.getFilesOrThrow(SstableComponents.PARTITIONS),
                                 input.getFilesOrThrow(SstableComponents.ROWS))) {
             scanPartitions(source.openData(0), input.getRangesList(), index, filter);
+            if (source.getDecoder().hasNegativeDeletion()) {
+                throw new IOException("A partition deletion has a negative timestamp");
+            }
             FilterComponent.save(filter, descriptor, false);
         }
         return bigFormat

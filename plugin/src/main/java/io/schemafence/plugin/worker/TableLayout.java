@@ -1,5 +1,6 @@
 package io.schemafence.plugin.worker;
 
+import io.schemafence.plugin.memtable.EncodingDefects;
 import io.schemafence.plugin.schema.TypeConverter;
 import io.schemafence.protocol.format.ColumnDefinition;
 import io.schemafence.protocol.format.ColumnKind;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.cassandra.cql3.ColumnIdentifier;
+import org.apache.cassandra.db.RegularAndStaticColumns;
 import org.apache.cassandra.db.SerializationHeader;
 import org.apache.cassandra.db.marshal.AbstractType;
 import org.apache.cassandra.db.marshal.BytesType;
@@ -39,6 +41,7 @@ final class TableLayout {
     private final TableMetadata keyMetadata;
     private final TableMetadata metadata;
     private final TableMetadata dropMetadata;
+    private final RegularAndStaticColumns mergeColumns;
 
     TableLayout(TableDefinition definition) {
         this.definition = definition;
@@ -54,6 +57,12 @@ final class TableLayout {
         }
         this.metadata = builder.build();
         this.dropMetadata = buildDropMetadata();
+        this.mergeColumns = EncodingDefects.getMergeColumns(metadata.regularAndStaticColumns());
+    }
+
+    /** Returns the columns that each input of a merge declares. */
+    RegularAndStaticColumns getMergeColumns() {
+        return mergeColumns;
     }
 
     /** Returns the table with its live columns only. */
