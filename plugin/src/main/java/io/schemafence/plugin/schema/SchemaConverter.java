@@ -85,7 +85,9 @@ public final class SchemaConverter {
 
     /** Returns the restore that has marked {@code table}. */
     public static Optional<String> findFillingRestoreId(TableMetadata table) {
-        return FillMark.findRestoreId(table.params.comment, table.params.compaction.options()).or(() -> FillMark.findRestoreIdInColumn(table.partitionKeyColumns().get(0).comment));
+        return FillMark.findRestoreId(table.params.comment, table.params.compaction.options())
+                .or(() -> FillMark.findRestoreIdInColumn(
+                        table.partitionKeyColumns().get(0).comment));
     }
 
     /** Returns whether the keyspaces and their tables have the same stored form. */

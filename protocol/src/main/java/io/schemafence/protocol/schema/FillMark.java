@@ -1,6 +1,7 @@
 package io.schemafence.protocol.schema;
 
 import io.schemafence.protocol.format.Annotations;
+import io.schemafence.protocol.format.ColumnDefinition;
 import io.schemafence.protocol.format.TableDefinition;
 import java.util.Locale;
 import java.util.Map;
@@ -12,10 +13,18 @@ import java.util.regex.Pattern;
  * Represents {@code filling_restore_id} in options that CQL can set: a prefix of the comment, and disabled compaction.
  * One statement sets or removes both, the schema log orders it against snapshots, and it survives restarts. Each part
  * marks the table by itself and records the table's own compaction setting, because a client can replace the other.
+ *
+ * <p>One {@code ALTER TABLE} can replace both. The catalog still names the tables of a recorded restore, but not those of a
+ * read-only one. Its mark therefore has a third part, a prefix of the first column's comment, which no table option changes.
  */
 public final class FillMark {
     /** The {@code filling_restore_id} of a table whose comment a client has replaced. */
     public static final String UNKNOWN_RESTORE_ID = "restore-unknown";
+
+    private static final String COLUMN_PREFIX = "[incomplete: schemafence]";
+
+    /** Cassandra's default {@code max_comment_length}. */
+    private static final int MAX_COLUMN_COMMENT_LENGTH = 128;
 
     private static final String ENABLED = "enabled";
     private static final String UNSET = "default";
@@ -42,7 +51,26 @@ public final class FillMark {
                                 table.getAnnotations().getComment()));
         encoded.getOptionsBuilder()
                 .putCompaction(ENABLED, MARKED_VALUES.getOrDefault(ownSetting.toLowerCase(Locale.ROOT), "false"));
+        if (table.getFillMarkOnColumn()) {
+            encoded.clearFillMarkOnColumn()
+                    .getColumnsBuilder(0)
+                    .getAnnotationsBuilder()
+                    .setComment(
+                            COLUMN_PREFIX + table.getColumns(0).getAnnotations().getComment());
+        }
         return encoded.build();
+    }
+
+    /** Returns whether the comment of the first column of {@code table} has room for the prefix. */
+    public static boolean canMarkColumn(TableDefinition table) {
+        return table.getColumnsCount() > 0
+                && table.getColumns(0).getAnnotations().getComment().length() + COLUMN_PREFIX.length()
+                        <= MAX_COLUMN_COMMENT_LENGTH;
+    }
+
+    /** Returns {@link #UNKNOWN_RESTORE_ID} if {@code columnComment}, that of a table's first column, marks the table. */
+    public static Optional<String> findRestoreIdInColumn(String columnComment) {
+        return columnComment.startsWith(COLUMN_PREFIX) ? Optional.of(UNKNOWN_RESTORE_ID) : Optional.empty();
     }
 
     /** Returns the restore that a table's {@code comment} and {@code compaction}, as Cassandra stores them, name. */
@@ -55,6 +83,27 @@ public final class FillMark {
 
     /** The inverse of {@link #encode}. */
     public static TableDefinition decode(TableDefinition table) {
+        return decodeOptions(decodeColumn(table));
+    }
+
+    private static TableDefinition decodeColumn(TableDefinition table) {
+        String comment = table.getColumnsCount() == 0
+                ? ""
+                : table.getColumns(0).getAnnotations().getComment();
+        if (!comment.startsWith(COLUMN_PREFIX)) {
+            return table;
+        }
+        TableDefinition.Builder decoded =
+                table.toBuilder().setFillingRestoreId(UNKNOWN_RESTORE_ID).setFillMarkOnColumn(true);
+        ColumnDefinition.Builder column = decoded.getColumnsBuilder(0);
+        column.getAnnotationsBuilder().setComment(comment.substring(COLUMN_PREFIX.length()));
+        if (column.getAnnotations().equals(Annotations.getDefaultInstance())) {
+            column.clearAnnotations();
+        }
+        return decoded.build();
+    }
+
+    private static TableDefinition decodeOptions(TableDefinition table) {
         String comment = table.getAnnotations().getComment();
         Matcher prefix = PREFIX.matcher(comment);
         if (!prefix.lookingAt()) {

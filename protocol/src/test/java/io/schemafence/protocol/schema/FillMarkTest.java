@@ -33,4 +33,25 @@ class FillMarkTest {
                         .setFillingRestoreId(FillMark.UNKNOWN_RESTORE_ID)
                         .build());
     }
+
+    @Property(seed = "2")
+    void markOnAColumnDecodesToTheOriginalAndOutlastsTheTableOptions(@ForAll String comment) {
+        TableDefinition.Builder table =
+                TableDefinition.newBuilder().setFillingRestoreId(RESTORE_ID).setFillMarkOnColumn(true);
+        table.getOptionsBuilder().putCompaction("class", "SizeTieredCompactionStrategy");
+        table.addColumnsBuilder().setName("k");
+        if (!comment.isEmpty()) {
+            table.getColumnsBuilder(0).getAnnotationsBuilder().setComment(comment);
+        }
+
+        TableDefinition encoded = FillMark.encode(table.build());
+
+        assertThat(FillMark.decode(encoded)).isEqualTo(table.build());
+        assertThat(FillMark.decode(encoded.toBuilder()
+                        .clearAnnotations()
+                        .setOptions(table.getOptions())
+                        .build()))
+                .isEqualTo(
+                        table.setFillingRestoreId(FillMark.UNKNOWN_RESTORE_ID).build());
+    }
 }

@@ -165,7 +165,8 @@ public final class TableStatements {
     public static String renderFirstColumnComment(TableDefinition table) {
         ColumnDefinition column = table.getColumns(0);
         String comment = column.getAnnotations().getComment();
-        return "COMMENT ON COLUMN " + qualifyName(table) + "." + quoteIdentifier(column.getName()) + " IS " + (comment.isEmpty() ? "NULL" : quoteText(comment));
+        return "COMMENT ON COLUMN " + qualifyName(table) + "." + quoteIdentifier(column.getName()) + " IS "
+                + (comment.isEmpty() ? "NULL" : quoteText(comment));
     }
 
     public static String renderDrop(TableDefinition table) {
