@@ -106,6 +106,7 @@ final class TableReasons {
             case CORRUPT_SOURCE_FILE -> ReasonCode.CORRUPT_SOURCE_FILE;
             case RESTORE_IN_PROGRESS, DROPPED_BY_RESTORE -> ReasonCode.RESTORE_UNFINISHED;
             case OMITTED_FROM_POINT -> ReasonCode.OMITTED_FROM_POINT;
+            case DEFINITION_REJECTED -> ReasonCode.DEFINITION_REJECTED;
             case ACCORD_TABLE -> ReasonCode.ACCORD_TABLE;
             case UNFINISHED_TRANSACTIONS -> ReasonCode.UNFINISHED_TRANSACTIONS;
             // A dropped table never decides the status.

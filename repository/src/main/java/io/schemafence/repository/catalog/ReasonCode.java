@@ -18,6 +18,7 @@ public enum ReasonCode {
     RESTORE_FAILED("restore_failed", Persistence.TRANSIENT),
     UNKNOWN("unknown", Persistence.TRANSIENT),
     HEADER_MISMATCH("header_mismatch", Persistence.PERMANENT),
+    DEFINITION_REJECTED("definition_rejected", Persistence.PERMANENT),
     CORRUPT_SOURCE_FILE("corrupt_source_file", Persistence.PERMANENT),
     ACCORD_TABLE("accord_table", Persistence.PERMANENT),
     RESTORE_UNFINISHED("restore_unfinished", Persistence.PERMANENT),
