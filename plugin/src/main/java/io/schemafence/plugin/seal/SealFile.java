@@ -14,7 +14,8 @@ import java.util.zip.GZIPOutputStream;
 
 /** The file of a {@link Seal}. Its gzip encoding provides the checksum. */
 final class SealFile {
-    private static final int VERSION = 1;
+    /** The bases of version 1, which schemafence 0.2.0 wrote, can differ from their tables. Refusing its seal discards them. */
+    private static final int VERSION = 2;
 
     private final Path path;
     private final String machineId;

@@ -37,10 +37,9 @@ record SstableBalance(List<SealedSstable> removed, List<SealedSstable> flushed, 
         long readAgainBytes = sumValues(compactions, CompactionHistory.Compaction::outputBytes)
                 - sumValues(rewritten, SealedSstable::getContentBytes);
         long sealedInputBytes = sumValues(compactions, CompactionHistory.Compaction::inputBytes) - readAgainBytes;
-        // Only the scanner of leveled compaction counts an input's empty last chunk.
+        // Leveled compaction also counts an input's empty last chunk. A tolerance for that would admit a small import.
         return readAgainBytes >= 0
-                && sealedInputBytes >= sumValues(removed, SealedSstable::getContentBytes)
-                && sealedInputBytes <= sumValues(removed, SealedSstable::getFileBytes)
+                && sealedInputBytes == sumValues(removed, SealedSstable::getContentBytes)
                 && rewritten.stream().allMatch(sstable -> sstable.getModifiedMillis() >= processStartMillis);
     }
 

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,6 +31,15 @@ class SealFileTest {
     void isReadOnlyOnce() throws IOException {
         assertThat(file.consumeSeal().map(Seal::getEpoch)).contains(7L);
         assertThat(file.consumeSeal()).isEmpty();
+    }
+
+    @Test
+    void refusesVersionOne() throws IOException {
+        try (var output = new GZIPOutputStream(Files.newOutputStream(directory.resolve("seal")))) {
+            Seal.newBuilder().setVersion(1).setMachineId("machine").build().writeTo(output);
+        }
+
+        assertThatIOException().isThrownBy(file::consumeSeal).withMessageContaining("has version 1");
     }
 
     @Test

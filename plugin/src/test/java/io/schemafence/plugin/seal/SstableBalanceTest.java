@@ -18,6 +18,7 @@ import org.junit.jupiter.api.RepetitionInfo;
 class SstableBalanceTest {
     private static final int SEED_COUNT = 50;
     private static final int SEALED_COUNT = 6;
+    private static final int EMPTY_CHUNK_BYTES = 9;
     private static final long MIN_FLUSH_SEGMENT = 10;
     private static final long PROCESS_START_MILLIS = 1000;
 
@@ -54,6 +55,16 @@ class SstableBalanceTest {
     @RepeatedTest(SEED_COUNT)
     void detectsAnImportOfAFlushFromBeforeTheSeal() {
         assertDetected(() -> live.add(createSstable(MIN_FLUSH_SEGMENT - 1, PROCESS_START_MILLIS)));
+    }
+
+    @RepeatedTest(SEED_COUNT)
+    void detectsAnImportNoLargerThanTheEmptyChunks() {
+        int byteCount = 1 + random.nextInt(SEALED_COUNT * EMPTY_CHUNK_BYTES);
+
+        assertDetected(() -> live.add(createSstable(0, PROCESS_START_MILLIS).toBuilder()
+                .setFileBytes(byteCount)
+                .setContentBytes(byteCount)
+                .build()));
     }
 
     @RepeatedTest(SEED_COUNT)
@@ -106,7 +117,7 @@ class SstableBalanceTest {
         int byteCount = 1 + random.nextInt(1 << 20);
         return SealedSstable.newBuilder()
                 .setName("pa-" + random.nextLong())
-                .setFileBytes(byteCount)
+                .setFileBytes(byteCount + EMPTY_CHUNK_BYTES)
                 .setContentBytes(byteCount)
                 .setModifiedMillis(modifiedMillis)
                 .setCommitLogSegment(commitLogSegment)
