@@ -125,7 +125,11 @@ public final class Plugin implements AutoCloseable {
         NodeStateReader states =
                 new NodeStateReader(fingerprint, machineId, replica::getDiskMarks, replica::readReport);
         methods.register(
-                PluginMethods.GET_NODE_STATE, request -> fillRecords.addUnfinishedFills(states.readState(request)));
+                PluginMethods.GET_NODE_STATE,
+                request -> fillRecords.addUnfinishedFills(states.readState(request).toBuilder()
+                        .addAllUnaffectedTableIds(
+                                log.getPlanner().getGenerations().listUnaffectedTables(request.getPurgesList()))
+                        .build()));
         methods.register(PluginMethods.READ_ROLES, PeerRoleReader::readRoles);
         methods.register(PluginMethods.READ_BARRIER, request -> SchemaBarrier.readBarrier());
         methods.register(PluginMethods.CAPTURE_SCHEMA, new SchemaCapture(converter, placements)::captureSchema);

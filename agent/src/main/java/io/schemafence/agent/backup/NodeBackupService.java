@@ -2,6 +2,7 @@ package io.schemafence.agent.backup;
 
 import com.google.common.base.Strings;
 import com.google.common.base.Ticker;
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.Empty;
@@ -30,6 +31,7 @@ import io.schemafence.protocol.agent.UploadProgress;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.log.ConfigureLogRequest;
 import io.schemafence.protocol.log.ConfigureLogResponse;
 import io.schemafence.protocol.plugin.CaptureSchemaRequest;
@@ -204,12 +206,14 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
             if (request.hasLogConfiguration()) {
                 continuousBackup.applyConfiguration(request.getLogConfiguration());
             }
+            continuousBackup.discardBases(Lists.transform(request.getInvalidBaseTableIdsList(), TableId::fromBytes));
             PinnedSnapshot pinned =
                     attempts.startAttempt(request).awaitSnapshot().pinned();
             return StartAttemptResponse.newBuilder()
                     .setStartEpoch(pinned.getStartEpoch())
                     .setSnapshotEpoch(pinned.getEpoch())
                     .setNodeReady(pinned.getReady())
+                    .addAllPurges(pinned.getPurgesList())
                     .build();
         });
     }
@@ -245,7 +249,12 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
 
     @Override
     public void configureLog(ConfigureLogRequest request, StreamObserver<ConfigureLogResponse> observer) {
-        CallErrors.answerCall(observer, () -> continuousBackup.configureLog(request));
+        CallErrors.answerCall(observer, () -> {
+            if (hasBackupAttempt()) {
+                continuousBackup.recordRunningBackup();
+            }
+            return continuousBackup.configureLog(request);
+        });
     }
 
     /** Stops the uploads and releases their pins. */

@@ -14,6 +14,7 @@ import io.schemafence.agent.upload.Uploader;
 import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.SessionId;
+import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.id.WriterId;
 import io.schemafence.protocol.log.ConfigureLogRequest;
 import io.schemafence.protocol.log.ConfigureLogResponse;
@@ -39,10 +40,14 @@ public final class ContinuousBackup {
     /** A lower catalog position is accepted after this long without a request, because the catalog can be rolled back. */
     private static final Duration POSITION_TIMEOUT = Duration.ofSeconds(30);
 
+    /** The time from the end of a backup until the configuration names its manifest. */
+    private static final Duration COMMIT_DELAY = Duration.ofSeconds(3);
+
     private final BaseContext context;
     private final BaseRefresher refresher;
     private final TableSurveyCache surveys;
     private final Stopwatch sinceConfiguration;
+    private volatile long lastBackupNanos;
 
     /** {@code directory} holds the checkpoint, and may be old or empty. */
     public ContinuousBackup(
@@ -54,6 +59,7 @@ public final class ContinuousBackup {
             Path directory,
             Ticker ticker) {
         sinceConfiguration = Stopwatch.createStarted(ticker);
+        lastBackupNanos = ticker.read();
         StoredBases bases = new StoredBases(log, new BaseCheckpoint(directory, uploader.getSegmentCache()));
         context = new BaseContext(log, bases, snapshots, uploader, governor, executor, ticker);
         refresher = new BaseRefresher(context);
@@ -68,6 +74,9 @@ public final class ContinuousBackup {
         Set<String> neededSessions = new TreeSet<>(context.log().listWritingSessions());
         neededSessions.addAll(refresher.listWritingSessions());
         discardDamagedBases(configuration.getDamagedKeysList());
+        if (request.equals(configuration) && context.ticker().read() - lastBackupNanos > COMMIT_DELAY.toNanos()) {
+            discardUnpinnedEntries();
+        }
         try (StoredBases.Lease lease = context.bases().leaseBases()) {
             neededSessions.addAll(listReferencedSessions(lease, configuration));
             LogStatus.Builder status =
@@ -95,6 +104,9 @@ public final class ContinuousBackup {
         if (scope.isPoint() && !isLogPinned) {
             throw new AgentException(
                     AgentException.Kind.REFUSED, "the recovery point has not pinned the session of the node's log");
+        }
+        if (!scope.isPoint()) {
+            recordRunningBackup();
         }
         return new CutPlan(context, refresher, scope, isLogPinned);
     }
@@ -143,6 +155,33 @@ public final class ContinuousBackup {
             context.bases().clearState();
         }
         sinceConfiguration.reset().start();
+    }
+
+    /** Keeps the bases that a backup has stored, which nothing pins until its commit. */
+    public void recordRunningBackup() {
+        lastBackupNanos = context.ticker().read();
+    }
+
+    public void discardBases(List<TableId> tableIds) {
+        if (!tableIds.isEmpty()) {
+            try (StoredBases.Lease lease = context.bases().leaseBases()) {
+                lease.saveState(lease.getState().discardBases(Set.copyOf(tableIds)::contains));
+            }
+        }
+    }
+
+    /** No cut can use such an entry, and each renewal would pass it on. See journal/unpinned-base-never-replaced.md. */
+    private void discardUnpinnedEntries() {
+        try (StoredBases.Lease lease = context.bases().leaseBases()) {
+            // Read after the lease, so that it has the session of every leased object.
+            ConfigureLogRequest configuration = refresher.getConfiguration();
+            if (lease.findRuns().isPresent() && !configuration.getSessionId().isEmpty() && !configuration.getPaused()) {
+                UsableObjects pinned = context.uploader().readPinnedObjects(Refresh.createScope(configuration));
+                lease.saveState(lease.selectUsableBases(pinned).discardUnusableEntries(pinned));
+            }
+        } catch (StoreException e) {
+            LOG.debug("Cannot read the manifests that the next cut would pin", e);
+        }
     }
 
     private void discardDamagedBases(List<String> damagedKeys) {

@@ -67,7 +67,11 @@ final class Refresh {
         this.tableIds = Set.copyOf(tableIds);
         this.previous = previous;
         this.timeout = RefreshPolicy.computeUploadTimeout(kind, Duration.ofMillis(configuration.getMaxBaseAgeMillis()));
-        this.scope = new ReuseScope(
+        this.scope = createScope(configuration);
+    }
+
+    static ReuseScope createScope(ConfigureLogRequest configuration) {
+        return new ReuseScope(
                 HostId.fromBytes(configuration.getHostId()),
                 new SessionId(configuration.getSessionId()),
                 configuration.getBaseManifestsList(),

@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -111,6 +112,21 @@ record SavedState(String logId, ImmutableMap<TableId, SavedTable> tables, Immuta
                 .filter(base -> base.getReplayFrom() < logStart.value()
                         || !Iterables.all(getTable(tableId).dataEntries(), objects::containsPacks))
                 .isPresent());
+    }
+
+    /** Discards each entry that needs a pack outside {@code objects}, and its table's base. */
+    SavedState discardUnusableEntries(UsableObjects objects) {
+        return new SavedState(
+                logId,
+                ImmutableMap.copyOf(Maps.transformValues(
+                        tables,
+                        table -> Iterables.all(table.dataEntries(), objects::containsPacks)
+                                ? table
+                                : new SavedTable(
+                                        table.dataEntries().stream()
+                                                .filter(objects::containsPacks)
+                                                .toList(),
+                                        Optional.empty()))));
     }
 
     /**

@@ -68,6 +68,20 @@ class PointCutTest {
     }
 
     @Test
+    void baseThatTheNewestBackupDoesNotPinIsReplacedInTheBackground() throws Exception {
+        node.first.truncateRows();
+        node.first.writeRow();
+        fixture.backUp(List.of(node.first), true);
+        fixture.backUp(List.of(node.second), true);
+
+        fixture.refreshAfter(Duration.ofMinutes(5));
+        fixture.configureAgent();
+        fixture.refreshAfter(Duration.ofMinutes(5));
+
+        assertThat(fixture.listEntries(fixture.takePoint(), node.first)).anyMatch(entry -> entry.hasBase());
+    }
+
+    @Test
     void sessionThatOpensDuringAPointFailsItAndCostsNoBase() throws Exception {
         node.first.writeRow();
         node.afterSnapshot.set(fixture::openSession);

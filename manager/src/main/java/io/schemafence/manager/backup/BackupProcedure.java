@@ -4,12 +4,14 @@ import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.protocol.format.RoleCopy;
 import io.schemafence.protocol.format.SchemaReference;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.repository.catalog.ReasonCode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -23,6 +25,7 @@ final class BackupProcedure {
     private static final Logger LOGGER = LoggerFactory.getLogger(BackupProcedure.class);
     private static final int MAX_TRUNCATION_RETRY_COUNT = 10;
     private static final int MAX_RESTORE_RETRY_COUNT = 3;
+    private static final int MAX_PURGE_RETRY_COUNT = 10;
 
     private final BackupContext context;
     private final EventLoop loop;
@@ -55,6 +58,7 @@ final class BackupProcedure {
         nodes.addMembers(members);
         int truncationRetryCount = 0;
         int restoreRetryCount = 0;
+        int purgeRetryCount = 0;
         while (true) {
             progress.beginStep("snapshot");
             List<NodeSnapshot> snapshots = transactions.awaitNodes(nodes.awaitSnapshots(), this::isSkipped);
@@ -94,6 +98,17 @@ final class BackupProcedure {
             RestoreOverlap restores = context.findRestoreOverlap(metadata, snapshots);
             if (restores.needsNewSnapshots() && restoreRetryCount++ < MAX_RESTORE_RETRY_COUNT) {
                 LOGGER.info("Backup {} repeats its snapshots, because a restore may have ended since", context.id);
+                nodes.repeatSnapshots();
+                continue;
+            }
+
+            Set<TableId> purgedTables = nodes.invalidatePurgedBases(snapshots);
+            if (!purgedTables.isEmpty()) {
+                String reason = "purged tombstones in the bases of tables " + purgedTables + " could hide writes";
+                if (purgeRetryCount++ == MAX_PURGE_RETRY_COUNT) {
+                    throw new BackupFailedException(ReasonCode.NO_NODE_SAVED, "No node could be saved: " + reason);
+                }
+                LOGGER.info("Backup {} repeats its snapshots, because {}", context.id, reason);
                 nodes.repeatSnapshots();
                 continue;
             }

@@ -1,5 +1,6 @@
 package io.schemafence.manager.backup;
 
+import com.google.common.base.Stopwatch;
 import io.schemafence.manager.cluster.AgentClient;
 import io.schemafence.manager.cluster.Cluster;
 import io.schemafence.manager.eventloop.EventLoop;
@@ -11,13 +12,18 @@ import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.log.TablePurge;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.repository.store.StoreErrorKind;
 import io.schemafence.repository.store.StoreException;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -58,6 +64,9 @@ final class NodeDriver {
     /** Answers and timers that belong to an earlier attempt are ignored. */
     private AttemptId attemptId = AttemptId.generate();
 
+    private final Set<TableId> invalidBaseIds = new HashSet<>();
+    private final Stopwatch sinceSnapshotStart = Stopwatch.createUnstarted();
+    private List<TablePurge> purges = List.of();
     private int failedAttemptCount;
     private boolean catchingUp;
 
@@ -123,6 +132,21 @@ final class NodeDriver {
         return stored;
     }
 
+    /** Returns the purges of the current snapshot, with their present ages. */
+    List<TablePurge> listPurges() {
+        return purges.stream()
+                .map(purge -> PurgeCheck.addAge(purge, sinceSnapshotStart.elapsed()))
+                .toList();
+    }
+
+    /** Has later attempts discard the bases of those of {@code tableIds} that have purged tombstones. */
+    void invalidatePurgedBases(Set<TableId> tableIds) {
+        purges.stream()
+                .map(purge -> TableId.fromBytes(purge.getTableId()))
+                .filter(tableIds::contains)
+                .forEach(invalidBaseIds::add);
+    }
+
     /** Starts a new attempt, which supersedes the current one. */
     void startAttempt() {
         discardAttempt(Phase.CONNECTING);
@@ -177,7 +201,12 @@ final class NodeDriver {
         catchingUp = stateBefore.getCatchingUp();
         firstState = firstState.or(() -> Optional.of(stateBefore));
         probeDuringPhase(Phase.SNAPSHOTTING);
-        StartAttemptRequest request = context.createStartRequest(HostId.fromBytes(member.getHostId()), attemptId);
+        StartAttemptRequest request =
+                context.createStartRequest(HostId.fromBytes(member.getHostId()), attemptId).toBuilder()
+                        .addAllInvalidBaseTableIds(
+                                invalidBaseIds.stream().map(TableId::toBytes).toList())
+                        .build();
+        sinceSnapshotStart.reset().start();
         // A repeated call could reach a restarted agent and capture other data under the same ID.
         observeCall(
                 agents.startAttempt(getEndpoint(), request),
@@ -188,6 +217,7 @@ final class NodeDriver {
                             new Epoch(response.getSnapshotEpoch()),
                             firstState.orElseThrow(),
                             stateBefore));
+                    purges = response.getPurgesList();
                     phase = Phase.UPLOADING;
                     liveness.expectProgress();
                     probeDuringPhase(Phase.UPLOADING);
@@ -308,6 +338,7 @@ final class NodeDriver {
 
     private void discardAttempt(Phase nextPhase) {
         phase = nextPhase;
+        purges = List.of();
         attemptId = AttemptId.generate();
         snapshot = Optional.empty();
         stateAfter = Optional.empty();

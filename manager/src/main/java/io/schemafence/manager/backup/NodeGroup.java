@@ -7,6 +7,7 @@ import io.schemafence.protocol.agent.FinishAttemptRequest;
 import io.schemafence.protocol.format.DataGapReport;
 import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.PlacementHistory;
 import io.schemafence.repository.backup.BackupView;
@@ -169,6 +170,19 @@ final class NodeGroup {
                         driver.getSnapshot().orElseThrow().stateBefore(),
                         driver.getStateAfter().orElseThrow()))
                 .toList();
+    }
+
+    /** Returns the tables that fail the {@link PurgeCheck}. The next snapshots do not use their purged bases. */
+    Set<TableId> invalidatePurgedBases(List<NodeSnapshot> snapshots) throws InterruptedException {
+        List<NodeDriver> current = streamDrivers(snapshots).toList();
+        Set<TableId> tableIds = PurgeCheck.findAffectedTables(
+                context,
+                current.stream().flatMap(driver -> driver.listPurges().stream()).toList(),
+                current.stream()
+                        .map(driver -> driver.getSnapshot().orElseThrow().endpoint())
+                        .toList());
+        current.forEach(driver -> driver.invalidatePurgedBases(tableIds));
+        return tableIds;
     }
 
     boolean haveUploadsSettled() {

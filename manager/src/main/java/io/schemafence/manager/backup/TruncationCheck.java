@@ -1,12 +1,15 @@
 package io.schemafence.manager.backup;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.plugin.CommitLogOffset;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.TruncationRecord;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,6 +26,9 @@ final class TruncationCheck {
     /** Cassandra's default {@code truncate_request_timeout}. A statement that is unfinished after it has failed. */
     private static final long TRUNCATE_TIMEOUT_MILLIS = 60_000;
 
+    private static final Comparator<CommitLogOffset> OFFSET_ORDER =
+            Comparator.comparingLong(CommitLogOffset::getSegmentId).thenComparingInt(CommitLogOffset::getOffset);
+
     /** One node's first state after the request, its state before its own snapshot, and after the last snapshot of any node. */
     record NodeStates(NodeState first, NodeState before, NodeState after) {}
 
@@ -35,12 +41,26 @@ final class TruncationCheck {
         return tableIds;
     }
 
-    /** Returns the tables that every node has truncated since the request. */
+    /** Returns the tables of which every node has discarded each write from before the request. */
     static Set<TableId> findEmptiedTables(List<NodeStates> nodes) {
         return nodes.stream()
-                .map(node -> findChangedRecords(node.first(), node.after()))
+                .map(TruncationCheck::findDiscardedTables)
                 .reduce((common, next) -> Sets.intersection(common, next).immutableCopy())
                 .orElse(Set.of());
+    }
+
+    /** A truncation spares the writes that follow the start of its flush, which can be long before the time in its record. */
+    private static Set<TableId> findDiscardedTables(NodeStates node) {
+        Set<TableId> tableIds = new HashSet<>(Lists.transform(node.after().getEmptyTableIdsList(), TableId::fromBytes));
+        node.after().getTruncationsList().stream()
+                .filter(truncation -> node.first().hasCommitLogEnd()
+                        && OFFSET_ORDER.compare(
+                                        truncation.getDiscardedEnd(),
+                                        node.first().getCommitLogEnd())
+                                > 0)
+                .forEach(truncation -> tableIds.add(TableId.fromBytes(truncation.getTableId())));
+        tableIds.retainAll(findChangedRecords(node.first(), node.after()));
+        return tableIds;
     }
 
     /** Returns the tables that some node has truncated for a statement that may not have timed out yet. */

@@ -10,6 +10,7 @@ import io.schemafence.manager.simulation.SimulatedNode;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.plugin.CommitLogOffset;
 import io.schemafence.protocol.plugin.TruncationRecord;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.catalog.BackupEntry;
@@ -300,6 +301,7 @@ class FaultCostTest {
             node.truncations.add(TruncationRecord.newBuilder()
                     .setTableId(FIRST_TABLE_ID)
                     .setTruncatedAtMillis(getElapsedMillis())
+                    .setDiscardedEnd(CommitLogOffset.newBuilder().setSegmentId(getElapsedMillis()))
                     .build());
         }
         environment.scheduler.schedule(1_000, () -> truncateRepeatedly(targets));

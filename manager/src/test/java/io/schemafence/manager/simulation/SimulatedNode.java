@@ -10,6 +10,7 @@ import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.plugin.CaptureSchemaRequest;
 import io.schemafence.protocol.plugin.CaptureSchemaResponse;
 import io.schemafence.protocol.plugin.ClusterMember;
+import io.schemafence.protocol.plugin.CommitLogOffset;
 import io.schemafence.protocol.plugin.CoordinatedTruncations;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.NodeStateRequest;
@@ -99,6 +100,7 @@ public final class SimulatedNode {
                 .setClockMillis(environment.scheduler.getTimeMillis())
                 .setNodeFingerprint(getHostId().toBytes())
                 .setCoordinatedTruncations(CoordinatedTruncations.getDefaultInstance())
+                .setCommitLogEnd(CommitLogOffset.newBuilder().setSegmentId(environment.scheduler.getTimeMillis()))
                 .addAllTruncations(truncations)
                 .setTruncationDigest(ByteString.copyFrom(
                         truncations.stream().map(TruncationRecord::toByteString).toList()))

@@ -1,6 +1,5 @@
 package io.schemafence.plugin.base;
 
-import io.schemafence.protocol.log.SealedTable;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -21,22 +20,8 @@ final class AddedSstables {
     private final AdditionQueue<Refs<SSTableReader>> queue = new AdditionQueue<>(Refs::close);
     private final Set<Descriptor> baseDescriptors = Collections.newSetFromMap(new WeakHashMap<>(0));
 
-    /** An upper bound of the write timestamps of the tombstones that a base has and the node has purged. */
-    private long maxPurgedTimestamp = Long.MIN_VALUE;
-
     /** What a base lacks. With {@code sstables}, it has {@code additionCount} more additions. */
     record Extension(List<SSTableReader> sstables, int additionCount) {}
-
-    /** Returns the fields of a seal that describe the additions to a generation with {@code randomValue}. */
-    synchronized SealedTable.Builder sealAdditions(long randomValue) {
-        return SealedTable.newBuilder()
-                .setGeneration(randomValue + queue.getCount())
-                .setMaxPurgedTimestamp(maxPurgedTimestamp);
-    }
-
-    synchronized void recordPurge(long maxTimestamp) {
-        maxPurgedTimestamp = Math.max(maxPurgedTimestamp, maxTimestamp);
-    }
 
     synchronized long getCount() {
         return queue.getCount();
@@ -60,20 +45,6 @@ final class AddedSstables {
     /** Counts an addition, and invalidates every base that was pinned before the call. */
     synchronized void skipAddition() {
         queue.skipAddition();
-    }
-
-    /** Ignores gc_grace_seconds, as {@code nodetool forcecompact} does. */
-    synchronized void recordCompactionInputs(Iterable<SSTableReader> inputs) {
-        for (SSTableReader input : inputs) {
-            if (input.mayHaveTombstones()) {
-                recordPurge(input.getMaxTimestamp());
-            }
-        }
-    }
-
-    /** Returns whether a tombstone that is stored, and that the node has purged, could hide a row of {@code sstables}. */
-    synchronized boolean mayBeShadowed(List<SSTableReader> sstables) {
-        return sstables.stream().anyMatch(sstable -> sstable.getMinTimestamp() <= maxPurgedTimestamp);
     }
 
     /**

@@ -16,7 +16,6 @@ import org.apache.cassandra.db.lifecycle.Tracker;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.notifications.INotification;
 import org.apache.cassandra.notifications.SSTableAddedNotification;
-import org.apache.cassandra.notifications.SSTableListChangedNotification;
 import org.jspecify.annotations.Nullable;
 
 /** Pins the SSTables that streams and imports add to the node's tables, within limits that need no agent. Thread-safe. */
@@ -42,9 +41,7 @@ final class AdditionPins implements AutoCloseable {
         if (generation == null) {
             return;
         }
-        if (notification instanceof SSTableListChangedNotification changed) {
-            generation.getAdditions().recordCompactionInputs(changed.removed);
-        } else if (notification instanceof SSTableAddedNotification added
+        if (notification instanceof SSTableAddedNotification added
                 && added.memtable().isEmpty()
                 && !Iterables.isEmpty(added.added)) {
             countAddition(generation.getAdditions(), tracker, ImmutableList.copyOf(added.added));
@@ -52,17 +49,8 @@ final class AdditionPins implements AutoCloseable {
         }
     }
 
-    /**
-     * An import after a purge is how operators undo a deletion, so no stored tombstone may hide its rows. The rows of another
-     * replica need no such check: a restore merges that replica with the same tombstones anyway.
-     */
     private void countAddition(AddedSstables additions, Tracker tracker, List<SSTableReader> sstables) {
-        // A running compaction may purge without regard to the new files.
-        additions.recordCompactionInputs(tracker.getCompacting());
-        boolean mayJoin = log.isSelected(tracker.cfstore.metadata())
-                && (!additions.mayBeShadowed(sstables)
-                        || IncomingStreams.isCalledByReplicaStream(tracker.cfstore.metadata.id));
-        if (mayJoin) {
+        if (log.isSelected(tracker.cfstore.metadata())) {
             pinAddition(additions, tracker, sstables);
         } else {
             additions.skipAddition();

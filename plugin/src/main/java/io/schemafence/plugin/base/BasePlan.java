@@ -4,6 +4,7 @@ import io.schemafence.protocol.format.LogCut;
 import io.schemafence.protocol.format.TableBase;
 import io.schemafence.protocol.log.FallbackCause;
 import io.schemafence.protocol.log.FallbackSummary;
+import io.schemafence.protocol.log.TablePurge;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -22,10 +23,18 @@ public record BasePlan(LogCut cut, List<ReusedTable> reusedTables, List<Fallback
      * @param base the known base together with {@code addedSstables}
      */
     public record ReusedTable(
-            KeyspaceMetadata keyspace, TableMetadata table, TableBase base, List<SSTableReader> addedSstables) {}
+            KeyspaceMetadata keyspace,
+            TableMetadata table,
+            TableBase base,
+            List<SSTableReader> addedSstables,
+            Optional<TablePurge> purge) {}
 
     /** A snapshot of {@code table} is {@code newBase}, if it starts after every write up to the cut is in its memtable. */
     public record Fallback(TableMetadata table, FallbackCause cause, Optional<NewBase> newBase) {}
+
+    public List<TablePurge> listPurges() {
+        return reusedTables.stream().flatMap(reused -> reused.purge().stream()).toList();
+    }
 
     public boolean hasNewBases() {
         return fallbacks.stream().anyMatch(fallback -> fallback.newBase().isPresent());

@@ -13,6 +13,7 @@ import io.schemafence.protocol.log.CutRequest;
 import io.schemafence.protocol.log.FallbackCause;
 import io.schemafence.protocol.log.FallbackTables;
 import io.schemafence.protocol.log.KnownBase;
+import io.schemafence.protocol.log.TablePurge;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -60,6 +61,11 @@ public final class BasePlanner implements AutoCloseable {
         generations.getAdditionPins().enforceLimits(minimumFreeBytes);
     }
 
+    /** Releases the added SSTables, and pins no later one. The bases that lack them become invalid. */
+    public void releaseAdditions() {
+        generations.getAdditionPins().close();
+    }
+
     /**
      * Returns those of {@code tables} for which a cut would not use a base, or an empty message without a log. The request has
      * all of the agent's bases, so the added SSTables that none of them lacks are released.
@@ -100,6 +106,7 @@ public final class BasePlanner implements AutoCloseable {
         Map<TableId, TableBase> knownBases = indexBases(request);
         List<Optional<Generation>> earlierGenerations =
                 tables.stream().map(generations::readGeneration).toList();
+        long startNanos = System.nanoTime();
         LogCut cut = positionReader.get().orElse(null);
         List<Long> pluginInstances = log.listPluginInstances();
         if (cut == null || pluginInstances.isEmpty()) {
@@ -112,6 +119,13 @@ public final class BasePlanner implements AutoCloseable {
         for (int index = 0; index < tables.size(); index++) {
             TableMetadata table = schema.getTableMetadata(tables.get(index).id);
             Optional<Generation> generation = earlierGenerations.get(index);
+            // Before the generation is compared, because the next one forgets the purges.
+            TableMetadata requested = tables.get(index);
+            Optional<TablePurge> purge = Optional.ofNullable(knownBases.get(new TableId(requested.id.asUUID())))
+                    .flatMap(base -> generations.findPurge(
+                            requested,
+                            Duration.ofNanos(cut.getMonotonicNanos() - base.getPinnedAtNanos()),
+                            startNanos));
             if (table == null || generation.isEmpty() || !generation.equals(generations.readGeneration(table))) {
                 fallbacks.add(new BasePlan.Fallback(
                         tables.get(index), FallbackCause.FALLBACK_CAUSE_GENERATION_CHANGED, Optional.empty()));
@@ -152,7 +166,8 @@ public final class BasePlanner implements AutoCloseable {
                                     table,
                                     knownBase.orElseThrow(),
                                     extension.orElseThrow(),
-                                    newBase.getPluginInstance())));
+                                    newBase.getPluginInstance(),
+                                    purge)));
         }
         // Otherwise isSelected may have answered for another log.
         return log.getLogId().filter(cut.getLogId()::equals).map(unused -> new BasePlan(cut, reusedTables, fallbacks));
@@ -173,7 +188,8 @@ public final class BasePlanner implements AutoCloseable {
             TableMetadata table,
             TableBase base,
             AddedSstables.Extension extension,
-            long pluginInstance) {
+            long pluginInstance,
+            Optional<TablePurge> purge) {
         return new BasePlan.ReusedTable(
                 keyspace,
                 table,
@@ -183,7 +199,8 @@ public final class BasePlanner implements AutoCloseable {
                         .setAddedSstableCount(base.getAddedSstableCount()
                                 + extension.sstables().size())
                         .build(),
-                extension.sstables());
+                extension.sstables(),
+                purge);
     }
 
     private static Optional<FallbackCause> findInvalidity(

@@ -27,14 +27,14 @@ final class Generation {
     }
 
     static Generation resumeGeneration(SealedTable sealed) {
-        Generation generation = new Generation(sealed.getGeneration(), false);
-        generation.additions.recordPurge(sealed.getMaxPurgedTimestamp());
-        return generation;
+        return new Generation(sealed.getGeneration(), false);
     }
 
     /** Returns empty if the generation can have no base yet. Only the bases that have every addition stay valid. */
     Optional<SealedTable.Builder> sealGeneration() {
-        return mayHaveUnloggedStream ? Optional.empty() : Optional.of(additions.sealAdditions(randomValue));
+        return mayHaveUnloggedStream
+                ? Optional.empty()
+                : Optional.of(SealedTable.newBuilder().setGeneration(randomValue + additions.getCount()));
     }
 
     Generation createNext() {

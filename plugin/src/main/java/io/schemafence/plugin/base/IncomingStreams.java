@@ -1,49 +1,22 @@
 package io.schemafence.plugin.base;
 
 import java.util.Collection;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.cassandra.db.streaming.CassandraStreamReceiver;
 import org.apache.cassandra.schema.TableId;
 import org.apache.cassandra.streaming.StreamManager;
-import org.apache.cassandra.streaming.StreamOperation;
 import org.apache.cassandra.streaming.StreamResultFuture;
 import org.apache.cassandra.utils.FBUtilities;
 
 /** Reads the node's open streams. */
 final class IncomingStreams {
-    private static final Set<StreamOperation> REPLICA_OPERATIONS = Set.of(
-            StreamOperation.REPAIR,
-            StreamOperation.BOOTSTRAP,
-            StreamOperation.REBUILD,
-            StreamOperation.DECOMMISSION,
-            StreamOperation.RELOCATION,
-            StreamOperation.RESTORE_REPLICA_COUNT);
-
     private IncomingStreams() {}
 
     /** Returns the tables of which an open stream sends files to this node. */
     static Set<TableId> listTableIds() {
         return listOpenStreams().flatMap(IncomingStreams::listReceivedTableIds).collect(Collectors.toSet());
-    }
-
-    /**
-     * Returns whether the current thread certainly adds files that another replica has sent, and not those of an import or of
-     * sstableloader. Cassandra's notification is the same for all three.
-     */
-    static boolean isCalledByReplicaStream(TableId tableId) {
-        List<StreamOperation> operations = listOpenStreams()
-                .filter(stream -> listReceivedTableIds(stream).anyMatch(tableId::equals))
-                .map(stream -> stream.streamOperation)
-                .toList();
-        return !operations.isEmpty()
-                && REPLICA_OPERATIONS.containsAll(operations)
-                && StackWalker.getInstance()
-                        .walk(frames -> frames.anyMatch(
-                                frame -> frame.getClassName().equals(CassandraStreamReceiver.class.getName())));
     }
 
     private static Stream<StreamResultFuture> listOpenStreams() {

@@ -1,12 +1,16 @@
 package io.schemafence.plugin.base;
 
 import com.google.common.collect.MapMaker;
+import com.google.protobuf.ByteString;
 import io.schemafence.plugin.log.MutationLog;
 import io.schemafence.plugin.node.OrphanedIndexFiles;
 import io.schemafence.plugin.node.PluginThreads;
 import io.schemafence.plugin.node.TableStores;
+import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.log.FallbackCause;
 import io.schemafence.protocol.log.SealedTable;
+import io.schemafence.protocol.log.TablePurge;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,14 +38,20 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
     private final Map<Tracker, Generation> generations =
             new MapMaker().weakKeys().makeMap();
 
+    /** Has the keys of {@link #generations}. */
+    private final Map<Tracker, PurgedTombstones> purges =
+            new MapMaker().weakKeys().makeMap();
+
     private final NotifiedSstables notifiedSstables = new NotifiedSstables();
     private final MutationLog log;
     private final AdditionPins additionPins;
+    private final OnlineReplay replay;
     private boolean closed;
 
     TableGenerations(MutationLog log, OrphanedIndexFiles indexFiles) {
         this.log = log;
         additionPins = new AdditionPins(log, indexFiles, this::findGeneration);
+        replay = OnlineReplay.observeReplays(table -> runListener(() -> invalidateReplayedTable(table)));
     }
 
     AdditionPins getAdditionPins() {
@@ -58,15 +68,30 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
         if (store == null || closed) {
             return Optional.empty();
         }
+        endGenerationIfWriteIsHidden(store.getTracker());
         return Optional.of(generations.computeIfAbsent(store.getTracker(), tracker -> {
             observeTable(tracker);
             return Generation.createFirst();
         }));
     }
 
+    /** A write causes no notification, so this precedes each use of a generation. */
+    private synchronized void endGenerationIfWriteIsHidden(Tracker tracker) {
+        updatePurges(tracker, tombstones -> {
+            if (tombstones.mayHideWrite(tracker)) {
+                startGeneration(tracker, Generation::createNext);
+            }
+        });
+    }
+
+    private synchronized void updatePurges(Tracker tracker, Consumer<PurgedTombstones> update) {
+        Optional.ofNullable(purges.get(tracker)).ifPresent(update);
+    }
+
     private void observeTable(Tracker tracker) {
         ClusterMetadataService.instance().log().addListener(this);
         tracker.subscribe(this);
+        purges.put(tracker, new PurgedTombstones(tracker));
         notifiedSstables.addSstables(tracker.getView().select(SSTableSet.CANONICAL));
     }
 
@@ -75,29 +100,76 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
         return notifiedSstables.containsSstable(sstable);
     }
 
-    public Optional<SealedTable.Builder> sealGeneration(Tracker tracker) {
-        return Optional.ofNullable(findGeneration(tracker)).flatMap(Generation::sealGeneration);
+    /** The running compactions count as finished, since they can end before the next plugin listens. */
+    public synchronized Optional<SealedTable.Builder> sealGeneration(Tracker tracker) {
+        PurgedTombstones tombstones = purges.get(tracker);
+        if (tombstones == null) {
+            return Optional.empty();
+        }
+        tracker.getCompacting().forEach(input -> tombstones.recordCompaction(tracker, input));
+        endGenerationIfWriteIsHidden(tracker);
+        return Optional.ofNullable(findGeneration(tracker))
+                .flatMap(Generation::sealGeneration)
+                .map(tombstones::sealState);
     }
 
     /** The caller must then account for the time since the seal, or call {@link #invalidateBases}. */
     public synchronized void resumeGeneration(Tracker tracker, SealedTable sealed) {
         observeTable(tracker);
         generations.put(tracker, Generation.resumeGeneration(sealed));
+        updatePurges(tracker, tombstones -> tombstones.resumeState(sealed));
     }
 
     /** Adds {@code flushed} to the table's bases, because the log may lack their rows. */
     public void addMissedFlush(Tracker tracker, List<SSTableReader> flushed) {
+        updatePurges(tracker, tombstones -> flushed.forEach(sstable -> tombstones.recordAddition(tracker, sstable, 0)));
         Optional.ofNullable(findGeneration(tracker))
                 .ifPresent(generation -> additionPins.pinAddition(generation.getAdditions(), tracker, flushed));
     }
 
     public void recordMissedPurge(Tracker tracker, long maxTimestamp) {
-        Optional.ofNullable(findGeneration(tracker))
-                .ifPresent(generation -> generation.getAdditions().recordPurge(maxTimestamp));
+        updatePurges(tracker, tombstones -> tombstones.recordEarlierPurge(maxTimestamp));
+    }
+
+    public void recordUnknownWrites(Tracker tracker) {
+        updatePurges(tracker, tombstones -> tombstones.recordUnknownWrites(tracker));
+    }
+
+    /** Returns what the current generation has purged during the life of a base that had {@code baseAge} at {@code nanos}. */
+    synchronized Optional<TablePurge> findPurge(TableMetadata table, Duration baseAge, long nanos) {
+        return findTracker(table)
+                .map(purges::get)
+                .flatMap(tombstones -> tombstones.findMaxPurgedTimestamp(nanos - baseAge.toNanos()))
+                .map(timestamp -> TablePurge.newBuilder()
+                        .setTableId(SchemaConverter.convertId(table.id))
+                        .setMaxTimestamp(timestamp)
+                        .setMaxAgeMillis(baseAge.toMillis())
+                        .build());
+    }
+
+    /** See {@code NodeState.unaffected_table_ids}. */
+    public List<ByteString> listUnaffectedTables(List<TablePurge> peerPurges) {
+        return peerPurges.stream()
+                .filter(this::isUnaffectedBy)
+                .map(TablePurge::getTableId)
+                .toList();
+    }
+
+    private synchronized boolean isUnaffectedBy(TablePurge purge) {
+        return TableStores.findStore(ClusterMetadata.current(), purge.getTableId())
+                .map(ColumnFamilyStore::getTracker)
+                .flatMap(tracker -> Optional.ofNullable(purges.get(tracker))
+                        .filter(tombstones -> !tombstones.isAffectedBy(tracker, purge)))
+                .isPresent();
     }
 
     public void invalidateBases(Tracker tracker) {
         replaceGeneration(tracker, Generation::createNext);
+    }
+
+    /** Adds no mark, because the log has room for far fewer marks than a replay has writes. */
+    private void invalidateReplayedTable(TableMetadata table) {
+        findTracker(table).ifPresent(tracker -> startGeneration(tracker, Generation::createNext));
     }
 
     @Override
@@ -105,6 +177,8 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
         if (sender instanceof Tracker tracker && BaseRules.invalidatesBase(notification)) {
             runListener(() -> invalidateBases(tracker));
         } else if (sender instanceof Tracker tracker) {
+            runListener(
+                    () -> updatePurges(tracker, tombstones -> tombstones.handleNotification(notification, tracker)));
             runListener(() -> additionPins.handleNotification(notification, tracker));
         }
         runListener(() -> notifiedSstables.handleNotification(notification));
@@ -114,6 +188,9 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
     @Override
     public void notifyPreCommit(ClusterMetadata previous, ClusterMetadata next, boolean fromSnapshot) {
         visitChangedTables(previous, next, change -> {
+            findTracker(change.before())
+                    .ifPresent(tracker -> updatePurges(
+                            tracker, tombstones -> tombstones.recordGcGrace(change.before().params.gcGraceSeconds)));
             applyEligibilityChange(change);
             // The epochs that a snapshot skips can have dropped a column or the table, and created it again.
             if (fromSnapshot
@@ -157,18 +234,23 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
         }
     }
 
+    private static Optional<Tracker> findTracker(TableMetadata table) {
+        return Optional.ofNullable(TableStores.findStore(table.keyspace, table.id))
+                .map(ColumnFamilyStore::getTracker);
+    }
+
     private void replaceGeneration(TableMetadata table, UnaryOperator<Generation> successor) {
-        ColumnFamilyStore store = TableStores.findStore(table.keyspace, table.id);
-        if (store != null) {
-            replaceGeneration(store.getTracker(), successor);
-        }
+        findTracker(table).ifPresent(tracker -> replaceGeneration(tracker, successor));
     }
 
     private void replaceGeneration(Tracker tracker, UnaryOperator<Generation> successor) {
-        synchronized (this) {
-            generations.computeIfPresent(tracker, (unused, generation) -> successor.apply(generation));
-        }
+        startGeneration(tracker, successor);
         log.addMark();
+    }
+
+    private synchronized void startGeneration(Tracker tracker, UnaryOperator<Generation> successor) {
+        generations.computeIfPresent(tracker, (unused, generation) -> successor.apply(generation));
+        updatePurges(tracker, tombstones -> tombstones.clearPurges(tracker));
     }
 
     /** An exception would fail Cassandra's operation, so it invalidates every base instead. */
@@ -184,11 +266,13 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
     private synchronized void removeGenerations() {
         generations.keySet().forEach(tracker -> tracker.unsubscribe(this));
         generations.clear();
+        purges.clear();
     }
 
     @Override
     public synchronized void close() {
         closed = true;
+        replay.close();
         additionPins.close();
         removeGenerations();
         ClusterMetadataService.instance().log().removeListener(this);

@@ -7,6 +7,7 @@ import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.plugin.transaction.TransactionFinisher;
 import io.schemafence.protocol.format.DataGapReport;
 import io.schemafence.protocol.plugin.ClusterMember;
+import io.schemafence.protocol.plugin.CommitLogOffset;
 import io.schemafence.protocol.plugin.CoordinatedTruncations;
 import io.schemafence.protocol.plugin.DiskMark;
 import io.schemafence.protocol.plugin.NodeState;
@@ -20,7 +21,10 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.apache.cassandra.config.DatabaseDescriptor;
+import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.SystemKeyspace;
+import org.apache.cassandra.db.commitlog.CommitLog;
+import org.apache.cassandra.db.commitlog.CommitLogPosition;
 import org.apache.cassandra.schema.KeyspaceMetadata;
 import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.service.Rebuild;
@@ -31,6 +35,9 @@ import org.apache.cassandra.utils.FBUtilities;
 /** Describes the local node. */
 public final class NodeStateReader {
     private static final Set<String> SERVING_STATES = Set.of("JOINED", "LEAVING", "MOVING");
+    /** Bounds the size of a state. An older truncation only makes a backup repeat its snapshots. */
+    private static final long RECENT_TRUNCATION_MILLIS = 600_000;
+
     private static final AtomicBoolean REBUILDING = findRebuildFlag();
 
     private final ByteString fingerprint;
@@ -86,6 +93,8 @@ public final class NodeStateReader {
                 .setNodeFingerprint(fingerprint)
                 .setProcessStartMillis(TransactionFinisher.getProcessStartMillis())
                 .setCoordinatedTruncations(coordinated)
+                .setCommitLogEnd(convertPosition(CommitLog.instance.getCurrentPosition()))
+                .addAllEmptyTableIds(listEmptyTables(metadata, truncations))
                 .setMachineId(machineId)
                 .addAllDiskMarks(diskMarks.get())
                 .setTruncationDigest(ByteString.copyFrom(digest.hash().asBytes()));
@@ -110,17 +119,37 @@ public final class NodeStateReader {
         for (KeyspaceMetadata keyspace : metadata.schema.getKeyspaces()) {
             for (TableMetadata table : keyspace.tablesAndViews()) {
                 long truncatedAt = SystemKeyspace.getTruncatedAt(table.id);
-                if (truncatedAt != Long.MIN_VALUE) {
+                CommitLogPosition position = SystemKeyspace.getTruncatedPosition(table.id);
+                if (truncatedAt != Long.MIN_VALUE && position != null) {
                     truncations.put(
                             table.id.asUUID(),
                             TruncationRecord.newBuilder()
                                     .setTableId(SchemaConverter.convertId(table.id))
                                     .setTruncatedAtMillis(truncatedAt)
+                                    .setDiscardedEnd(convertPosition(position))
                                     .build());
                 }
             }
         }
         return List.copyOf(truncations.values());
+    }
+
+    private static CommitLogOffset convertPosition(CommitLogPosition position) {
+        return CommitLogOffset.newBuilder()
+                .setSegmentId(position.segmentId)
+                .setOffset(position.position)
+                .build();
+    }
+
+    private static List<ByteString> listEmptyTables(ClusterMetadata metadata, List<TruncationRecord> truncations) {
+        return truncations.stream()
+                .filter(truncation ->
+                        System.currentTimeMillis() - truncation.getTruncatedAtMillis() < RECENT_TRUNCATION_MILLIS)
+                .map(TruncationRecord::getTableId)
+                .filter(tableId -> TableStores.findStore(metadata, tableId)
+                        .filter(ColumnFamilyStore::isEmpty)
+                        .isPresent())
+                .toList();
     }
 
     /** Cassandra has no accessor for whether {@code nodetool rebuild} is streaming to this node. */

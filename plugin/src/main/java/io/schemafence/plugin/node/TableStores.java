@@ -1,5 +1,7 @@
 package io.schemafence.plugin.node;
 
+import com.google.protobuf.ByteString;
+import java.util.Optional;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.Keyspace;
 import org.apache.cassandra.schema.TableId;
@@ -9,6 +11,12 @@ import org.jspecify.annotations.Nullable;
 /** Looks up the stores of the node's tables. */
 public final class TableStores {
     private TableStores() {}
+
+    public static Optional<ColumnFamilyStore> findStore(ClusterMetadata metadata, ByteString tableId) {
+        TableId id = TableId.fromUUID(
+                io.schemafence.protocol.id.TableId.fromBytes(tableId).value());
+        return Optional.ofNullable(metadata.schema.getTableMetadata(id)).map(table -> findStore(table.keyspace, id));
+    }
 
     /** Returns null from the start of the table's drop, which is before the node publishes the epoch of the drop. */
     public static @Nullable ColumnFamilyStore findStore(String keyspaceName, TableId tableId) {

@@ -2,6 +2,7 @@ package io.schemafence.plugin.seal;
 
 import com.google.common.base.Stopwatch;
 import io.schemafence.plugin.base.BasePlanner;
+import io.schemafence.plugin.base.OnlineReplay;
 import io.schemafence.plugin.log.CommitLogArchive;
 import io.schemafence.plugin.metadata.MetadataEncoding;
 import io.schemafence.plugin.node.DrainHook;
@@ -66,6 +67,9 @@ public final class LogContinuity implements AutoCloseable {
         if (seal == null) {
             log.discardLog("Cassandra or its plugin was restarted without sealing the log, as in a crash");
             return;
+        }
+        if (OnlineReplay.isRunning()) {
+            throw new IOException("The node is replaying commit log segments");
         }
         ChangeListener logListener = log.resumeLog(seal.getLog());
         TableResumption tables = new TableResumption(planner.getGenerations(), seal.getTablesList());

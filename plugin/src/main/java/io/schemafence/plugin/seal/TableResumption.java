@@ -20,8 +20,6 @@ import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.SystemKeyspace;
 import org.apache.cassandra.io.sstable.Descriptor;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
-import org.apache.cassandra.schema.TableId;
-import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.tcm.listeners.ChangeListener;
 import org.slf4j.LoggerFactory;
@@ -47,10 +45,8 @@ final class TableResumption implements ChangeListener {
     TableResumption(TableGenerations generations, List<SealedTable> sealedTables) {
         this.generations = generations;
         for (SealedTable sealed : sealedTables) {
-            TableId id = TableId.fromUUID(io.schemafence.protocol.id.TableId.fromBytes(sealed.getTableId())
-                    .value());
-            TableMetadata table = ClusterMetadata.current().schema.getTableMetadata(id);
-            ColumnFamilyStore store = table == null ? null : TableStores.findStore(table.keyspace, id);
+            ColumnFamilyStore store = TableStores.findStore(ClusterMetadata.current(), sealed.getTableId())
+                    .orElse(null);
             if (store != null) {
                 generations.resumeGeneration(store.getTracker(), sealed);
                 resumedTables.add(store);
@@ -135,6 +131,7 @@ final class TableResumption implements ChangeListener {
 
     private void rejectTable(ColumnFamilyStore store, String reason) {
         uncheckedTables.remove(store);
+        generations.recordUnknownWrites(store.getTracker());
         generations.invalidateBases(store.getTracker());
         LoggerFactory.getLogger(TableResumption.class)
                 .info("Table {} needs a new base for the time without the plugin: {}", store.metadata(), reason);

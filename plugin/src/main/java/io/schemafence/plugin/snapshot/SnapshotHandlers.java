@@ -3,7 +3,9 @@ package io.schemafence.plugin.snapshot;
 import com.google.protobuf.Empty;
 import io.schemafence.plugin.base.BasePlanner;
 import io.schemafence.plugin.memtable.MemtableCapture;
+import io.schemafence.plugin.node.DrainHook;
 import io.schemafence.plugin.node.OrphanedIndexFiles;
+import io.schemafence.plugin.node.PluginThreads;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.plugin.spool.Spool;
 import io.schemafence.plugin.transaction.TransactionFinisher;
@@ -20,12 +22,20 @@ import io.schemafence.protocol.plugin.SnapshotEntriesRequest;
 import io.schemafence.protocol.selection.TableSelection;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.StampedLock;
 import java.util.function.LongSupplier;
+import org.apache.cassandra.concurrent.ScheduledExecutors;
 import org.apache.cassandra.tcm.ClusterMetadata;
 
 /** Serves the snapshot calls. */
 public final class SnapshotHandlers implements AutoCloseable {
+    private static final long DRAIN_TIMEOUT_SECONDS = 20;
+
     private final String instanceId;
     private final SchemaConverter converter;
     private final SnapshotProcedure procedure;
@@ -33,6 +43,10 @@ public final class SnapshotHandlers implements AutoCloseable {
     private final Snapshots snapshots;
     private final MemtableCapture memtables;
     private final BasePlanner planner;
+    private final DrainHook drainHook = DrainHook.createPreDrainHook(this::releasePins);
+
+    /** A call holds the read lock while it can have pins that its snapshot has not taken over. */
+    private final StampedLock pinningLock = new StampedLock();
 
     public SnapshotHandlers(
             String instanceId,
@@ -49,6 +63,36 @@ public final class SnapshotHandlers implements AutoCloseable {
         procedure = new SnapshotProcedure(memtables, sstables, new CutProcedure(planner, sstables), converter);
         rawSchema = new RawSchemaDump(sstables, converter, spoolDirectory);
         snapshots = Snapshots.start(memtables, planner, indexFiles);
+        drainHook.registerHook();
+    }
+
+    /** A drained node deletes no file, and takes an obsolete SSTable for live if its directory is then moved. */
+    private void releasePins() {
+        snapshots.endSnapshotsForDrain();
+        planner.releaseAdditions();
+        try {
+            long stamp = pinningLock.tryWriteLock(DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            if (stamp == 0) {
+                throw new TimeoutException("A snapshot did not stop within " + DRAIN_TIMEOUT_SECONDS + " s");
+            }
+            pinningLock.unlockWrite(stamp);
+            // Each release has queued its deletion on this executor, which has one thread.
+            ScheduledExecutors.nonPeriodicTasks.submit(() -> {}).get(DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        } catch (ExecutionException | TimeoutException | RuntimeException e) {
+            PluginThreads.logFailure(
+                    "Obsolete SSTables may remain until the node starts again in the same directories", e);
+        }
+    }
+
+    private <T> T callWithPinningLock(Callable<T> call) throws Exception {
+        long stamp = pinningLock.readLock();
+        try {
+            return call.call();
+        } finally {
+            pinningLock.unlockRead(stamp);
+        }
     }
 
     public void register(MethodTable methods) {
@@ -59,7 +103,7 @@ public final class SnapshotHandlers implements AutoCloseable {
                     request.getSkipAccord(),
                     Duration.ofMillis(request.getTimeoutMillis()));
         });
-        methods.register(PluginMethods.CREATE_SNAPSHOT, this::createSnapshot);
+        methods.register(PluginMethods.CREATE_SNAPSHOT, request -> callWithPinningLock(() -> createSnapshot(request)));
         methods.register(
                 PluginMethods.LIST_FALLBACK_TABLES,
                 request -> planner.listFallbackTables(
@@ -68,7 +112,8 @@ public final class SnapshotHandlers implements AutoCloseable {
         methods.register(PluginMethods.GET_DEFINITIONS, this::getDefinitions);
         methods.register(
                 PluginMethods.DUMP_RAW_SCHEMA,
-                request -> rawSchema.dumpSchema(snapshots.renewSnapshot(new AttemptId(request.getAttemptId()))));
+                request -> callWithPinningLock(
+                        () -> rawSchema.dumpSchema(snapshots.renewSnapshot(new AttemptId(request.getAttemptId())))));
         methods.register(PluginMethods.RELEASE_ENTRIES, request -> {
             request.getHandlesList()
                     .forEach(snapshots.renewSnapshot(new AttemptId(request.getAttemptId()))::releaseEntry);

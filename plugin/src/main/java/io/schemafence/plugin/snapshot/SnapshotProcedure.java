@@ -71,7 +71,8 @@ final class SnapshotProcedure implements AutoCloseable {
                         .setRestoreId(definition.getFillingRestoreId());
             }
         }
-        plan.ifPresent(value -> result.setCutResult(cuts.describeCut(snapshot, value, droppedIds)));
+        plan.ifPresent(value -> result.setCutResult(cuts.describeCut(snapshot, value, droppedIds))
+                .addAllPurges(value.listPurges()));
         if (snapshot.getRequest().getCut().getPoint()) {
             result.getCutResultBuilder().addAllUnsavedTableIds(PointTables.listUnsavedIds(tables, plan.orElseThrow()));
         }

@@ -15,8 +15,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.apache.cassandra.service.StorageService;
 
-/** The node's snapshots. Ends one when its lease expires or the node runs low on disk space. Thread-safe. */
+/** The node's snapshots. Ends one when its lease expires, or the node drains or runs low on disk space. Thread-safe. */
 final class Snapshots implements AutoCloseable {
     private final Map<AttemptId, Snapshot> snapshots = new ConcurrentHashMap<>();
     private final ScheduledExecutorService monitor =
@@ -45,6 +46,7 @@ final class Snapshots implements AutoCloseable {
         if (monitor.isShutdown()) {
             snapshot.end(new PluginException(CallStatus.Code.UNAVAILABLE, "The plugin is being replaced"));
         }
+        endIfNodeIsDraining(snapshot);
         endIfDiskIsLow(snapshot);
         return snapshot;
     }
@@ -63,6 +65,16 @@ final class Snapshots implements AutoCloseable {
         Snapshot snapshot = snapshots.remove(attemptId);
         if (snapshot != null) {
             snapshot.end(createEndedError(attemptId));
+        }
+    }
+
+    void endSnapshotsForDrain() {
+        snapshots.values().forEach(Snapshots::endIfNodeIsDraining);
+    }
+
+    private static void endIfNodeIsDraining(Snapshot snapshot) {
+        if (StorageService.instance.isShutdown()) {
+            snapshot.end(new PluginException(CallStatus.Code.UNAVAILABLE, "Cassandra is draining or has drained"));
         }
     }
 

@@ -1,0 +1,227 @@
+package io.schemafence.plugin.base;
+
+import com.google.common.collect.Iterables;
+import io.schemafence.protocol.log.SealedTable;
+import io.schemafence.protocol.log.TablePurge;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.apache.cassandra.db.lifecycle.SSTableSet;
+import org.apache.cassandra.db.lifecycle.Tracker;
+import org.apache.cassandra.db.lifecycle.View;
+import org.apache.cassandra.db.memtable.Memtable;
+import org.apache.cassandra.io.sstable.Descriptor;
+import org.apache.cassandra.io.sstable.format.SSTableReader;
+import org.apache.cassandra.notifications.INotification;
+import org.apache.cassandra.notifications.MemtableSwitchedNotification;
+import org.apache.cassandra.notifications.SSTableAddedNotification;
+import org.apache.cassandra.notifications.SSTableListChangedNotification;
+import org.apache.cassandra.utils.FBUtilities;
+
+/**
+ * Finds out whether a tombstone that the node has purged, and that a base or the log still has, may hide a write to one table.
+ * An expired cell counts as a tombstone. It reads only statistics. Not thread-safe. See journal/purged-tombstone-hides-write.md.
+ */
+final class PurgedTombstones {
+    private static final long NO_PURGE = Long.MIN_VALUE;
+
+    /** Covers clock skew and the time from a coordinator to a memtable. */
+    private static final long CLOCK_MARGIN_SECONDS = 60;
+
+    private final TombstoneHistory history = new TombstoneHistory();
+
+    /** For each input of a running compaction, the lowest write timestamp in the SSTables that the compaction may not have seen. */
+    private final Map<Descriptor, Long> minConcurrentTimestamps = new HashMap<>(0);
+
+    /** A memtable stays here until the notification of its flush, which follows its removal from the view. */
+    private final Map<Memtable, Long> memtableStartSeconds = new WeakHashMap<>(2);
+
+    private WriteHistory writes = new WriteHistory();
+    private long lastPurgeNanos;
+    private long maxPurgedTimestamp = NO_PURGE;
+    private long minAddedTimestamp = Long.MAX_VALUE;
+    private boolean mayHideSstable;
+
+    /** The caller must have subscribed to {@code tracker}. */
+    PurgedTombstones(Tracker tracker) {
+        View view = tracker.getView();
+        view.getAllMemtables().forEach(this::observeMemtable);
+        view.select(SSTableSet.CANONICAL).forEach(sstable -> recordTombstones(sstable, Long.MIN_VALUE));
+        recordConcurrentWrite(tracker, Long.MIN_VALUE);
+        recordUnknownWrites(tracker);
+    }
+
+    /** Assumes that each row of the table has just arrived. */
+    void recordUnknownWrites(Tracker tracker) {
+        long nowMillis = System.currentTimeMillis();
+        tracker.getView()
+                .select(SSTableSet.CANONICAL)
+                .forEach(sstable -> writes.addWrites(nowMillis, sstable.getMinTimestamp()));
+    }
+
+    /** Must precede the first notification. */
+    void resumeState(SealedTable sealed) {
+        writes = new WriteHistory();
+        sealed.getMinWriteTimestampsMap().forEach(writes::addWrites);
+        recordEarlierPurge(sealed.getMaxPurgedTimestamp());
+    }
+
+    SealedTable.Builder sealState(SealedTable.Builder sealed) {
+        return sealed.setMaxPurgedTimestamp(maxPurgedTimestamp).putAllMinWriteTimestamps(writes.listEntries());
+    }
+
+    void handleNotification(INotification notification, Tracker tracker) {
+        if (notification instanceof MemtableSwitchedNotification switched) {
+            memtableStartSeconds.putIfAbsent(switched.previous, 0L);
+            observeMemtable(switched.next);
+        } else if (notification instanceof SSTableAddedNotification added) {
+            long startSeconds =
+                    added.memtable().map(memtableStartSeconds::remove).orElse(0L);
+            added.added.forEach(sstable -> recordAddition(tracker, sstable, startSeconds));
+        } else if (notification instanceof SSTableListChangedNotification changed) {
+            changed.removed.stream()
+                    .filter(SSTableReader::isMarkedCompacted)
+                    .forEach(input -> recordCompaction(tracker, input));
+        }
+    }
+
+    private void observeMemtable(Memtable memtable) {
+        memtableStartSeconds.put(memtable, FBUtilities.nowInSeconds());
+    }
+
+    /** Takes an SSTable of a memtable that was created at {@code startSeconds}, or with 0 any other. */
+    void recordAddition(Tracker tracker, SSTableReader sstable, long startSeconds) {
+        mayHideSstable |= mayHide(maxPurgedTimestamp, sstable.getMinTimestamp());
+        minAddedTimestamp = Math.min(minAddedTimestamp, sstable.getMinTimestamp());
+        writes.addWrites(System.currentTimeMillis(), sstable.getMinTimestamp());
+        recordConcurrentWrite(tracker, sstable.getMinTimestamp());
+        // Cassandra notifies the compaction strategy first, which can select this SSTable at once.
+        minConcurrentTimestamps.remove(sstable.descriptor);
+        recordGcGrace(tracker.cfstore.metadata().params.gcGraceSeconds);
+        recordTombstones(sstable, computeMinWriteSeconds(sstable, startSeconds));
+        if (sstable.isMarkedCompacted()) {
+            recordCompaction(tracker, sstable);
+        }
+    }
+
+    /** A cell was written during its memtable's life. For one of a hint or a read repair, only its timestamp shows when. */
+    private static long computeMinWriteSeconds(SSTableReader sstable, long startSeconds) {
+        return TimeUnit.MICROSECONDS.toSeconds(sstable.getMaxTimestamp())
+                        > FBUtilities.nowInSeconds() + CLOCK_MARGIN_SECONDS
+                ? Long.MIN_VALUE
+                : Math.min(startSeconds, TimeUnit.MICROSECONDS.toSeconds(sstable.getMinTimestamp()))
+                        - CLOCK_MARGIN_SECONDS;
+    }
+
+    /** An expired cell becomes a tombstone with the time at which it was written. */
+    private void recordTombstones(SSTableReader sstable, long minWriteSeconds) {
+        if (sstable.mayHaveTombstones()) {
+            history.addTombstones(
+                    Math.max(
+                            computeMinDeletionSeconds(sstable),
+                            Math.min(sstable.getMinLocalDeletionTime(), minWriteSeconds)),
+                    sstable.getMaxTimestamp());
+        }
+    }
+
+    private static long computeMinDeletionSeconds(SSTableReader sstable) {
+        return sstable.getMinLocalDeletionTime() - sstable.getMaxTTL();
+    }
+
+    private void recordConcurrentWrite(Tracker tracker, long timestamp) {
+        Set<Descriptor> inputs =
+                tracker.getCompacting().stream().map(input -> input.descriptor).collect(Collectors.toSet());
+        minConcurrentTimestamps.keySet().retainAll(inputs);
+        inputs.forEach(input -> minConcurrentTimestamps.merge(input, timestamp, Math::min));
+    }
+
+    /** Takes a value that the table has, or has had until now. */
+    void recordGcGrace(int gcGraceSeconds) {
+        history.advanceGcBefore(FBUtilities.nowInSeconds() - gcGraceSeconds);
+    }
+
+    void recordCompaction(Tracker tracker, SSTableReader input) {
+        recordPurge(
+                computeMaxPurgedTimestamp(tracker, input),
+                minConcurrentTimestamps.getOrDefault(input.descriptor, Long.MAX_VALUE));
+    }
+
+    private void recordPurge(long maxTimestamp, long minConcurrentTimestamp) {
+        if (maxTimestamp != NO_PURGE) {
+            lastPurgeNanos = System.nanoTime();
+            maxPurgedTimestamp = Math.max(maxPurgedTimestamp, maxTimestamp);
+            mayHideSstable |= mayHide(maxTimestamp, minConcurrentTimestamp);
+        }
+    }
+
+    /** {@code nodetool forcecompact} ignores gc_grace_seconds. */
+    private long computeMaxPurgedTimestamp(Tracker tracker, SSTableReader input) {
+        if (input.mayHaveTombstones() && tracker.cfstore.shouldIgnoreGcGraceForAnyKey()) {
+            return input.getMaxTimestamp();
+        }
+        recordGcGrace(tracker.cfstore.metadata().params.gcGraceSeconds);
+        return input.getMinLocalDeletionTime() <= FBUtilities.nowInSeconds()
+                        && history.isPurgeable(computeMinDeletionSeconds(input))
+                ? Math.min(input.getMaxTimestamp(), history.getMaxPurgeableTimestamp())
+                : NO_PURGE;
+    }
+
+    /** Takes a purge that preceded this object. */
+    void recordEarlierPurge(long maxTimestamp) {
+        recordPurge(maxTimestamp, minAddedTimestamp);
+    }
+
+    /** Returns empty if the node has purged nothing since {@code startNanos}, a value of {@link System#nanoTime}. */
+    Optional<Long> findMaxPurgedTimestamp(long startNanos) {
+        return Optional.of(maxPurgedTimestamp)
+                .filter(timestamp -> timestamp != NO_PURGE && lastPurgeNanos - startNanos >= 0);
+    }
+
+    /** Covers every write that the node has acknowledged before the call. */
+    boolean mayHideWrite(Tracker tracker) {
+        recordReplacedInputs(tracker);
+        return mayHideSstable || (maxPurgedTimestamp != NO_PURGE && mayHideMemtable(tracker, maxPurgedTimestamp));
+    }
+
+    /** Like {@link #mayHideWrite}, for the tombstones of another node. */
+    boolean isAffectedBy(Tracker tracker, TablePurge purge) {
+        return mayHideMemtable(tracker, purge.getMaxTimestamp())
+                || mayHide(
+                        purge.getMaxTimestamp(),
+                        writes.findMinTimestampSince(System.currentTimeMillis() - purge.getMaxAgeMillis()));
+    }
+
+    /** Memtable.NO_MIN_TIMESTAMP is -1, which counts as old. */
+    private boolean mayHideMemtable(Tracker tracker, long purgedTimestamp) {
+        return Iterables.any(
+                Iterables.concat(tracker.getView().getAllMemtables(), memtableStartSeconds.keySet()),
+                memtable -> mayHide(purgedTimestamp, memtable.getMinTimestamp()));
+    }
+
+    /** Reads use the finished part of a compaction's output before its notification, while a base pins its inputs. */
+    private void recordReplacedInputs(Tracker tracker) {
+        Set<SSTableReader> inputs = tracker.getCompacting();
+        if (!inputs.isEmpty()) {
+            Set<SSTableReader> intact = tracker.getView().liveSSTables().stream()
+                    .filter(sstable ->
+                            inputs.contains(sstable) && sstable.openReason != SSTableReader.OpenReason.MOVED_START)
+                    .collect(Collectors.toSet());
+            inputs.stream().filter(input -> !intact.contains(input)).forEach(input -> recordCompaction(tracker, input));
+        }
+    }
+
+    /** Starts a generation, whose bases and log lack the tombstones of the finished compactions. */
+    void clearPurges(Tracker tracker) {
+        maxPurgedTimestamp = NO_PURGE;
+        mayHideSstable = false;
+        recordReplacedInputs(tracker);
+    }
+
+    private static boolean mayHide(long purgedTimestamp, long writeTimestamp) {
+        return purgedTimestamp != NO_PURGE && writeTimestamp <= purgedTimestamp;
+    }
+}
