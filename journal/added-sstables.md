@@ -31,6 +31,8 @@ log position, as for the generation, has the same fault for the length of a whol
 
 ## Purged tombstones
 
+[A later rule](purged-tombstone-hides-write.md) replaced this one.
+
 A stored tombstone that the node has since purged hides an older row that arrives later. For client writes that needs an explicit timestamp.
 But "purge, then import the old snapshot" is how operators undo a deletion, and `nodetool forcecompact` purges regardless of `gc_grace_seconds`.
 

@@ -80,7 +80,7 @@ ten days ago, took bases, compacted, and wrote the rows again with timestamp 1.
 | Base and log | 3 | 100 | 0 |
 | Plain snapshot | 2 | 100 | 0 |
 
-We left this as it is. The promise excepts a write that a deletion superseded, and in Cassandra the timestamp decides that. The live cluster returns the row only
+We left this as it is, and [fixed it later](purged-tombstone-hides-write.md). The promise excepts a write that a deletion superseded, and in Cassandra the timestamp decides that. The live cluster returns the row only
 if a compaction happened to run first, so a client cannot rely on it, and a plain backup hides it too while one replica has the tombstone. A base
 extends that time by its age.
 
