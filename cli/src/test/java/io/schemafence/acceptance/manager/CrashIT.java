@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.cluster.CassandraNode;
+import io.schemafence.testkit.cluster.ClusterSettings;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -15,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Kills nodes that sync their commit logs periodically, and backs up while node 3's agent is down. */
+/** Kills nodes that sync their commit logs periodically, and backs up while node 3's agent is down. Node 2's agent attaches its plugin. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class CrashIT {
     @RegisterExtension
@@ -29,7 +30,10 @@ class CrashIT {
     @BeforeAll
     static void startCluster() {
         cluster = FIXTURE.startCluster(settings -> GapChecks.configureCluster(settings)
-                .configureNodes(node -> node.putYaml("commitlog_sync", "periodic")));
+                .putConfig(ClusterSettings.CONTINUOUS_KEY, true)
+                .putConfig(ClusterSettings.WINDOW_KEY, "24h")
+                .configureNodes(node -> node.putYaml("commitlog_sync", "periodic"))
+                .configureEachNode((number, node) -> node.pluginEnabled(number != 2)));
         checks = new GapChecks(cluster);
         repaired = new SequenceTable(cluster, "repaired", 3);
         unrepaired = new SequenceTable(cluster, "unrepaired", 3);
@@ -61,18 +65,33 @@ class CrashIT {
 
     @Test
     @Order(2)
-    void separateCrashesAndADrainedRestartNeitherOpenNorCloseAGap() {
-        cluster.getNode(1).kill();
-        startNodes();
-        GapChecks.assertQuorum(checks.backUpWithoutAgent(3, repaired));
-
-        cluster.getNode(2).kill();
-        cluster.getNode(1).stop();
-        cluster.getNode(3).stop();
+    void drainedRestartsNeitherOpenNorCloseAGap() {
+        cluster.getNodes().parallelStream().forEach(CassandraNode::stop);
         startNodes();
 
         GapChecks.assertQuorum(checks.backUpWithoutAgent(3, repaired));
         checks.assertUncounted(checks.backUpWithoutAgent(3, unrepaired), 1, "crashed");
+    }
+
+    @Test
+    @Order(3)
+    void crashBesideRunningPeersAndCrashWithoutThePluginOpenGaps() {
+        cluster.getNode(1).kill();
+        startNodes();
+        cluster.getAgent(2).kill();
+        cluster.getNode(2).stop();
+        cluster.getNode(2).start();
+        cluster.getNode(2).kill();
+        cluster.getNode(2).start();
+        // The evidence of the process without the plugin must outlast a compaction.
+        cluster.getNode(2).compactTables("system");
+        startNodes();
+
+        JsonNode backup = checks.backUpWithoutAgent(3, repaired);
+
+        checks.assertUncounted(backup, 1, "crashed");
+        checks.assertUncounted(backup, 2, "crashed");
+        assertThat(cluster.runJson("backup").path("coverage").asText()).isEqualTo("all");
     }
 
     private static void startNodes() {

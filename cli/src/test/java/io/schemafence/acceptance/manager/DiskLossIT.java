@@ -56,7 +56,7 @@ class DiskLossIT {
 
     @Test
     @Order(1)
-    void restartsAndUnobservedCompactionsLeaveReplicasCounted() {
+    void restartsAndUnobservedCompactionsAreNoLossOfFiles() {
         SequenceTable table = new SequenceTable(cluster, "healthy", 3);
         SequenceTable truncated = new SequenceTable(cluster, "emptied", 3);
         for (SequenceTable each : List.of(table, table, truncated)) {
@@ -77,6 +77,11 @@ class DiskLossIT {
         cluster.getAgent(2).start();
         checks.awaitNodes();
 
+        JsonNode beforeRepair = checks.backUpWithoutAgent(3, table, truncated);
+        assertThat(checks.getCauses(beforeRepair, 1)).isEmpty();
+        assertThat(checks.getCauses(beforeRepair, 2)).containsOnly("crashed");
+        assertThat(node.readLog()).doesNotContain("reports files_lost");
+        List.of("healthy", "emptied").forEach(keyspace -> checks.runNodetool(2, "repair", "--full", keyspace));
         JsonNode backup = checks.backUpWithoutAgent(3, table, truncated);
 
         GapChecks.assertQuorum(backup);

@@ -52,7 +52,7 @@ class ReplicationGapIT {
         checks.runNodetool(1, "repair", "repaired");
         cluster.executeDdl("CREATE TABLE repaired.newer (id int PRIMARY KEY)");
         rebuildAllNodes("rebuilt");
-        cluster.getNode(2).stop();
+        cluster.getNode(1).stop();
         cluster.start();
         checks.awaitNodes();
     }
@@ -88,6 +88,9 @@ class ReplicationGapIT {
         JsonNode backup = cluster.runJson("backup");
 
         assertThat(backup.path("coverage").asText()).isEqualTo("all");
+        assertThat(checks.getCauses(backup, 1))
+                .as("node 1 restarted before the installation")
+                .contains("crashed");
         unrepaired.assertRestoresRows(cluster, backup, ROW_COUNT);
     }
 

@@ -80,9 +80,11 @@ class UnobservedRewriteIT {
 
         JsonNode backup = checks.callWithoutAgent(
                 3, () -> cluster.runCli("backup", "--json").parseJson());
-        assertThat(checks.getCauses(backup, 2)).containsOnly("files_lost");
-        assertThat(backup.path("uncounted_replicas").findValues("keyspaces").stream()
-                        .flatMap(JsonNode::valueStream)
+        assertThat(checks.getCauses(backup, 2)).containsOnly("files_lost", "crashed");
+        assertThat(backup.path("uncounted_replicas")
+                        .valueStream()
+                        .filter(replica -> !replica.path("cause").asText().equals("crashed"))
+                        .flatMap(replica -> replica.path("keyspaces").valueStream())
                         .map(JsonNode::asText))
                 .containsExactly("lost");
     }

@@ -4,7 +4,6 @@ import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
-import com.google.protobuf.ByteString;
 import io.schemafence.protocol.format.CoverageLevel;
 import io.schemafence.protocol.format.DataGap;
 import io.schemafence.protocol.format.KeyspaceCoverage;
@@ -26,21 +25,14 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Computes, once, the coverage of keyspaces that have the same placements and the same gaps. */
 final class RingCoverage {
     /** The key of a replication factor that applies to the whole cluster. */
     private static final String ALL_DATACENTERS = "";
 
-    /** A saved node's gaps: those that concern any write, and those too that concern only repaired data. Neither includes its crashes. */
-    private record Replica(
-            Epoch snapshotEpoch,
-            RangeSet<Long> uncountedRanges,
-            RangeSet<Long> incompleteRanges,
-            List<Crash> crashes) {}
-
-    private record Crash(RangeSet<Long> ranges, Set<ByteString> survivorHostIds) {}
+    /** A saved node's gaps: those that concern any write, and those too that concern only repaired data. */
+    private record Replica(Epoch snapshotEpoch, RangeSet<Long> uncountedRanges, RangeSet<Long> incompleteRanges) {}
 
     /** At least {@code requiredCount} of the nodes are needed. */
     private record Quorum(List<Integer> nodeIndexes, int requiredCount) {}
@@ -149,7 +141,7 @@ final class RingCoverage {
 
     /**
      * In each datacenter, the replicas without a gap must intersect every write quorum. Repaired data was on every
-     * replica, so one that still has it is enough. A replica that crashed needs one that kept receiving writes.
+     * replica, so one that still has it is enough.
      */
     private List<Quorum> listQuorums(
             ReplicaPlacement placement, Range<Long> segment, List<Integer> replicas, List<Integer> saved) {
@@ -158,25 +150,13 @@ final class RingCoverage {
             Predicate<Integer> isLocal = node -> datacenter.equals(ALL_DATACENTERS)
                     || datacenter.equals(nodes.get(node).getDatacenter());
             int replicaCount = (int) replicas.stream().filter(isLocal).count();
-            List<Integer> candidates = saved.stream()
+            List<Integer> counted = saved.stream()
                     .filter(node -> isLocal.test(node)
                             && !getReplica(node).uncountedRanges().intersects(segment))
                     .toList();
-            List<Integer> counted = candidates.stream()
-                    .filter(node -> findSurvivors(node, segment, candidates).noneMatch(List::isEmpty))
-                    .toList();
             int requiredCount =
                     Math.min(Math.max(replicaCount, replicationFactor) - replicationFactor / 2, replicaCount);
-            if (counted.size() < requiredCount && candidates.size() == replicaCount) {
-                // Together, the datacenter's replicas hold whatever the crash has left there.
-                counted = candidates;
-                quorums.add(new Quorum(counted, replicaCount));
-            } else {
-                quorums.add(new Quorum(counted, requiredCount));
-                counted.stream()
-                        .flatMap(node -> findSurvivors(node, segment, candidates))
-                        .forEach(survivors -> quorums.add(new Quorum(survivors, 1)));
-            }
+            quorums.add(new Quorum(counted, requiredCount));
             List<Integer> complete = counted.stream()
                     .filter(node -> !getReplica(node).incompleteRanges().intersects(segment))
                     .toList();
@@ -187,28 +167,11 @@ final class RingCoverage {
         return quorums;
     }
 
-    /** Returns, for each crash of the node in {@code segment}, the {@code candidates} that kept running through it. */
-    private Stream<List<Integer>> findSurvivors(int nodeIndex, Range<Long> segment, List<Integer> candidates) {
-        return getReplica(nodeIndex).crashes().stream()
-                .filter(crash -> crash.ranges().intersects(segment))
-                .map(crash -> candidates.stream()
-                        .filter(node ->
-                                crash.survivorHostIds().contains(nodes.get(node).getHostId()))
-                        .toList());
-    }
-
     private static Replica classifyGaps(SavedReplica replica) {
-        Predicate<DataGap> isCrash = gap -> gap.getCause() == DataGap.Cause.CRASHED;
         return new Replica(
                 replica.snapshotEpoch(),
-                mergeRanges(
-                        replica.gaps(),
-                        isCrash.negate().and(gap -> gap.getCause() != DataGap.Cause.REPAIRED_DATA_MISSING)),
-                mergeRanges(replica.gaps(), isCrash.negate()),
-                replica.gaps().stream()
-                        .filter(isCrash)
-                        .map(gap -> new Crash(getRanges(gap), Set.copyOf(gap.getSurvivorHostIdsList())))
-                        .toList());
+                mergeRanges(replica.gaps(), gap -> gap.getCause() != DataGap.Cause.REPAIRED_DATA_MISSING),
+                mergeRanges(replica.gaps(), gap -> true));
     }
 
     private static ImmutableRangeSet<Long> getRanges(DataGap gap) {

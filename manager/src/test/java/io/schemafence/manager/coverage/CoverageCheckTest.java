@@ -22,7 +22,6 @@ import io.schemafence.protocol.plugin.RangeReplicas;
 import io.schemafence.protocol.plugin.ReplicaPlacement;
 import io.schemafence.repository.coverage.SavedCoverage;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -126,50 +125,39 @@ class CoverageCheckTest {
                 .isEqualTo(COVERAGE_LEVEL_INSUFFICIENT);
     }
 
-    @Property
-    void crashedReplicaCountsOnlyBesideASurvivor(@ForAll boolean secondSurvived, @ForAll boolean thirdSurvived) {
+    @Test
+    void crashedReplicaCountsTowardNoQuorum() {
         List<Integer> replicas = List.of(0, 1, 2);
         CoverageCheck check =
                 new CoverageCheck(createHistory(createPlacement(1, THREE_REPLICAS, 0, replicas, replicas)));
-        DataGap gap = DataGap.newBuilder()
-                .setCause(DataGap.Cause.CRASHED)
-                .addSurvivorHostIds(getHostId(secondSurvived ? 1 : 4).toBytes())
-                .addSurvivorHostIds(getHostId(thirdSurvived ? 2 : 5).toBytes())
-                .build();
+        DataGap gap = DataGap.newBuilder().setCause(DataGap.Cause.CRASHED).build();
         RootManifest root = RootManifest.newBuilder()
                 .addAllOwnership(check.computeOwnership(List.of("shop")))
                 .addAllKeyspaceCoverage(check.computeCoverage(List.of("shop"), saveNodes(3, 1, gap)))
                 .build();
 
         assertThat(CoverageCheck.getLowestLevel(check.computeCoverage(List.of("shop"), saveNodes(2, 1, gap))))
-                .isEqualTo(secondSurvived ? COVERAGE_LEVEL_QUORUM : COVERAGE_LEVEL_INSUFFICIENT);
+                .isEqualTo(COVERAGE_LEVEL_INSUFFICIENT);
         assertThat(root.getKeyspaceCoverage(0).getLevel()).isEqualTo(COVERAGE_LEVEL_ALL);
         assertThat(replicas)
                 .as("whether a restore can do without each replica")
                 .map(index -> SavedCoverage.findRangesAtRisk(
                                 root, "shop", new TableId(new UUID(0, 1)), Set.of(getHostId(index)))
                         .isEmpty())
-                .containsExactly(true, thirdSurvived, secondSurvived);
+                .containsExactly(true, false, false);
     }
 
     @Test
-    void datacenterThatCrashedNeedsAllOfItsOwnReplicasOnly() {
+    void datacenterThatCrashedNeedsEveryReplicaOfTheOthers() {
         List<Integer> replicas = List.of(0, 1, 2, 3, 4, 5);
         CoverageCheck check =
                 new CoverageCheck(createHistory(createPlacement(1, Map.of("dc0", 3, "dc1", 3), 0, replicas, replicas)));
-        Map<HostId, SavedReplica> saved = new HashMap<>(saveNodes(
-                5,
-                3,
-                DataGap.newBuilder()
-                        .setCause(DataGap.Cause.CRASHED)
-                        .addSurvivorHostIds(getHostId(3).toBytes())
-                        .build()));
+        DataGap gap = DataGap.newBuilder().setCause(DataGap.Cause.CRASHED).build();
 
-        assertThat(CoverageCheck.getLowestLevel(check.computeCoverage(List.of("shop"), saved)))
-                .isEqualTo(COVERAGE_LEVEL_QUORUM);
-        saved.remove(getHostId(0));
-        assertThat(CoverageCheck.getLowestLevel(check.computeCoverage(List.of("shop"), saved)))
+        assertThat(CoverageCheck.getLowestLevel(check.computeCoverage(List.of("shop"), saveNodes(5, 3, gap))))
                 .isEqualTo(COVERAGE_LEVEL_INSUFFICIENT);
+        assertThat(CoverageCheck.getLowestLevel(check.computeCoverage(List.of("shop"), saveNodes(6, 3, gap))))
+                .isEqualTo(COVERAGE_LEVEL_ALL);
     }
 
     @Property(seed = "1")

@@ -48,18 +48,16 @@ final class CatchUpEvidence {
 
     private final Set<TimeUUID> finishedRepairIds = new HashSet<>();
     private final GapLedger ledger;
-    private final CrashLedger crashes;
     /** Empty unless the repair history is being scanned. */
     private OptionalLong lastHistoryToken = OptionalLong.of(Long.MIN_VALUE);
 
-    CatchUpEvidence(GapLedger ledger, CrashLedger crashes) {
+    CatchUpEvidence(GapLedger ledger) {
         this.ledger = ledger;
-        this.crashes = crashes;
     }
 
     /** Applies the repairs in which this process has taken part. Cassandra remembers them for three days. */
     void applyOwnRepairs(ClusterMetadata metadata) {
-        Set<TableId> openTables = Sets.union(ledger.getGaps().keySet(), crashes.getTableIds());
+        Set<TableId> openTables = ledger.getGaps().keySet();
         Set<TimeUUID> repairIds = openTables.isEmpty()
                 ? Set.of()
                 : ActiveRepairService.instance().participates().stream()
@@ -141,12 +139,6 @@ final class CatchUpEvidence {
                 .complement()
                 .union(repair.successfulRanges()));
         for (TableMetadata table : keyspace.tablesAndViews()) {
-            if (isOwnRepair
-                    && crashes.hasGap(table.id)
-                    && repair.tables().contains(table.name)
-                    && !participants.get().isEmpty()) {
-                crashes.closeRanges(table.id, repair.successfulRanges());
-            }
             ledger.findGap(table.id)
                     .filter(gap -> repair.tables().contains(table.name)
                             && (isOwnRepair || !gap.dataLost())

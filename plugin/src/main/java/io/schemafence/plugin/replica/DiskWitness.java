@@ -81,10 +81,10 @@ final class DiskWitness implements AutoCloseable {
         publishState(MARK_STATE, history.advanceCounter());
     }
 
-    /** Records the current marks of the nodes that this one witnesses, and publishes those of their ended runs with {@code crashState}. */
-    void witnessPeers(ClusterMetadata metadata, WitnessState crashState) {
+    /** Records the current marks of the nodes that this one witnesses, and publishes those of their ended runs. */
+    void witnessPeers(ClusterMetadata metadata) {
         Map<Integer, WitnessedNode> peers = new TreeMap<>();
-        WitnessState.Builder published = WitnessState.newBuilder().setHasLostData(ledger.hasLostData());
+        WitnessState.Builder published = WitnessState.newBuilder().setHasLostData(ledger.hasUnloggedGap());
         for (NodeId peer : selectNeighbors(metadata, Comparator.naturalOrder())) {
             WitnessedNode witnessed = addCurrentMark(
                     history.getPeers().getOrDefault(peer.id(), WitnessedNode.getDefaultInstance()),
@@ -95,7 +95,7 @@ final class DiskWitness implements AutoCloseable {
                     witnessed.toBuilder().removeMarks(witnessed.getGeneration()).build());
         }
         history.setPeers(peers);
-        publishState(WITNESS_STATE, published.mergeFrom(crashState).build());
+        publishState(WITNESS_STATE, published.build());
     }
 
     /** Records a gap in every table if a witness has seen a mark that the disk lacks. */

@@ -82,10 +82,15 @@ final class GapLedger {
         return log;
     }
 
+    /** Returns whether a gap stems from lost files or a rolled-back disk. */
     synchronized boolean hasLostData() {
         return pendingDiskLoss.isPresent()
-                || gaps.values().stream()
-                        .anyMatch(gap -> gap.dataLost() && !gap.ranges().isEmpty());
+                || gaps.values().stream().anyMatch(gap -> gap.dataLost() && gap.cause() != DataGap.Cause.CRASHED);
+    }
+
+    /** Returns whether the node has a gap that the metadata log does not show, even one in repaired data only. */
+    synchronized boolean hasUnloggedGap() {
+        return pendingDiskLoss.isPresent() || gaps.values().stream().anyMatch(TableGap::dataLost);
     }
 
     /** Returns how often this instance has recorded losses, without waiting for the disk. */
@@ -127,6 +132,15 @@ final class GapLedger {
                     ImmutableRangeSet<Long> ranges = ownedRanges.apply(table.keyspace);
                     return new TableGap(cause, ranges, ranges, false, lossMillis, true);
                 })));
+    }
+
+    /** Durably opens a gap in each table. The loss ID stays, since the node may have lost nothing. */
+    synchronized void recordCrash(ClusterMetadata metadata) throws IOException {
+        Function<String, ImmutableRangeSet<Long>> ownedRanges = LocalReplica.indexSharedRanges(metadata);
+        LocalReplica.streamTables(metadata)
+                .forEach(table -> openGap(
+                        table.id, TableGap.forLoss(DataGap.Cause.CRASHED, ownedRanges.apply(table.keyspace), false)));
+        saveChanges();
     }
 
     /** Durably opens gaps. */

@@ -69,7 +69,7 @@ public final class ReplicaMonitor implements AutoCloseable {
         witness = new DiskWitness(history, ledger);
         inventory = new SstableInventory(inventoryFile);
         unreadableDirectories = new UnreadableDirectories(ledger);
-        evidence = new CatchUpEvidence(ledger, crashes.getLedger());
+        evidence = new CatchUpEvidence(ledger);
         log = ledger.getLog();
         report = createReport(false);
     }
@@ -81,11 +81,12 @@ public final class ReplicaMonitor implements AutoCloseable {
      */
     public static ReplicaMonitor start(Path directory, LongSupplier lastPlacementEpoch) {
         try {
+            GapLedger ledger = GapLedger.open(directory);
             ReplicaMonitor monitor = new ReplicaMonitor(
                     directory,
                     DiskHistory.open(directory),
-                    GapLedger.open(directory),
-                    CrashMonitor.open(directory),
+                    ledger,
+                    CrashMonitor.open(directory, ledger),
                     lastPlacementEpoch);
             monitor.diskThread.start();
             monitor.gapThread.start();
@@ -131,8 +132,7 @@ public final class ReplicaMonitor implements AutoCloseable {
     /** The losses are durable before the inventory that shows them is replaced. */
     private void watchDisk() throws IOException {
         ClusterMetadata metadata = ClusterMetadata.current();
-        witness.witnessPeers(metadata, crashes.getPublishedState());
-        crashes.checkPeers(metadata);
+        witness.witnessPeers(metadata);
         if (!inventoryChecked) {
             ledger.recordLosses(InventoryCheck.findLosses(inventoryFile, metadata));
             inventoryChecked = true;
@@ -209,7 +209,6 @@ public final class ReplicaMonitor implements AutoCloseable {
     private boolean isDiskChecked() {
         return inventoryChecked
                 && witness.isConfirmed()
-                && crashes.isChecked()
                 && diskThread.isHealthy(DISK_MONITOR_TIMEOUT)
                 && !unreadableDirectories.hasUnrecordedLoss();
     }
@@ -237,7 +236,6 @@ public final class ReplicaMonitor implements AutoCloseable {
                         .map(cause -> DataGap.newBuilder().setCause(cause).build())
                         .toList())
                 .addAllGaps(GapDescriptions.describeGaps(ledger.getGaps(), ClusterMetadata.current()))
-                .addAllGaps(crashes.describeGaps(ClusterMetadata.current()))
                 .build();
     }
 

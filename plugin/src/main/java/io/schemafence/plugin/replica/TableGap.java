@@ -10,7 +10,7 @@ import io.schemafence.protocol.plugin.StoredTableGap;
 /**
  * What this node may lack of one table.
  *
- * @param cause that of the newest event
+ * @param cause that of the newest event. A crash does not replace the cause of open ranges
  * @param ranges where any write may be missing
  * @param repairedDataRanges where SSTables that other replicas have marked as repaired may be missing
  * @param eventMillis when the newest event of the metadata log was committed or the running node lost files, or 0
@@ -66,7 +66,7 @@ record TableGap(
     /** A rebuild never closes two gaps, since its source may be a replica that the other event left empty. */
     TableGap addGap(TableGap newer) {
         return new TableGap(
-                newer.cause,
+                newer.cause == DataGap.Cause.CRASHED && !ranges.isEmpty() ? cause : newer.cause,
                 ranges.union(newer.ranges),
                 repairedDataRanges.union(newer.repairedDataRanges),
                 false,

@@ -65,7 +65,7 @@ public record UncountedReplica(
             case FILES_LOST -> "SSTables or unflushed writes were lost while it was down";
             case DISK_ROLLED_BACK -> "it restarted with an older or empty disk";
             case REPAIRED_DATA_MISSING -> "an incremental repair does not send the data that was repaired before";
-            case CRASHED -> "it crashed, and counts only beside a replica that kept running through the crash";
+            case CRASHED -> "it crashed, or stopped while the plugin was not loaded to record a drain";
             case LOG_UNREADABLE ->
                 "an entry of the cluster metadata log is missing or unreadable, and may have moved ranges";
             case RESTORE_PENDING -> "a restore has completed without it";

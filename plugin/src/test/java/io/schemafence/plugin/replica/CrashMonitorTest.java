@@ -1,0 +1,52 @@
+package io.schemafence.plugin.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemafence.protocol.plugin.CrashLedgerFile;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class CrashMonitorTest {
+    private static final CrashLedgerFile RUNNING =
+            CrashLedgerFile.newBuilder().setBaseSegmentId(100).setRunning(true).build();
+    private static final CrashLedgerFile DRAINED = CrashLedgerFile.newBuilder()
+            .setBaseSegmentId(100)
+            .setDrainedSegmentId(105)
+            .build();
+
+    @Test
+    void onlyARecordedDrainExplainsARestart() {
+        assertThat(CrashMonitor.hasUnrecordedStop(DRAINED, 300, LongStream.of(1, 101, 105, 301)))
+                .isFalse();
+        assertThat(CrashMonitor.hasUnrecordedStop(RUNNING, 300, LongStream.of(301)))
+                .isTrue();
+    }
+
+    @Test
+    void replacedPluginIsNoStop() {
+        assertThat(CrashMonitor.hasUnrecordedStop(RUNNING, 100, LongStream.of(1, 101)))
+                .isFalse();
+    }
+
+    @Test
+    void processBetweenTheDrainAndThisStartIsAnUnrecordedStop() {
+        assertThat(CrashMonitor.hasUnrecordedStop(DRAINED, 300, LongStream.of(105, 201, 301)))
+                .isTrue();
+    }
+
+    @Test
+    void segmentIdsThatWentBackwardsCannotExcludeAnotherProcess() {
+        assertThat(CrashMonitor.hasUnrecordedStop(DRAINED, 50, LongStream.of(51, 105)))
+                .isTrue();
+    }
+
+    @Test
+    void nodeWithoutARecordCountsOnlyInItsFirstProcess() {
+        CrashLedgerFile absent = CrashLedgerFile.getDefaultInstance();
+
+        assertThat(CrashMonitor.hasUnrecordedStop(absent, 300, LongStream.of(301)))
+                .isFalse();
+        assertThat(CrashMonitor.hasUnrecordedStop(absent, 300, LongStream.of(101, 301)))
+                .isTrue();
+    }
+}
