@@ -28,6 +28,7 @@ import io.schemafence.protocol.agent.NodeBackupGrpc;
 import io.schemafence.protocol.agent.StartAttemptRequest;
 import io.schemafence.protocol.agent.StartAttemptResponse;
 import io.schemafence.protocol.agent.UploadProgress;
+import io.schemafence.protocol.fill.RestoreProtocol;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.BackupId;
@@ -171,6 +172,7 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
                 () -> callPlugin(PluginMethods.GET_NODE_STATE, request).toBuilder()
                         .setAgentVersion(
                                 Strings.nullToEmpty(getClass().getPackage().getImplementationVersion()))
+                        .setAgentProtocolVersion(RestoreProtocol.VERSION)
                         .addAllAgentTasks(backgroundTasks.listStates())
                         .setCatchingUp(continuousBackup.isCatchingUp())
                         .build());

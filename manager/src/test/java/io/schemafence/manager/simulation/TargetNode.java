@@ -10,6 +10,7 @@ import io.schemafence.protocol.agent.StagingPlan;
 import io.schemafence.protocol.agent.TableMapping;
 import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.fill.FillRecord;
+import io.schemafence.protocol.fill.RestoreProtocol;
 import io.schemafence.protocol.format.TokenRange;
 import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.HostId;
@@ -34,6 +35,8 @@ final class TargetNode {
     boolean agentPaused;
     boolean missedDrop;
     int startCount;
+    int agentProtocolVersion = RestoreProtocol.VERSION;
+    int pluginProtocolVersion = RestoreProtocol.VERSION;
     /** Null if the node has none. */
     FillRecord fillRecord;
 
@@ -79,6 +82,8 @@ final class TargetNode {
                 .setHostId(hostId.toBytes())
                 .setAddress(toString())
                 .setClusterName("target")
+                .setAgentProtocolVersion(agentProtocolVersion)
+                .setPluginProtocolVersion(pluginProtocolVersion)
                 .setEpoch(target.table.epoch)
                 .setReady(target.hasJoined(this))
                 .setNodeFingerprint(ByteString.copyFromUtf8(this + "/" + diskNumber))

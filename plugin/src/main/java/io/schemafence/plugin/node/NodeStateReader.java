@@ -5,6 +5,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.plugin.transaction.TransactionFinisher;
+import io.schemafence.protocol.fill.RestoreProtocol;
 import io.schemafence.protocol.format.DataGapReport;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.CommitLogOffset;
@@ -78,6 +79,7 @@ public final class NodeStateReader {
         Hasher digest = Hashing.sha256().newHasher();
         truncations.forEach(truncation -> digest.putBytes(truncation.toByteArray()));
         NodeState.Builder state = NodeState.newBuilder()
+                .setPluginProtocolVersion(RestoreProtocol.VERSION)
                 .setHostId(self.getHostId())
                 .setAddress(self.getAddress())
                 .setStoragePort(self.getStoragePort())

@@ -3,6 +3,7 @@ package io.schemafence.manager.restore.node;
 import io.schemafence.manager.cluster.Cluster;
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.protocol.error.AgentException;
+import io.schemafence.protocol.fill.RestoreProtocol;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.NodeState;
 import java.time.Duration;
@@ -36,6 +37,7 @@ final class NodeMonitor {
     private boolean down;
     private boolean polled;
     private boolean removed;
+    private boolean protocolRequired;
 
     NodeMonitor(EventLoop loop, Cluster cluster, ClusterMember member) {
         this.loop = loop;
@@ -68,17 +70,31 @@ final class NodeMonitor {
     }
 
     boolean isAnswering() {
-        return !removed && stateError == null;
+        return !removed && stateError == null && !isIncompatible();
     }
 
     /** Returns whether the node is available, or was so within its grace period. */
     boolean isAwaited() {
         Duration gracePeriod = down ? DOWN_NODE_GRACE_PERIOD : LIVE_NODE_GRACE_PERIOD;
         return isAvailable()
-                || (!removed && lastAvailableTime != null && !loop.hasElapsed(gracePeriod, lastAvailableTime));
+                || (!removed
+                        && !isIncompatible()
+                        && lastAvailableTime != null
+                        && !loop.hasElapsed(gracePeriod, lastAvailableTime));
+    }
+
+    void requireProtocolVersion() {
+        protocolRequired = true;
+    }
+
+    private boolean isIncompatible() {
+        return protocolRequired && !RestoreProtocol.isSupportedBy(state);
     }
 
     Optional<String> findError() {
+        if (stateError == null && isIncompatible()) {
+            return Optional.of("its agent or plugin does not have restore protocol version " + RestoreProtocol.VERSION);
+        }
         return Optional.ofNullable(down ? "it is down" : stateError).or(() -> Optional.ofNullable(callError));
     }
 

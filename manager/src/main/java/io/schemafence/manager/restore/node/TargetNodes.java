@@ -18,6 +18,7 @@ import io.schemafence.manager.restore.ring.FilledRanges;
 import io.schemafence.manager.restore.ring.Ring;
 import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.fill.DescribeRingRequest;
+import io.schemafence.protocol.fill.RestoreProtocol;
 import io.schemafence.protocol.fill.RingDescription;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
@@ -55,6 +56,7 @@ public final class TargetNodes {
     private Ring ring = Ring.EMPTY;
     private long ringEpoch;
     private int ringContactIndex;
+    private boolean protocolRequired;
 
     private TargetNodes(
             EventLoop loop, Cluster cluster, RestoreAgentClient agents, Duration retryTimeout, NodeState contact) {
@@ -81,6 +83,17 @@ public final class TargetNodes {
         nodes.awaitFirstPolls();
         loop.schedule(RING_POLL_INTERVAL, nodes::pollRing);
         return nodes;
+    }
+
+    /** From now on, treats a node whose agent or plugin has another restore protocol version as unreachable. */
+    public void requireProtocolVersion() {
+        protocolRequired = true;
+        monitors.values().forEach(NodeMonitor::requireProtocolVersion);
+    }
+
+    /** Returns the answering nodes that {@link #requireProtocolVersion} would exclude. */
+    public Set<HostId> getIncompatibleNodes() {
+        return selectNodes(monitor -> monitor.isAnswering() && !RestoreProtocol.isSupportedBy(monitor.getState()));
     }
 
     public EventLoop getLoop() {
@@ -329,6 +342,9 @@ public final class TargetNodes {
         membersById.forEach((hostId, member) -> {
             if (!monitors.containsKey(hostId)) {
                 monitors.put(hostId, new NodeMonitor(loop, cluster, member));
+                if (protocolRequired) {
+                    getMonitor(hostId).requireProtocolVersion();
+                }
                 getMonitor(hostId).pollState();
             }
             getMonitor(hostId).updateMember(member, seesMajority);
