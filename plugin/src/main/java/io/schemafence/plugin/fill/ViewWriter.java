@@ -35,6 +35,7 @@ import org.apache.cassandra.net.MessageFlag;
 import org.apache.cassandra.net.MessagingService;
 import org.apache.cassandra.net.Verb;
 import org.apache.cassandra.schema.TableId;
+import org.apache.cassandra.service.StorageService;
 import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.tcm.ownership.DataPlacement;
 import org.apache.cassandra.utils.FBUtilities;
@@ -70,10 +71,16 @@ final class ViewWriter {
         WriteViewRowsResponse.Builder response =
                 WriteViewRowsResponse.newBuilder().setFinished(true);
         List<ColumnFamilyStore> stores = findStores(request.getBaseTableIdsList());
-        stores.forEach(ViewBuilds::stopBuilds);
+        if (!request.getFlushOnly()) {
+            stores.forEach(ViewBuilds::stopBuilds);
+        }
         for (ColumnFamilyStore store : stores) {
             try {
-                writeTable(store);
+                if (request.getFlushOnly()) {
+                    store.viewManager.forceBlockingFlush(ColumnFamilyStore.FlushReason.INTERNALLY_FORCED);
+                } else {
+                    writeTable(store);
+                }
             } catch (RuntimeException | AssertionError | IOError e) {
                 LOGGER.warn("Cannot write the view rows of {}", store.metadata, e);
                 unacknowledgedWrites.clear();
@@ -124,8 +131,9 @@ final class ViewWriter {
     }
 
     private void requireNotStopped(ColumnFamilyStore store) {
-        if (stopped || !store.isValid()) {
-            throw new CancellationException("The table was dropped, or a newer request has replaced this one");
+        if (stopped || !store.isValid() || StorageService.instance.isShutdown()) {
+            throw new CancellationException(
+                    "The table was dropped, Cassandra is stopping, or a newer request has replaced this one");
         }
     }
 

@@ -16,6 +16,7 @@ import io.schemafence.protocol.format.TablePlan;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.protocol.plugin.NodeState;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -100,6 +101,28 @@ public final class ViewLoader {
                 .addAllHostIds(participants.stream().map(HostId::toBytes).toList())
                 .build();
         failures.clear();
+        Map<HostId, Long> startTimesBefore = readProcessStartTimes(participants);
+        if (!sendRequest(request, participants, tablesById)
+                || !sendRequest(request.toBuilder().setFlushOnly(true).build(), participants, tablesById)) {
+            return false;
+        }
+        if (!startTimesBefore.keySet().equals(participants)
+                || !startTimesBefore.equals(readProcessStartTimes(participants))) {
+            tables.forEach(table -> failures.put(table, ": a node may have restarted before it flushed its view rows"));
+            return false;
+        }
+        return true;
+    }
+
+    private Map<HostId, Long> readProcessStartTimes(Set<HostId> hostIds) throws InterruptedException {
+        return Map.copyOf(Maps.transformValues(
+                Maps.filterKeys(nodes.refreshStates(), hostIds::contains), NodeState::getProcessStartMillis));
+    }
+
+    /** Repeats {@code request} until each of {@code participants} has finished it. Returns false if one fails to answer. */
+    private boolean sendRequest(
+            WriteViewRowsRequest request, Set<HostId> participants, Map<ByteString, TablePlan> tablesById)
+            throws InterruptedException {
         Set<HostId> remaining = participants;
         while (!remaining.isEmpty()) {
             Map<HostId, WriteViewRowsResponse> answers = nodes.tryNodes(
@@ -107,7 +130,7 @@ public final class ViewLoader {
             if (answers.size() < remaining.size()) {
                 // Each node writes rows that the others need.
                 String errors = nodes.describeErrors();
-                tables.forEach(table -> failures.put(table, errors));
+                tablesById.values().forEach(table -> failures.put(table, errors));
                 return false;
             }
             answers.values().stream()
