@@ -96,6 +96,27 @@ class ViewRestoreIT {
     }
 
     @Test
+    void viewThatAClientCreatesWhileANodeIsPendingKeepsNoDeletedRowAfterTheFill() {
+        String backupId = createAndBackUpPeople("omitted");
+        cluster.getAgent(4).kill();
+        cluster.runJson("restore", backupId, "--exclude", "omitted.by_city", "--rename", "omitted=deleted");
+        createView("deleted");
+        awaitBuiltViews("deleted", 1);
+        awaitEmptyBatchlogs();
+        for (int key : KEYS) {
+            // Read repair copies the row to the view replica that is paired with node 4.
+            executeAtAll("SELECT k FROM deleted.by_city WHERE city = ?", FIRST_CITY + key);
+            executeAtAll("DELETE FROM deleted.people WHERE k = ?", key);
+        }
+        awaitEmptyBatchlogs();
+
+        cluster.start();
+        awaitNoPendingNodes(cluster);
+
+        assertViewKeysOnEveryNode("deleted", FIRST_CITY, List.of());
+    }
+
+    @Test
     void rowsThatChangeWhileAReplicaIsUnfilledLeaveNoStaleViewRow() throws IOException {
         String backupId = createAndBackUpPeople("saved");
         String restoreId = startRestoreWithFault(

@@ -39,7 +39,10 @@ final class KeyspaceStreamer {
     /** Returns once the rows are durable and readable on this node. */
     static void streamKeyspace(KeyspaceStream stream) throws IOException, InterruptedException {
         ClusterMetadata metadata = ClusterMetadata.current();
-        List<ColumnFamilyStore> stores = findStores(metadata, stream.getTables());
+        List<ColumnFamilyStore> stores = findStores(metadata, stream.getTables()).stream()
+                .filter(store -> stream.getViewSyncHostIdsCount() == 0
+                        || store.metadata().isView())
+                .toList();
         if (stores.isEmpty() || stream.getSourcesCount() == 0) {
             return;
         }

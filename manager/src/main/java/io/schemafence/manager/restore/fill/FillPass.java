@@ -2,6 +2,7 @@ package io.schemafence.manager.restore.fill;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.schemafence.manager.cluster.RestoreAgentClient;
 import io.schemafence.manager.restore.node.TargetNodes;
@@ -100,8 +101,15 @@ final class FillPass {
         Map<HostId, Boolean> results = nodes.tryNodes(
                 transfers.keySet(),
                 (hostId, endpoint) -> streamRanges(endpoint, requireNonNull(transfers.get(hostId))));
+        Set<HostId> streamedNodes =
+                Maps.filterValues(results, Boolean::booleanValue).keySet();
+        if (streamedNodes.isEmpty()
+                || !new ViewSync(nodes, schema, stored.getSummary().getRestoreId(), tablesByKeyspace)
+                        .syncViews(streamedNodes, filled)) {
+            return;
+        }
         transfers.forEach((hostId, nodeTransfers) -> {
-            if (results.getOrDefault(hostId, false)) {
+            if (streamedNodes.contains(hostId)) {
                 NodeState state = requireNonNull(states.get(hostId));
                 filled.markFilled(
                         hostId,

@@ -68,6 +68,24 @@ public final class Ring {
         return replicas;
     }
 
+    /** Returns the nodes that replicate any range of {@code keyspace}. */
+    public Set<HostId> getReplicas(String keyspace) {
+        Set<HostId> replicas = new TreeSet<>();
+        placements.stream()
+                .filter(placement -> placement.keyspaces().contains(keyspace))
+                .forEach(placement -> replicas.addAll(placement.rangesByNode().keySet()));
+        return replicas;
+    }
+
+    /** Returns the ranges of {@code keyspace} that both {@code first} and {@code second} replicate. */
+    public ImmutableRangeSet<Long> getSharedRanges(String keyspace, HostId first, HostId second) {
+        return placements.stream()
+                .filter(placement -> placement.keyspaces().contains(keyspace))
+                .findFirst()
+                .map(placement -> placement.getRanges(first).intersection(placement.getRanges(second)))
+                .orElse(ImmutableRangeSet.of());
+    }
+
     public ClusterMember getMember(HostId hostId) {
         return requireNonNull(members.get(hostId), hostId::toString);
     }
