@@ -96,6 +96,30 @@ class BackupDuringRestoreIT {
     }
 
     @Test
+    void tableOfAReadOnlyRestoreStaysUnfinishedAfterAClientReplacesItsCommentAndCompaction() throws IOException {
+        String restoreId = alterTableDuringRestore(
+                "unrecorded",
+                "comment = 'owner: team a' AND compaction = {'class': 'LeveledCompactionStrategy'}",
+                "--read-only");
+
+        String backupId = awaitEnd(cluster, restoreId).get("backup_id").asText();
+        assertTableIsReportedAsUnfinished("unrecorded");
+
+        cluster.runJson(
+                "restore",
+                backupId,
+                "--rename",
+                "unrecorded.items=unrecorded.copy",
+                "--read-only",
+                "--replace",
+                "--skip-safety-backup",
+                "--yes");
+        assertThat(cluster.executeCql("DESCRIBE TABLE unrecorded.copy").map(row -> row.getString("create_statement")))
+                .noneMatch(statement -> statement.contains("incomplete"));
+        cluster.runJson("backup", "--include", "unrecorded.copy");
+    }
+
+    @Test
     void tableIsNamedIfItsRestoreStartsAfterTheBackupAndLosesItsMark() throws IOException {
         String sourceId = createSourceBackup("later");
         try (Closeable outage = blockDownloads(FIXTURE, cluster)) {

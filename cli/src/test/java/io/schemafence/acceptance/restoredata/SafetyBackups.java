@@ -56,8 +56,7 @@ final class SafetyBackups {
     }
 
     private static List<Integer> readKeys(TestCluster cluster, String keyspace) {
-        // A restore does not wait for a node without an agent, which fails reads until it has the new table.
-        cluster.awaitSchemaAgreement();
+
         return cluster.executeCql("SELECT k FROM " + keyspace + ".items")
                 .map(row -> row.getInt(0))
                 .all();

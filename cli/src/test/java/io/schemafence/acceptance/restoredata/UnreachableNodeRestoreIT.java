@@ -134,13 +134,13 @@ class UnreachableNodeRestoreIT {
     }
 
     @Test
-    void backupDoesNotCountAPendingNodeUntilItIsFilled() {
+    void backupDoesNotCountAPendingNodeUntilItIsFilled() throws IOException {
         String backupId = createAndBackUpItems(cluster, "counted", 3);
         cluster.executeCql("TRUNCATE counted.items");
         // A node accepts no stream while its last TRUNCATE may still be running on other nodes.
         cluster.getNode(3).runNodetool("settimeout", "truncate", "3600000").requireSuccess();
-        cluster.getAgent(3).kill();
-        cluster.runJson("restore", backupId);
+        assertCompleted(
+                awaitEnd(cluster, startRestoreWithFault(FIXTURE, cluster, cluster.getAgent(3)::kill, backupId)));
         cluster.getAgent(3).start();
         cluster.getAgent(2).kill();
 

@@ -117,6 +117,11 @@ final class BackupContext {
                 RestoreOverlap.findPlannedTables(state, dependencies.catalog().getCachedState()));
     }
 
+    List<DroppedByRestore> findTablesDroppedByRestores(CapturedMetadata metadata) {
+        return DroppedByRestore.findTables(
+                state, dependencies.catalog().getCachedState(), metadata.schema(), parameters.selection());
+    }
+
     /** Returns the runs of plugins that are known to have started before this backup. */
     Set<Long> getEarlierRunIds() {
         return Set.copyOf(earlierRunIds);

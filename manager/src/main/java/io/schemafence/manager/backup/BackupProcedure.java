@@ -125,7 +125,8 @@ final class BackupProcedure {
                     fence.getLastFailure().orElse(""),
                     truncations,
                     transactionAnswers,
-                    restores.restoreIdsByTable()));
+                    restores.restoreIdsByTable(),
+                    proven.isPresent() ? context.findTablesDroppedByRestores(metadata) : List.of()));
             if (outcome.isPresent()) {
                 return outcome.get();
             }

@@ -24,7 +24,8 @@ record FencedSnapshots(
         String barrierFailure,
         TruncationWatch.Result truncations,
         Map<HostId, FinishTransactionsResponse> transactionAnswers,
-        Map<ByteString, String> restoreIdsByTable) {
+        Map<ByteString, String> restoreIdsByTable,
+        List<DroppedByRestore> tablesDroppedByRestores) {
     /** A {@link ProvenSchema} that has been stored. */
     record Proof(BarrierProof barrier, SchemaReference schema) {}
 

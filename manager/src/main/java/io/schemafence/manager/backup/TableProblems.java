@@ -49,6 +49,10 @@ final class TableProblems {
                 .forEach(table -> found.addFillingTable(table.getId(), table.getFillingRestoreId()));
         found.addOmissions(nodes);
         fenced.restoreIdsByTable().forEach(found::addFillingTable);
+        fenced.tablesDroppedByRestores().stream()
+                .map(DroppedByRestore::toProblem)
+                .forEach(problem -> found.problems.put(
+                        new ProblemKey(problem.getTableId(), problem.getKind(), problem.getDetail()), problem));
         fenced.truncations()
                 .mixedTables()
                 .forEach(tableId -> found.addProblem(

@@ -8,6 +8,7 @@ import io.schemafence.manager.restore.node.TargetNodes;
 import io.schemafence.manager.restore.plan.TargetChangedException;
 import io.schemafence.protocol.fill.DrainClientRequestsRequest;
 import io.schemafence.protocol.fill.DrainClientRequestsResponse;
+import io.schemafence.protocol.format.TablePlan;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import java.time.Duration;
@@ -95,21 +96,28 @@ final class BlockedNodes {
         }
     }
 
-    /** Returns each node's block ID, once enough nodes enforce the blocks that the schema has at {@code epoch}. */
-    Map<HostId, String> confirmBlock(Epoch epoch) throws InterruptedException {
+    /**
+     * Returns each node's block ID, once enough nodes enforce the blocks that the schema has at {@code epoch}.
+     *
+     * @param dropping the plans whose replaced tables are dropped next; from now on, imports and streams into those fail
+     */
+    Map<HostId, String> confirmBlock(Epoch epoch, List<TablePlan> dropping) throws InterruptedException {
         while (true) {
             awaitEnoughNodes();
-            Set<HostId> drained = drainNodes(epoch, Set.of()).keySet();
-            Map<HostId, String> blockIds = drainNodes(epoch, drained);
+            Set<HostId> drained = drainNodes(epoch, Set.of(), dropping).keySet();
+            Map<HostId, String> blockIds = drainNodes(epoch, drained, dropping);
             if (findProblem(blockIds.keySet()).isEmpty()) {
                 return blockIds;
             }
         }
     }
 
-    private Map<HostId, String> drainNodes(Epoch epoch, Set<HostId> drained) throws InterruptedException {
+    private Map<HostId, String> drainNodes(Epoch epoch, Set<HostId> drained, List<TablePlan> dropping)
+            throws InterruptedException {
         DrainClientRequestsRequest request = DrainClientRequestsRequest.newBuilder()
                 .setEpoch(epoch.value())
+                .addAllDroppingTableIds(
+                        dropping.stream().map(TablePlan::getReplacedId).toList())
                 .addAllDrainedHostIds(drained.stream().map(HostId::toBytes).toList())
                 .build();
         CompletableFuture<Map<HostId, DrainClientRequestsResponse>> calls =
@@ -120,13 +128,6 @@ final class BlockedNodes {
             throw new TargetChangedException("Writes cannot be blocked on every node within "
                     + DRAIN_TIMEOUT.toSeconds() + " s" + nodes.describeErrors());
         }
-        Map<HostId, String> blockIds =
-                Maps.transformValues(LoopFutures.awaitResult(loop, calls), DrainClientRequestsResponse::getBlockId);
-        Set<HostId> outdated = Maps.filterValues(blockIds, String::isEmpty).keySet();
-        if (!outdated.isEmpty()) {
-            throw new TargetChangedException("The agents of the nodes " + nodes.describeAddresses(outdated)
-                    + " cannot confirm a write block; upgrade them to this manager's version");
-        }
-        return blockIds;
+        return Maps.transformValues(LoopFutures.awaitResult(loop, calls), DrainClientRequestsResponse::getBlockId);
     }
 }

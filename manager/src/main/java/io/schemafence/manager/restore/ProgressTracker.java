@@ -111,6 +111,12 @@ final class ProgressTracker {
         recordProgress(describeProgress(log.getEntry().progress().phase(), backup.id()), ByteString.EMPTY);
     }
 
+    /** Records {@code warning} at once, so that it survives this manager. */
+    void recordWarning(String warning) {
+        warnings.add(warning);
+        recordProgress(publishProgress(log.getEntry().progress().phase()), ByteString.EMPTY);
+    }
+
     void addWarning(String warning) {
         warnings.add(warning);
     }

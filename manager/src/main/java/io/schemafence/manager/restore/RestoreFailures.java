@@ -53,7 +53,7 @@ final class RestoreFailures {
     static Optional<String> findUndoCommand(RestoreEntry restore) {
         // Beyond that count the backup holds whole keyspaces.
         String selection = restore.scope().replacedTableCount() > SafetyBackup.MAX_TABLE_GLOB_COUNT
-                ? " --include REPLACED_TABLES"
+                ? " --include DROPPED_TABLES"
                 : "";
         return Optional.ofNullable(restore.progress().safetyBackupId())
                 .map(backupId -> "schemafence restore " + backupId + selection + " --replace");

@@ -3,6 +3,7 @@ package io.schemafence.manager.restore;
 import static io.schemafence.manager.restore.plan.TablePlans.filterByAction;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Sets;
 import io.schemafence.manager.cluster.ClusterView;
 import io.schemafence.manager.eventloop.LoopFutures;
 import io.schemafence.manager.restore.node.TargetNodes;
@@ -22,7 +23,7 @@ import io.schemafence.manager.restore.schema.GrantClient;
 import io.schemafence.manager.restore.schema.GrantMapping;
 import io.schemafence.manager.restore.schema.SchemaClient;
 import io.schemafence.manager.restore.schema.StatementValidation;
-import io.schemafence.protocol.error.AgentException;
+import io.schemafence.protocol.fill.RestoreProtocol;
 import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.KeyspaceDefinition;
 import io.schemafence.protocol.format.RestorePlan;
@@ -94,6 +95,7 @@ final class RestorePreparation {
 
     /** Plans the restore. Tables that a running one of {@code otherRestores} owns are refused. */
     Result prepareRestore(List<RestoreEntry> otherRestores, boolean dryRun) throws InterruptedException {
+        checkAgentVersions();
         ClusterView view = nodes.getView();
         RestoreSource source = readSource();
         SourceSelection selection = new SourceSelection(source, request, findings);
@@ -107,7 +109,6 @@ final class RestorePreparation {
         RestorePlan plan = new RestorePlanner(id, request, target, findings).planRestore(source, selection);
         Epoch epoch = new Epoch(plan.getEpoch());
         offerCompleteRoles();
-        checkAgentVersions();
         CompletableFuture<Grants> savedGrants = new SavedGrants(nodes, schema, findings)
                 .readGrants(
                         id,
@@ -185,15 +186,13 @@ final class RestorePreparation {
         }
     }
 
-    /** An agent or plugin of version 0.1.0 would ignore the assigned ranges and the guards of an import. */
-    private void checkAgentVersions() throws InterruptedException {
-        try {
-            LoopFutures.awaitResult(nodes.getLoop(), nodes.callAwaitedNodes(nodes.getAgents()::listUnfinishedRestores));
-        } catch (AgentException e) {
-            throw e.getKind().isPermanent()
-                    ? new RestoreRefusedException(
-                            "Upgrade every agent to this manager's version before a restore: " + e.getMessage())
-                    : e;
+    private void checkAgentVersions() {
+        Set<HostId> incompatible = nodes.getIncompatibleNodes();
+        if (!incompatible.isEmpty()) {
+            throw new RestoreRefusedException(
+                    "The agents or plugins of the nodes " + nodes.describeAddresses(incompatible)
+                            + " do not have this manager's restore protocol version " + RestoreProtocol.VERSION
+                            + ". Upgrade every manager and agent to one version, and restart each node that loads the plugin with -javaagent");
         }
     }
 
@@ -243,9 +242,22 @@ final class RestorePreparation {
         return source;
     }
 
+    /** An unreachable replica may have missed a {@code TRUNCATE}. Its counters would be added, and its deletions would hide rows. */
     private void checkTablesAreEmpty(List<TablePlan> tables, Epoch epoch) throws InterruptedException {
+        if (tables.isEmpty()) {
+            return;
+        }
+        Map<HostId, Set<TableId>> answers = schema.findNonEmptyTablesByNode(TablePlans.getTargetIds(tables), epoch);
+        for (String keyspace : TablePlans.getKeyspaceNames(tables)) {
+            Set<HostId> unreachable = Sets.difference(nodes.getRing().getReplicas(keyspace), answers.keySet());
+            if (!unreachable.isEmpty()) {
+                findings.addProblem("The existing tables of keyspace " + keyspace
+                        + " may hold data on the unreachable or joining nodes " + nodes.describeAddresses(unreachable)
+                        + "; use --replace or --rename, or wait for those nodes");
+            }
+        }
         Set<TableId> nonEmptyIds =
-                tables.isEmpty() ? Set.of() : schema.findNonEmptyTables(TablePlans.getTargetIds(tables), epoch);
+                answers.values().stream().flatMap(Set::stream).collect(toSet());
         tables.stream()
                 .map(TablePlan::getTarget)
                 .filter(table -> nonEmptyIds.contains(TableId.fromBytes(table.getId())))

@@ -18,7 +18,6 @@ import io.schemafence.manager.restore.schema.TargetSchema;
 import io.schemafence.protocol.fill.FillRecord;
 import io.schemafence.protocol.format.RestorePlan;
 import io.schemafence.protocol.format.TablePlan;
-import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.RestoreId;
@@ -39,7 +38,6 @@ import java.util.function.Consumer;
 final class RestoreProcedure {
     private static final Duration RANGE_MOVEMENT_POLL_INTERVAL = Duration.ofSeconds(2);
 
-    private final RestoreDependencies dependencies;
     private final RestoreLog log;
     private final RestoreId id;
     private final RestorePlan plan;
@@ -52,17 +50,19 @@ final class RestoreProcedure {
     private final ViewLoader views;
     private final TruncationBaseline truncations;
     private final ProgressTracker progress;
+    private final DropGuard dropGuard;
 
     /** Reads the target's ring. {@code listener} gets the progress several times a second. */
     RestoreProcedure(
             RestoreDependencies dependencies, RestoreLog log, TargetNodes nodes, Consumer<RestoreProgress> listener)
             throws InterruptedException {
-        this.dependencies = dependencies;
+
         this.log = log;
         this.nodes = nodes;
         id = log.getEntry().id();
         plan = log.getEntry().decodePlan();
         loop = nodes.getLoop();
+        nodes.requireProtocolVersion();
         schemaClient = new SchemaClient(nodes);
         schema = new TargetSchema(id, plan, nodes, schemaClient, this::requireOwnership);
         grants = new RestoreGrants(plan, nodes, schemaClient);
@@ -72,6 +72,7 @@ final class RestoreProcedure {
         views = new ViewLoader(nodes, data, id);
         truncations = new TruncationBaseline(plan, log.getEntry().progress().nodes());
         progress = new ProgressTracker(log, plan, nodes, schemaClient, data, truncations, listener);
+        dropGuard = new DropGuard(dependencies, id, nodes, schema, progress, this::requireOwnership);
     }
 
     /** Returns the progress with which the restore completes. */
@@ -91,8 +92,6 @@ final class RestoreProcedure {
             data.startLoading();
             if (isBefore(RestorePhase.CREATING_SCHEMA)) {
                 progress.enterPhase(RestorePhase.CREATING_SCHEMA, prepareReplacement());
-            } else if (isBefore(RestorePhase.IMPORTING)) {
-                resumeReplacement();
             }
             if (isBefore(RestorePhase.IMPORTING)) {
                 createTables();
@@ -134,53 +133,14 @@ final class RestoreProcedure {
         }
         awaitStaged(() -> false);
         if (plan.getSafetyBackup()) {
-            takeSafetyBackup();
+            dropGuard.takeSafetyBackup(replaced, () -> {
+                requireOwnership();
+                Duration startTime = loop.getTime();
+                awaitStaged(() -> loop.hasElapsed(BlockedNodes.QUORUM_TIMEOUT, startTime));
+            });
         }
         schema.validateStatements();
         return grants.planReplacementGuard(replaced);
-    }
-
-    private void takeSafetyBackup() throws InterruptedException {
-        progress.startSafetyBackup();
-        try {
-            SafetyBackup.Result backup = new SafetyBackup(dependencies, nodes, schema, id)
-                    .backUpTables(TablePlans.filterByAction(plan, TablePlan.Action.REPLACE), () -> {
-                        requireOwnership();
-                        Duration startTime = loop.getTime();
-                        awaitStaged(() -> loop.hasElapsed(BlockedNodes.QUORUM_TIMEOUT, startTime));
-                    });
-            progress.recordSafetyBackup(backup);
-            schema.guardDrops(backup.blockEpoch());
-        } finally {
-            progress.finishSafetyBackup();
-        }
-    }
-
-    /** Nobody has watched the write block since the former manager stopped, so the tables are saved again while all exist. */
-    private void resumeReplacement() throws InterruptedException {
-        BackupId backupId = log.getEntry().progress().safetyBackupId();
-        if (backupId == null) {
-            return;
-        }
-        // The former manager confirmed the block up to the backup's epoch. The plan's epoch precedes the block, and
-        // permits no drop.
-        schema.guardDrops(dependencies
-                .catalog()
-                .read()
-                .findBackup(backupId)
-                .map(backup -> backup.requireResult().schemaEpoch())
-                .orElse(new Epoch(plan.getEpoch())));
-        if (schema.hasDroppedTable()) {
-            return;
-        }
-        try {
-            takeSafetyBackup();
-        } catch (TargetChangedException e) {
-            // A delayed drop of the former manager may have arrived meanwhile.
-            if (!schema.hasDroppedTable()) {
-                throw e;
-            }
-        }
     }
 
     /** Returns once the rows are staged for the newest ring and replication. */
@@ -204,7 +164,7 @@ final class RestoreProcedure {
     private void createTables() throws InterruptedException {
         views.prepareDrops(TablePlans.filterByAction(plan, TablePlan.Action.REPLACE));
         grants.writeGuard(log.getEntry());
-        schema.createTables(data::permitImport);
+        schema.createTables(dropGuard::confirmDrops, data::permitImport);
     }
 
     /** Repeats its steps if a node returns or gains ranges meanwhile. When it returns, no node loads any more. */

@@ -1,6 +1,7 @@
 package io.schemafence.manager.restore;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import io.schemafence.manager.backup.BackupRequest;
@@ -37,8 +38,12 @@ final class SafetyBackup {
     private static final int MAX_ATTEMPT_COUNT = 3;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
-    /** The backup {@code id} holds the rows of each table that has not been altered after {@code blockEpoch}. */
-    record Result(BackupId id, Epoch blockEpoch, Optional<String> warning) {}
+    /**
+     * The backup {@code id} holds the rows of each table that has not been altered after {@code blockEpoch}.
+     *
+     * @param blockIds those of the nodes that were blocked and saved
+     */
+    record Result(BackupId id, Epoch blockEpoch, Map<HostId, String> blockIds, Optional<String> warning) {}
 
     private final RestoreDependencies dependencies;
     private final EventLoop loop;
@@ -67,22 +72,26 @@ final class SafetyBackup {
                 .toList();
         blockedNodes.awaitEnoughNodes();
         for (int attempt = 1; ; attempt++) {
-            Epoch epoch = schema.blockWrites();
+            Epoch epoch = schema.blockWrites(replaced);
             // The next backup reuses the uploads of an earlier manager's.
             awaitBackups(backup -> backup.start().actor().equals(restoreId.value()));
-            Map<HostId, String> blockIdsBefore = blockedNodes.confirmBlock(epoch);
+            Map<HostId, String> blockIdsBefore = blockedNodes.confirmBlock(epoch, List.of());
             BackupEntry backup = runBackup(new TableSelection(globs, List.of()));
             Optional<String> problem = findMissingRows(backup);
             if (problem.isEmpty()) {
                 finalWait.run();
-                Map<HostId, String> blockIds = blockedNodes.confirmBlock(epoch);
+                Map<HostId, String> blockIds = blockedNodes.confirmBlock(epoch, List.of());
                 Set<HostId> saved = Sets.difference(
                         blockIds.keySet(), Set.copyOf(backup.requireResult().getMissingHostIds()));
-                problem = schema.findDropRejection(epoch)
+                problem = schema.findDropRejection(replaced, epoch)
                         .or(() -> blockedNodes.findInterruption(blockIdsBefore, blockIds))
                         .or(() -> blockedNodes.findUnblockedQuorum(saved));
                 if (problem.isEmpty()) {
-                    return new Result(backup.id(), epoch, blockedNodes.findWarning(saved));
+                    return new Result(
+                            backup.id(),
+                            epoch,
+                            Maps.filterKeys(blockIds, saved::contains),
+                            blockedNodes.findWarning(saved));
                 }
             }
             if (attempt == MAX_ATTEMPT_COUNT) {

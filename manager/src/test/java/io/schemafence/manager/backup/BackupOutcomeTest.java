@@ -180,7 +180,8 @@ class BackupOutcomeTest {
                 "",
                 new TruncationWatch.Result(Set.of(), Set.of(), List.of()),
                 transactionAnswers,
-                Map.of());
+                Map.of(),
+                List.of());
         List<StoredNode> nodes = manifests.stream()
                 .map(manifest -> new StoredNode(BlobReference.getDefaultInstance(), manifest.build()))
                 .toList();

@@ -133,7 +133,8 @@ class LargeRingOutcomeTest {
                 "",
                 new TruncationWatch.Result(Set.of(), Set.of(), List.of()),
                 answers,
-                Map.of());
+                Map.of(),
+                List.of());
         RootManifest root =
                 new RootManifestAssembler(id, TableSelection.ALL, fenced).assembleManifest(nodes, Map.of(), List.of());
         return BackupOutcome.decideOutcome(root, false, fenced);

@@ -12,6 +12,10 @@ import io.schemafence.protocol.schema.TableInspection;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.apache.cassandra.db.ColumnFamilyStore;
@@ -19,15 +23,21 @@ import org.apache.cassandra.db.memtable.Memtable;
 import org.apache.cassandra.index.Index;
 import org.apache.cassandra.index.IndexStatusManager;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
+import org.apache.cassandra.locator.InetAddressAndPort;
+import org.apache.cassandra.net.Message;
+import org.apache.cassandra.net.MessagingService;
+import org.apache.cassandra.net.Verb;
 import org.apache.cassandra.schema.IndexMetadata;
 import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.tcm.ClusterMetadataService;
+import org.apache.cassandra.tcm.Epoch;
 import org.apache.cassandra.utils.FBUtilities;
 
 /** Reports whether this node's tables hold data, and whether their indexes are built. */
 final class TableInspector {
     private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(10);
     private static final long POLL_INTERVAL_MILLIS = 50;
+    private static final long PEER_TIMEOUT_MILLIS = 1_000;
 
     private TableInspector() {}
 
@@ -45,7 +55,33 @@ final class TableInspector {
             waitUntil(() -> inspectStores(stores).getPendingBuildsCount() == 0
                     && stores.stream().allMatch(TableInspector::isEveryIndexKnownToBeBuilt));
         }
-        return inspectStores(stores);
+        boolean hasLaggingPeer = false;
+        for (ByteString hostId : request.getPeerHostIdsList()) {
+            hasLaggingPeer = hasLaggingPeer || isLagging(hostId, Epoch.create(request.getMinimumEpoch()));
+        }
+        return inspectStores(stores).toBuilder()
+                .setHasLaggingPeer(hasLaggingPeer)
+                .build();
+    }
+
+    /** Returns whether the node {@code hostId} is up and does not confirm {@code epoch}. The request makes it fetch the log. */
+    private static boolean isLagging(ByteString hostId, Epoch epoch) throws InterruptedException {
+        ClusterMetadata metadata = ClusterMetadata.current();
+        Optional<InetAddressAndPort> peer = metadata.directory.peerIds().stream()
+                .filter(id -> ClusterMembers.getHostId(metadata, id).equals(hostId))
+                .map(metadata.directory::endpoint)
+                .filter(ClusterMembers::isAlive)
+                .findFirst();
+        try {
+            return peer.isPresent()
+                    && MessagingService.instance()
+                            .<Epoch, Epoch>sendWithResult(Message.out(Verb.TCM_CURRENT_EPOCH_REQ, epoch), peer.get())
+                            .get(PEER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                            .payload
+                            .isBefore(epoch);
+        } catch (ExecutionException | TimeoutException e) {
+            return true;
+        }
     }
 
     private static TableInspection inspectStores(List<ColumnFamilyStore> stores) {

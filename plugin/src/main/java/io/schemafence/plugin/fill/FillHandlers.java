@@ -15,6 +15,9 @@ public final class FillHandlers implements AutoCloseable {
     private final StreamJobs streams = new StreamJobs();
     private final ViewJobs views = new ViewJobs();
     private final ReplicaWriteBlock writeBlock = new ReplicaWriteBlock();
+    private final StreamCompletionListener streamListener =
+            StreamCompletionListener.start(writeBlock::handleReceivedStream);
+    private final DroppedTableHints hints = DroppedTableHints.install();
     private final FillRecords records;
 
     public FillHandlers(FillRecords records) {
@@ -53,6 +56,8 @@ public final class FillHandlers implements AutoCloseable {
     @Override
     public void close() {
         streams.close();
+        streamListener.close();
+        hints.close();
         writeBlock.close();
         views.close();
     }

@@ -1,7 +1,9 @@
 package io.schemafence.plugin.fill;
 
 import com.google.common.collect.Streams;
+import com.google.protobuf.ByteString;
 import io.schemafence.plugin.node.ClusterMembers;
+import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.fill.DrainClientRequestsRequest;
 import io.schemafence.protocol.fill.DrainClientRequestsResponse;
 import io.schemafence.protocol.format.WriteBlock;
@@ -11,12 +13,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.IMutation;
 import org.apache.cassandra.db.lifecycle.Tracker;
 import org.apache.cassandra.exceptions.RequestFailureReason;
+import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.net.Message;
 import org.apache.cassandra.net.MessagingService;
@@ -36,14 +40,15 @@ import org.jspecify.annotations.Nullable;
  * Makes this replica reject other nodes' writes to the tables that have a {@link WriteBlock}. Thread-safe.
  *
  * <p>A coordinator evaluates triggers once, in its own schema. One that lags behind the block can catch up and send the
- * write again, and would get a quorum for it after the safety backup. Streamed and imported SSTables cannot be rejected,
- * so they are reported.
+ * write again, and would get a quorum for it after the safety backup. Streamed and imported SSTables change the
+ * block ID. Once the manager has read that ID for the last time before a drop, their stream or import fails too.
  */
 final class ReplicaWriteBlock implements AutoCloseable {
     private static final Field PROPOSAL = findProposalField();
 
     private final Predicate<Message<?>> filter = this::acceptMessage;
     private final INotificationConsumer sstableListener = this::handleNotification;
+    private final Set<ByteString> droppingTableIds = ConcurrentHashMap.newKeySet();
     private List<Tracker> trackers = List.of();
     private volatile Set<TableId> tableIds = Set.of();
     private volatile long checkedEpoch;
@@ -63,6 +68,8 @@ final class ReplicaWriteBlock implements AutoCloseable {
         if (request.getDrainedHostIdsCount() > 0 && request.getEpoch() >= lastDrain.getEpoch()) {
             lastDrain = request;
         }
+        // This precedes the read of blockId, so an added SSTable is either reported or fails its operation.
+        droppingTableIds.addAll(request.getDroppingTableIdsList());
         rejectBlockedWrites();
         return DrainClientRequestsResponse.newBuilder()
                 .setBlockId(blockId.toString())
@@ -127,6 +134,20 @@ final class ReplicaWriteBlock implements AutoCloseable {
         if (notification instanceof SSTableAddedNotification added
                 && added.memtable().isEmpty()) {
             blockId = UUID.randomUUID();
+            for (SSTableReader sstable : added.added) {
+                if (droppingTableIds.contains(SchemaConverter.convertId(sstable.metadata().id))
+                        && isBlocked(sstable.metadata())) {
+                    throw new IllegalStateException("A schemafence restore is dropping table " + sstable.metadata()
+                            + ", and its safety backup lacks the added SSTable " + sstable.getFilename());
+                }
+            }
+        }
+    }
+
+    /** A stream into a table with a view or with CDC uses the write path, which adds no SSTable of its own. */
+    void handleReceivedStream(Set<TableId> receivedTableIds) {
+        if (!Collections.disjoint(tableIds, receivedTableIds)) {
+            blockId = UUID.randomUUID();
         }
     }
 
@@ -155,6 +176,7 @@ final class ReplicaWriteBlock implements AutoCloseable {
         trackers.forEach(tracker -> tracker.subscribe(sstableListener));
         previous.forEach(tracker -> tracker.unsubscribe(sstableListener));
         tableIds = ids;
+        droppingTableIds.retainAll(ids.stream().map(SchemaConverter::convertId).collect(Collectors.toSet()));
     }
 
     private static boolean isBlocked(@Nullable TableMetadata table) {

@@ -12,6 +12,7 @@ import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TableProblem;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.coverage.SavedCoverageCache;
 import java.util.Arrays;
 import java.util.List;
@@ -52,6 +53,15 @@ final class BackupChecks {
                 .filter(problem -> tableIds.contains(problem.getTableId()))
                 .forEach(this::checkProblem);
         tables.forEach(this::checkDamage);
+    }
+
+    /** Reports the requested tables that the backup's schema lacks because of another restore. */
+    void checkAbsentTables() {
+        TableSelection requested = request.toSelection();
+        source.root().getTableProblemsList().stream()
+                .filter(problem -> problem.getKind() == TableProblem.Kind.DROPPED_BY_RESTORE
+                        && requested.matches(problem.getKeyspace(), problem.getTable()))
+                .forEach(this::checkProblem);
     }
 
     private void checkDamage(TableDefinition table) {

@@ -2,6 +2,7 @@ package io.schemafence.manager.restore.plan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.schemafence.manager.restore.plan.SourceSelection.SelectedTable;
@@ -24,6 +25,8 @@ import java.util.stream.IntStream;
 
 /** Decides what happens to each selected keyspace and table on the target. */
 public final class RestorePlanner {
+    private static final int MAX_NAMED_TABLE_COUNT = 10;
+
     private final RestoreId id;
     private final RestoreRequest request;
     private final RestoreTarget target;
@@ -48,11 +51,13 @@ public final class RestorePlanner {
                 .setSchemaOnly(request.hasOption(RestoreOption.SCHEMA_ONLY))
                 .setSafetyBackup(!request.hasOption(RestoreOption.SKIP_SAFETY_BACKUP));
         selection.getKeyspaces().forEach(keyspace -> plan.addKeyspaces(planKeyspace(keyspace)));
-        selection.getTables().forEach(table -> plan.addTables(planTable(table)));
+        List<SelectedTable> tables = skipUndroppedTables(source, selection.getTables());
+        tables.forEach(table -> plan.addTables(planTable(table)));
+        BackupChecks checks = new BackupChecks(source, request, findings);
+        checks.checkAbsentTables();
         if (!plan.getSchemaOnly()) {
-            BackupChecks checks = new BackupChecks(source, request, findings);
             checks.checkCompatibility(target);
-            checks.checkTables(selection.getSourceTables());
+            checks.checkTables(tables.stream().map(SelectedTable::source).toList());
         }
         if (request.hasOption(RestoreOption.OWN_FILES)) {
             plan.putAllOnlySources(
@@ -63,6 +68,43 @@ public final class RestorePlanner {
                             + " uses Accord, which needs equal replicas; restore it without --own-files"));
         }
         return plan.build();
+    }
+
+    /** An undo must not revert a table that was never replaced, because clients have written to it since the safety backup. */
+    private List<SelectedTable> skipUndroppedTables(RestoreSource source, List<SelectedTable> tables) {
+        if (!source.isSafetyBackup() || !request.hasOption(RestoreOption.REPLACE)) {
+            return tables;
+        }
+        List<TableName> skippedNames = tables.stream()
+                .filter(this::isUndroppedAndUnnamed)
+                .map(table -> TableName.of(table.source()))
+                .toList();
+        if (skippedNames.isEmpty()) {
+            return tables;
+        }
+        String description = "The tables " + Iterables.limit(skippedNames, MAX_NAMED_TABLE_COUNT)
+                + (skippedNames.size() > MAX_NAMED_TABLE_COUNT
+                        ? " and " + (skippedNames.size() - MAX_NAMED_TABLE_COUNT) + " more"
+                        : "")
+                + " have not been dropped since safety backup " + source.id()
+                + ", so they are left as they are; --include KEYSPACE.TABLE reverts one";
+        if (skippedNames.size() == tables.size()) {
+            findings.addProblem(description);
+        } else {
+            findings.addWarning(description);
+        }
+        return tables.stream().filter(table -> !isUndroppedAndUnnamed(table)).toList();
+    }
+
+    /** Returns whether the target still has the saved table ID, and no include glob is the table's exact name. */
+    private boolean isUndroppedAndUnnamed(SelectedTable table) {
+        return !request.includes().contains(TableName.of(table.source()).toString())
+                && targetSchema
+                        .findTable(TableName.of(table.target()))
+                        .filter(existing ->
+                                existing.getId().equals(table.source().getId())
+                                        && !SystemKeyspaces.contains(existing.getKeyspace()))
+                        .isPresent();
     }
 
     private KeyspaceDefinition planKeyspace(KeyspaceDefinition saved) {
@@ -168,6 +210,7 @@ public final class RestorePlanner {
         return table.toBuilder()
                 .setId(deriveTargetId(id, TableName.of(table)))
                 .clearFillingRestoreId()
+                .setFillMarkOnColumn(request.hasOption(RestoreOption.READ_ONLY) && !table.hasView())
                 .build();
     }
 

@@ -13,8 +13,13 @@ import io.schemafence.repository.verify.BackupDamage;
  * @param schema the proven schema, or the one that the operator chose; its table IDs are those of the backup's files
  */
 public record RestoreSource(
-        BackupId id, BlobReference rootReference, RootManifest root, ClusterSchema schema, BackupDamage damage) {
+        BackupId id,
+        BlobReference rootReference,
+        RootManifest root,
+        ClusterSchema schema,
+        BackupDamage damage,
+        boolean isSafetyBackup) {
     public RestoreSource(BackupEntry entry, RootManifest root, ClusterSchema schema, BackupDamage damage) {
-        this(entry.id(), entry.requireResult().rootManifest(), root, schema, damage);
+        this(entry.id(), entry.requireResult().rootManifest(), root, schema, damage, entry.isSafetyBackup());
     }
 }

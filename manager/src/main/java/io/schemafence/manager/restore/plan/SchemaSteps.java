@@ -111,6 +111,9 @@ public final class SchemaSteps {
             requireSameFieldNames(plan, table);
             statements.addAll(TableStatements.renderRemainingCreation(table, plan.getTarget(), listMissingViews(plan)));
         }
+        if (!table.getFillMarkOnColumn()) {
+            statements.addAll(renderColumnMark(plan, plan.getAction() == Action.FILL ? table : plan.getTarget()));
+        }
         return withStatements(change, statements);
     }
 
@@ -147,9 +150,7 @@ public final class SchemaSteps {
     public Optional<SchemaChange> unmarkTable(TablePlan plan) {
         TableDefinition table = getPlannedTable(plan);
         return List.of(id.value(), FillMark.UNKNOWN_RESTORE_ID).contains(table.getFillingRestoreId())
-                ? withStatements(
-                        guardTable(table, Precondition.SAME_DEFINITION),
-                        List.of(TableStatements.renderCommentAndCompaction(table)))
+                ? withStatements(guardTable(table, Precondition.SAME_DEFINITION), renderMarkRemoval(table))
                 : Optional.empty();
     }
 
@@ -218,7 +219,11 @@ public final class SchemaSteps {
     private Optional<SchemaChange> createAbsentTable(TablePlan plan) {
         return withStatements(
                 guardTable(plan.getTarget(), Precondition.TABLE_ABSENT),
-                TableStatements.renderCreation(markTable(plan.getTarget()), plan.getViewsList()));
+                Stream.concat(
+                                TableStatements.renderCreation(markTable(plan.getTarget()), plan.getViewsList())
+                                        .stream(),
+                                renderColumnMark(plan, plan.getTarget()).stream())
+                        .toList());
     }
 
     private static Optional<SchemaChange> createDependents(TableDefinition table, List<TableDefinition> views) {
@@ -243,7 +248,27 @@ public final class SchemaSteps {
     }
 
     private TableDefinition markTable(TableDefinition table) {
-        return FillMark.encode(table.toBuilder().setFillingRestoreId(id.value()).build());
+        return FillMark.encode(table.toBuilder()
+                .setFillingRestoreId(id.value())
+                .clearFillMarkOnColumn()
+                .build());
+    }
+
+    /** Returns the statement that extends the mark of {@code table} to its first column, if {@code plan} asks for that. */
+    private List<String> renderColumnMark(TablePlan plan, TableDefinition table) {
+        return plan.getTarget().getFillMarkOnColumn() && FillMark.canMarkColumn(table)
+                ? List.of(TableStatements.renderFirstColumnComment(FillMark.encode(table.toBuilder()
+                        .setFillingRestoreId(id.value())
+                        .setFillMarkOnColumn(true)
+                        .build())))
+                : List.of();
+    }
+
+    private static List<String> renderMarkRemoval(TableDefinition table) {
+        String options = TableStatements.renderCommentAndCompaction(table);
+        return table.getFillMarkOnColumn()
+                ? List.of(TableStatements.renderFirstColumnComment(table), options)
+                : List.of(options);
     }
 
     private static boolean hasEquivalentIndex(TableDefinition table, IndexDefinition index) {

@@ -3,6 +3,7 @@ package io.schemafence.manager.restore.schema;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.schemafence.manager.cluster.RestoreAgentClient;
@@ -26,6 +27,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +39,8 @@ import org.jspecify.annotations.Nullable;
 /** Makes the schema calls of one restore, through any CMS member, and retries them while nodes or agents restart. */
 public final class SchemaClient {
     private static final int MAX_ROUNDS_WITHOUT_PROGRESS = 10;
+    private static final Duration PEER_CATCH_UP_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration PEER_POLL_INTERVAL = Duration.ofMillis(100);
     /** Cassandra refuses a keyspace with a new replication while a node joins, leaves or moves. */
     private static final String RANGE_MOVEMENT_REJECTION = "conflict with ongoing range movements";
 
@@ -114,6 +118,29 @@ public final class SchemaClient {
         return LoopFutures.awaitResult(loop, awaitEpoch(readLatestEpoch()));
     }
 
+    /**
+     * Like {@link #awaitAgreement}, and then waits for the nodes that are up without an agent, because they serve clients too.
+     * One that does not catch up within {@link #PEER_CATCH_UP_TIMEOUT} counts as unreachable.
+     */
+    public void awaitAgreementOfLiveNodes() throws InterruptedException {
+        Epoch epoch = readLatestEpoch();
+        Set<HostId> confirmed = LoopFutures.awaitResult(loop, awaitEpoch(epoch));
+        InspectTablesRequest request = createInspection(List.of(), epoch)
+                .addAllPeerHostIds(Sets.difference(nodes.getMembers(), confirmed).stream()
+                        .map(HostId::toBytes)
+                        .toList())
+                .build();
+        Duration startTime = loop.getTime();
+        while (request.getPeerHostIdsCount() > 0 && !loop.hasElapsed(PEER_CATCH_UP_TIMEOUT, startTime)) {
+            TableInspection inspection = LoopFutures.awaitResult(
+                    loop, nodes.retryCall(() -> callCoordinator(endpoint -> agents.inspectTables(endpoint, request))));
+            if (!inspection.getHasLaggingPeer()) {
+                return;
+            }
+            LoopFutures.awaitDelay(loop, PEER_POLL_INTERVAL);
+        }
+    }
+
     /** Returns the awaited nodes once they have built the indexes that the tables have at {@code epoch}. */
     public CompletableFuture<Set<HostId>> awaitBuilds(Collection<TableId> tableIds, Epoch epoch) {
         InspectTablesRequest request =
@@ -131,12 +158,16 @@ public final class SchemaClient {
                 });
     }
 
-    /** Returns those of {@code tableIds} that hold data on a reachable node. */
-    public Set<TableId> findNonEmptyTables(Collection<TableId> tableIds, Epoch epoch) throws InterruptedException {
-        return inspectTables(tableIds, epoch)
-                .flatMap(inspection -> inspection.getNonEmptyTableIdsList().stream())
-                .map(TableId::fromBytes)
-                .collect(toSet());
+    /** Returns, for each reachable node, those of {@code tableIds} that hold data on it. */
+    public Map<HostId, Set<TableId>> findNonEmptyTablesByNode(Collection<TableId> tableIds, Epoch epoch)
+            throws InterruptedException {
+        InspectTablesRequest request = createInspection(tableIds, epoch).build();
+        return Maps.transformValues(
+                LoopFutures.awaitResult(
+                        loop, nodes.callAwaitedNodes(endpoint -> agents.inspectTables(endpoint, request))),
+                inspection -> inspection.getNonEmptyTableIdsList().stream()
+                        .map(TableId::fromBytes)
+                        .collect(toSet()));
     }
 
     /** Returns the qualified names of those of {@code tableIds} that hold a write from before {@code time} on a reachable node. */

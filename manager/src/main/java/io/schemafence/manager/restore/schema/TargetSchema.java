@@ -35,6 +35,13 @@ public final class TargetSchema {
 
     private static final int SHARED_CLUSTER_BATCH_SIZE = 100;
 
+    /** Runs directly before each drop of a restore that takes a safety backup. */
+    @FunctionalInterface
+    public interface DropCheck {
+        /** Returns once {@code tables} may be dropped, or throws {@link TargetChangedException} if no further table may be. */
+        void confirmDrops(List<TablePlan> tables) throws InterruptedException;
+    }
+
     private final RestoreId id;
     private final RestorePlan plan;
     private final TargetNodes nodes;
@@ -78,9 +85,9 @@ public final class TargetSchema {
         return description.getRangesMoving() && description.getSchema().getKeyspacesCount() < plan.getKeyspacesCount();
     }
 
-    /** Returns an epoch at which each table that is to be replaced has this restore's write block. */
-    public Epoch blockWrites() throws InterruptedException {
-        return LoopFutures.awaitResult(loop, runTableStep(getReplacedTables(), SchemaSteps::blockWrites));
+    /** Returns an epoch at which each table that {@code replaced} replace has this restore's write block. */
+    public Epoch blockWrites(List<TablePlan> replaced) throws InterruptedException {
+        return LoopFutures.awaitResult(loop, runTableStep(replaced, SchemaSteps::blockWrites));
     }
 
     /** Makes the target reject the drop of a table that was altered after {@code epoch}, as by the removal of its write block. */
@@ -89,21 +96,24 @@ public final class TargetSchema {
     }
 
     /** Returns a reason for which the target would now reject a drop that is guarded by {@code epoch}. */
-    public Optional<String> findDropRejection(Epoch epoch) throws InterruptedException {
+    public Optional<String> findDropRejection(List<TablePlan> replaced, Epoch epoch) throws InterruptedException {
         SchemaSteps steps = createSteps(describeSchema());
-        List<SchemaChange> drops = getReplacedTables().stream()
+        List<SchemaChange> drops = replaced.stream()
                 .flatMap(table -> steps.dropBlockedTable(table, epoch).stream())
                 .toList();
-        if (drops.size() < getReplacedTables().size()) {
+        if (drops.size() < replaced.size()) {
             return Optional.of("A table that is to be replaced was dropped during the safety backup");
         }
         return LoopFutures.awaitResult(loop, schema.validateChanges(drops)).stream()
                 .findFirst();
     }
 
-    /** Returns whether one of the tables that are to be replaced no longer exists. */
-    public boolean hasDroppedTable() throws InterruptedException {
-        return listUndroppedTables().size() < getReplacedTables().size();
+    /** Returns the plans whose replaced table still exists, and that have not failed. */
+    public List<TablePlan> listPendingDrops() throws InterruptedException {
+        SchemaSteps steps = createSteps(describeSchema());
+        return removeFailedTables(getReplacedTables()).stream()
+                .filter(steps::hasReplacedTable)
+                .toList();
     }
 
     /** Returns the tables that are to be replaced and still exist. */
@@ -119,7 +129,8 @@ public final class TargetSchema {
      * Creates and marks the tables, and passes each batch to {@code listener} with an epoch at which it exists. What can
      * be rejected without loss comes before the first drop.
      */
-    public void createTables(BiConsumer<List<TablePlan>, Epoch> listener) throws InterruptedException {
+    public void createTables(DropCheck dropCheck, BiConsumer<List<TablePlan>, Epoch> listener)
+            throws InterruptedException {
         ReserveTableCapacityRequest reservation = ReserveTableCapacityRequest.newBuilder()
                 .setTableCount(userTables.size())
                 .build();
@@ -133,13 +144,13 @@ public final class TargetSchema {
         Epoch epoch = LoopFutures.awaitResult(
                 loop, runStep(getKeyspaceNames(), plan.getKeyspacesList(), SchemaSteps::createKeyspace));
         listener.accept(TablePlans.filterByAction(plan, Action.MERGE), epoch);
-        createBatches(TablePlans.filterByAction(plan, Action.FILL), listener);
+        createBatches(TablePlans.filterByAction(plan, Action.FILL), dropCheck, listener);
         if (!failedTables.listTables().isEmpty()) {
             throw new TargetChangedException(failedTables.describeReasons());
         }
         for (List<TablePlan> tables :
                 TablePlans.splitByBulkEligibility(TablePlans.filterByAction(plan, Action.CREATE, Action.REPLACE))) {
-            createBatches(tables, listener);
+            createBatches(tables, dropCheck, listener);
         }
     }
 
@@ -211,7 +222,7 @@ public final class TargetSchema {
                 TablePlans.splitIntoLargestBatches(removeFailedTables(userTables)),
                 CONCURRENT_BATCH_COUNT,
                 batch -> runTableStep(batch, SchemaSteps::unmarkTable));
-        schema.awaitAgreement();
+        schema.awaitAgreementOfLiveNodes();
     }
 
     private List<TablePlan> removeFailedTables(List<TablePlan> tables) {
@@ -246,12 +257,13 @@ public final class TargetSchema {
     }
 
     /** Without bulk entries, the nodes catch up after each batch, so that other clients' schema changes do not time out. */
-    private void createBatches(List<TablePlan> tables, BiConsumer<List<TablePlan>, Epoch> listener)
+    private void createBatches(List<TablePlan> tables, DropCheck dropCheck, BiConsumer<List<TablePlan>, Epoch> listener)
             throws InterruptedException {
         if (usesBulkEntries) {
+            dropReplacedTables(tables, dropCheck);
             LoopFutures.runForEach(
                     loop,
-                    TablePlans.splitIntoBatches(tables),
+                    TablePlans.splitIntoBatches(removeFailedTables(tables)),
                     CONCURRENT_BATCH_COUNT,
                     batch -> createBatch(batch, listener));
             return;
@@ -261,20 +273,47 @@ public final class TargetSchema {
             if (index > 0) {
                 schema.awaitAgreement();
             }
-            LoopFutures.awaitResult(loop, createBatch(batches.get(index), listener));
+            dropReplacedTables(batches.get(index), dropCheck);
+            LoopFutures.awaitResult(loop, createBatch(removeFailedTables(batches.get(index)), listener));
         }
     }
 
     private CompletableFuture<Void> createBatch(List<TablePlan> batch, BiConsumer<List<TablePlan>, Epoch> listener) {
         return failedTables.isolateConflicts(
-                batch, part -> commitTables(part).thenAccept(epoch -> listener.accept(part, epoch)));
+                batch,
+                part -> runTableStep(part, SchemaSteps::createTable).thenAccept(epoch -> listener.accept(part, epoch)));
     }
 
-    private CompletableFuture<Epoch> commitTables(List<TablePlan> batch) {
-        return batch.stream().anyMatch(table -> table.getAction() == Action.REPLACE)
-                ? runTableStep(batch, (steps, table) -> steps.dropBlockedTable(table, blockEpoch))
-                        .thenCompose(epoch -> runTableStep(batch, SchemaSteps::createTable))
-                : runTableStep(batch, SchemaSteps::createTable);
+    /** Without bulk entries a drop takes about a second, so each one gets its own {@code dropCheck}. */
+    private void dropReplacedTables(List<TablePlan> tables, DropCheck dropCheck) throws InterruptedException {
+        if (tables.stream().noneMatch(table -> table.getAction() == Action.REPLACE)) {
+            return;
+        }
+        List<TablePlan> undropped = removeFailedTables(tables).stream()
+                .filter(createSteps(describeSchema())::hasReplacedTable)
+                .toList();
+        List<List<TablePlan>> batches =
+                usesBulkEntries ? TablePlans.splitIntoBatches(undropped) : Lists.partition(undropped, 1);
+        for (int index = 0; index < batches.size(); index++) {
+            if (index > 0) {
+                schema.awaitAgreement();
+            }
+            try {
+                if (plan.getSafetyBackup()) {
+                    dropCheck.confirmDrops(batches.get(index));
+                }
+            } catch (TargetChangedException e) {
+                // The tables that have been dropped are still restored.
+                listPendingDrops().forEach(table -> failedTables.addTable(table, e));
+                return;
+            }
+            LoopFutures.awaitResult(
+                    loop,
+                    failedTables.isolateConflicts(
+                            batches.get(index),
+                            part -> runTableStep(part, (steps, table) -> steps.dropBlockedTable(table, blockEpoch))
+                                    .thenAccept(epoch -> {})));
+        }
     }
 
     private CompletableFuture<Epoch> runTableStep(
@@ -304,7 +343,7 @@ public final class TargetSchema {
         return schema.describeSchema(getKeyspaceNames());
     }
 
-    private List<TablePlan> getReplacedTables() {
+    public List<TablePlan> getReplacedTables() {
         return TablePlans.filterByAction(plan, Action.REPLACE);
     }
 

@@ -39,6 +39,7 @@ class RestorePlannerTest {
             .addNodes(SavedNode.newBuilder().setNode(createNode(1, "a", 10)).setCassandraVersion("6.0-alpha2"))
             .addNodes(SavedNode.newBuilder().setNode(createNode(2, "b", 20)).setCassandraVersion("6.0-alpha2"));
     private List<RingNode> targetNodes = List.of(createNode(1, "y", 20), createNode(2, "x", 10));
+    private boolean isSafetyBackup;
     private Findings findings = new Findings();
 
     @Test
@@ -126,6 +127,23 @@ class RestorePlannerTest {
         assertThatThrownBy(() -> createSteps(ORDERS).createTable(plan)).isInstanceOf(TargetChangedException.class);
     }
 
+    @Test
+    void undoSkipsTheTablesThatWereNeverDroppedUnlessTheyAreNamed() {
+        isSafetyBackup = true;
+        RestoreRequest undo = createRequest(List.of(), Map.of(), RestoreOption.REPLACE);
+
+        assertThat(planRestore(undo, ORDERS).getTablesList())
+                .map(TablePlan::getSourceName)
+                .containsExactly("items");
+        assertThat(findings.getWarnings()).singleElement().asString().contains("shop.orders");
+        assertThat(planRestore(undo, createTable("orders", 99)).getTablesList()).hasSize(2);
+        assertThat(planRestore(createRequest(List.of("shop.orders"), Map.of(), RestoreOption.REPLACE), ORDERS)
+                        .getTablesList())
+                .hasSize(1);
+        planRestore(undo, ITEMS, ORDERS);
+        assertThat(findings.getProblems()).singleElement().asString().contains("have not been dropped");
+    }
+
     private RestorePlan planRestore(RestoreRequest request, TableDefinition... targetTables) {
         findings = new Findings();
         RestoreSource source = new RestoreSource(
@@ -133,7 +151,8 @@ class RestorePlannerTest {
                 BlobReference.getDefaultInstance(),
                 root.build(),
                 createSchema(ITEMS, ORDERS),
-                new BackupDamage());
+                new BackupDamage(),
+                isSafetyBackup);
         RestoreTarget target =
                 new RestoreTarget(createSchema(targetTables), targetNodes, Set.of("6.0-alpha2"), Set.of(), Set.of());
         return new RestorePlanner(ID, request, target, findings)

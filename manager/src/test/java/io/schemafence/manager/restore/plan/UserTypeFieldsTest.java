@@ -88,7 +88,8 @@ class UserTypeFieldsTest {
                 BlobReference.getDefaultInstance(),
                 RootManifest.getDefaultInstance(),
                 schema,
-                new BackupDamage());
+                new BackupDamage(),
+                false);
     }
 
     /** Returns a table with a list of a user type, whose fields are all text. */

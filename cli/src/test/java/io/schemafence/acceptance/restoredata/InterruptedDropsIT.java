@@ -1,0 +1,178 @@
+package io.schemafence.acceptance.restoredata;
+
+import static io.schemafence.acceptance.restoredata.Restores.assertCompleted;
+import static io.schemafence.acceptance.restoredata.Restores.awaitEnd;
+import static io.schemafence.acceptance.restoredata.Restores.backUpKeyspace;
+import static io.schemafence.acceptance.restoredata.Restores.createItems;
+import static io.schemafence.acceptance.restoredata.Restores.readLocalKeys;
+import static io.schemafence.acceptance.restoredata.Restores.startRestore;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.schemafence.acceptance.AcceptanceFixture;
+import io.schemafence.acceptance.TestCluster;
+import io.schemafence.protocol.fill.DrainClientRequestsRequest;
+import io.schemafence.protocol.fill.FillMethods;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.plugin.PluginClient;
+import io.schemafence.testkit.cluster.ClusterSettings;
+import io.schemafence.testkit.process.CommandResult;
+import io.schemafence.testkit.process.Polling;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Acts on a {@code restore --replace} between its drops of the tables {@code early} and {@code items}. Each test has its own keyspace. */
+class InterruptedDropsIT {
+    @RegisterExtension
+    static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
+
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = FIXTURE.startCluster(settings -> settings.nodeCount(2)
+                .cmsCount(1)
+                .continuous(true)
+                .putConfig(ClusterSettings.WINDOW_KEY, "1h")
+                .configureNodes(Restores::isolateReplicas));
+        cluster.executeDdl(
+                TableRows.createKeyspace("exported", 2), "CREATE TABLE exported.items (k int PRIMARY KEY, v blob)");
+        cluster.executeCql("INSERT INTO exported.items (k) VALUES (-1)");
+    }
+
+    @AfterEach
+    void endFaults() {
+        cluster.start();
+        cluster.clearMessageFilters();
+    }
+
+    @Test
+    void backupsNameTheDroppedTableUntilAnUndoThatKeepsTheOtherTable() {
+        String restoreId = suspendAfterFirstDrop("cancelled");
+        JsonNode whileRunning = runBackup("cancelled");
+        String safetyBackupId =
+                cluster.runJson("cancel", restoreId).get("safety_backup_id").asText();
+        resumeLogReplication();
+        Polling.waitUntil(
+                "the restore is released",
+                () -> cluster.runJson("audit")
+                        .valueStream()
+                        .anyMatch(entry -> entry.get("action").asText().equals("restore_released")
+                                && entry.at("/details/id").asText().equals(restoreId)));
+        cluster.awaitSchemaAgreement();
+        cluster.executeCql("INSERT INTO cancelled.items (k) VALUES (-1)");
+
+        for (JsonNode backup : List.of(whileRunning, runBackup("cancelled"))) {
+            assertThat(backup.path("reason_code").asText()).as("%s", backup).isEqualTo("restore_unfinished");
+            assertThat(cluster.runCli("restore", backup.get("id").asText(), "--rename", "cancelled=partial")
+                            .stderr())
+                    .contains("cancelled.early", "had dropped the table");
+        }
+        cluster.runJson("restore", safetyBackupId, "--replace", "--yes");
+        assertThat(readLocalKeys(cluster, 1, "SELECT k FROM cancelled.early")).containsExactly(7);
+        assertThat(readLocalKeys(cluster, 1, "SELECT k FROM cancelled.items")).contains(-1);
+        cluster.executeDdl("DROP TABLE cancelled.early");
+        assertThat(runBackup("cancelled").get("status").asText()).isEqualTo("restorable");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rowsImportedAfterTheFirstDropAreSavedBeforeTheNext(boolean restartsManager) {
+        String keyspace = "imported_" + restartsManager;
+        Path snapshot = exportRows(keyspace);
+        String restoreId = suspendAfterFirstDrop(keyspace);
+        if (restartsManager) {
+            cluster.getManager(1).kill();
+        }
+        cluster.getNode(1)
+                .runNodetool("import", keyspace, "items", snapshot.toString())
+                .requireSuccess();
+        resumeLogReplication();
+        cluster.start();
+
+        JsonNode restore = awaitEnd(cluster, restoreId);
+        assertCompleted(restore);
+        Matcher laterBackup = Pattern.compile("saved again in backup ([\\w-]+)")
+                .matcher(restore.get("warnings").toString());
+        assertThat(laterBackup.find()).as("%s", restore).isTrue();
+        cluster.runJson("restore", laterBackup.group(1), "--rename", keyspace + "=" + keyspace + "_saved");
+        assertThat(readLocalKeys(cluster, 2, "SELECT k FROM " + keyspace + "_saved.items"))
+                .contains(-1);
+    }
+
+    @Test
+    void importFailsBetweenTheLastCheckOfATableAndItsDrop() {
+        Path snapshot = exportRows("checked");
+        String restoreId = suspendAfterFirstDrop("checked");
+        UUID tableId = cluster.executeOnNode(
+                        1,
+                        ConsistencyLevel.ONE,
+                        "SELECT id FROM system_schema.tables WHERE keyspace_name = 'checked' AND table_name = 'items'")
+                .one()
+                .getUuid(0);
+        // The manager sends this request directly before the drop, where no fault can suspend it.
+        new PluginClient(cluster.getNode(1).getPluginSocket())
+                .call(
+                        FillMethods.DRAIN_CLIENT_REQUESTS,
+                        DrainClientRequestsRequest.newBuilder()
+                                .addDroppingTableIds(new TableId(tableId).toBytes())
+                                .build());
+
+        CommandResult result = cluster.getNode(1).runNodetool("import", "checked", "items", snapshot.toString());
+
+        resumeLogReplication();
+        assertCompleted(awaitEnd(cluster, restoreId));
+        assertThat(result.exitCode()).as("%s", result).isNotZero();
+    }
+
+    /** Returns the restore's ID. It waits for node 2 to apply the first drop, until {@link #resumeLogReplication}. */
+    private static String suspendAfterFirstDrop(String keyspace) {
+        createItems(cluster, keyspace, 2);
+        cluster.executeDdl("CREATE TABLE " + keyspace + ".early (k int PRIMARY KEY)");
+        cluster.executeCql("INSERT INTO " + keyspace + ".early (k) VALUES (7)");
+        String backupId = backUpKeyspace(cluster, keyspace);
+        SafetyBackups.throttleUploads(cluster, keyspace);
+        String restoreId = startRestore(cluster, backupId, "--replace", "--yes");
+        SafetyBackups.awaitSnapshots(cluster, 2);
+        cluster.getNode(2).blockLogReplication();
+        SafetyBackups.resumeUploads(cluster);
+        Polling.waitUntil(
+                "the first table is dropped",
+                () -> cluster.executeOnNode(
+                                        1,
+                                        ConsistencyLevel.ONE,
+                                        "SELECT id FROM system_schema.tables WHERE keyspace_name = ? AND table_name = 'early'",
+                                        keyspace)
+                                .one()
+                        == null);
+        return restoreId;
+    }
+
+    private static void resumeLogReplication() {
+        cluster.clearMessageFilters();
+    }
+
+    private static JsonNode runBackup(String keyspace) {
+        return cluster.runCli("backup", "--include", keyspace + ".*", "--json").parseJson();
+    }
+
+    /** Returns a new directory on node 1 with an SSTable of the key -1. */
+    private static Path exportRows(String tag) {
+        cluster.getNode(1).runNodetool("snapshot", "--tag", tag, "exported").requireSuccess();
+        return TableFiles.listFiles(cluster.getNode(1).getDataDirectory().resolve("exported")).stream()
+                .map(Path::getParent)
+                .filter(directory -> directory.endsWith(tag))
+                .findFirst()
+                .orElseThrow();
+    }
+}
