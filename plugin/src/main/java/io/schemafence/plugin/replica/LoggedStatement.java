@@ -26,12 +26,19 @@ import org.jspecify.annotations.Nullable;
  */
 record LoggedStatement(
         AuditLogEntryType type, String keyspace, @Nullable String name, Map<String, String> replication) {
+    /** All versions up to this one start with the session's keyspace and the statement. */
+    private static final int MAX_VERSION = 9;
+
     private static final Pattern RELEVANT_KEYWORD = Pattern.compile("(?i)\\b(?:create|keyspace|schema)\\b");
 
     /** Returns empty, without parsing it, for a statement that neither creates anything nor concerns a keyspace. */
     static Optional<LoggedStatement> parseEntry(ByteBuffer transformation) throws IOException {
         try (DataInputBuffer input = new DataInputBuffer(transformation, true)) {
-            input.readUnsignedVInt32(); // The serialization version.
+            int version = input.readUnsignedVInt32();
+            if (version < 0 || version > MAX_VERSION) {
+                throw new IOException(
+                        "The entry has serialization version " + version + ", expected 0 to " + MAX_VERSION);
+            }
             String sessionKeyspace = input.readBoolean() ? input.readUTF() : null;
             String cql = input.readUTF();
             if (!RELEVANT_KEYWORD.matcher(cql).find()) {
