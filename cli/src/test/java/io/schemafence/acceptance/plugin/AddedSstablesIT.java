@@ -161,11 +161,11 @@ class AddedSstablesIT {
     }
 
     @Test
-    void bulkLoadOfRowsOlderThanCompactedTombstoneInvalidatesBase() {
+    void bulkLoadOfRowsOlderThanPurgedTombstoneInvalidatesBase() {
         Path files = createExportedTable("undeleted");
         cluster.executeCql("DELETE FROM shop.undeleted WHERE bucket = 1");
         node.flushTables("shop", "undeleted");
-        node.compactTables("shop", "undeleted");
+        node.runNodetool("forcecompact", "shop", "undeleted", "1").requireSuccess();
 
         streamFiles(files);
 
@@ -232,6 +232,31 @@ class AddedSstablesIT {
         assertThat(cluster.executeOnNode(1, ConsistencyLevel.ONE, "SELECT id FROM shop.drained")
                         .all())
                 .hasSize(2);
+    }
+
+    @Test
+    void drainReleasesEveryPinAndRefusesNewOnes() {
+        importFiles("released", createExportedTable("released"));
+        List<Path> obsoleteFiles = new ArrayList<>(listLiveFiles("released"));
+        node.compactTables("shop", "released");
+        obsoleteFiles.addAll(listLiveFiles("released"));
+        plugin.client()
+                .call(
+                        PluginMethods.CREATE_SNAPSHOT,
+                        PluginProbe.describeSnapshot("shop.released").build());
+        node.compactTables("shop", "released");
+
+        node.runNodetool("drain").requireSuccess();
+
+        try {
+            assertThat(obsoleteFiles).hasSize(3).noneMatch(Files::exists);
+            assertThatThrownBy(() -> listLiveFiles("released")).hasMessageContaining("has drained");
+        } finally {
+            node.stop();
+            node.start();
+            plugin.awaitReady();
+            createStallBean();
+        }
     }
 
     private static void createStallBean() {

@@ -68,6 +68,24 @@ class TruncationIT {
     }
 
     @Test
+    void truncationThatIsFlushingAtTheRequestSparesLaterRows() {
+        cluster.executeDdl(
+                RestoredKeys.describeKeyspace("spared", 2), "CREATE TABLE spared.items (id int PRIMARY KEY)");
+        insertRows("spared.items", 0);
+        startStalledTruncation("spared.items", cluster.getNodes(), rowCount -> rowCount == ROW_COUNT);
+        String metric = "org.apache.cassandra.metrics:type=Table,keyspace=spared,scope=items,name=LiveSSTableCount";
+        cluster.getNodes()
+                .forEach(node -> Polling.waitUntil(
+                        node + " has flushed",
+                        () -> !node.getJmx().getAttribute(metric, "Value").equals(0)));
+        insertRows("spared.items", ROW_COUNT);
+
+        assertThat(backUpAndRestore("spared", cluster.getNodes()))
+                .hasSize(ROW_COUNT)
+                .isEqualTo(RestoredKeys.readKeys(cluster, "spared.items"));
+    }
+
+    @Test
     void truncationThatTimesOutLeavesWhatTheClusterReturns() {
         cluster.executeDdl(
                 RestoredKeys.describeKeyspace("failed", 1), "CREATE TABLE failed.items (id int PRIMARY KEY)");

@@ -186,6 +186,7 @@ public final class SnapshotHandlers implements AutoCloseable {
 
     @Override
     public void close() {
+        drainHook.close();
         snapshots.close();
         procedure.close();
     }
