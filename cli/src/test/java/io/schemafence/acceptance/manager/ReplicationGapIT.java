@@ -9,7 +9,6 @@ import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.process.CommandResult;
-import io.schemafence.testkit.process.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -163,7 +162,7 @@ class ReplicationGapIT {
 
     @Test
     @Order(7)
-    void keyspaceWithoutAGapCountsWhileTheRepairHistoryIsScanned() {
+    void keyspaceWithoutAGapCountsDespiteALongRepairHistory() {
         createTable("scanned", 1, 3);
         int pageCount = 1_000;
         String insert = "INSERT INTO system_distributed.parent_repair_history (parent_id) VALUES (now()); ";
@@ -176,7 +175,6 @@ class ReplicationGapIT {
         cluster.getNode(2).start();
         cluster.awaitConnectivity();
         checks.awaitNodes();
-        Polling.waitUntil("node 2 scans the repair history", () -> countHistoryPagesRead() > 20);
 
         SequenceTable table = new SequenceTable(cluster, "created_during_scan", 3);
         cluster.getAgent(3).kill();
@@ -184,7 +182,7 @@ class ReplicationGapIT {
                 cluster.runCli("backup", "--json", "--include", table.getName()).parseJson();
 
         GapChecks.assertQuorum(backup);
-        assertThat(countHistoryPagesRead()).isLessThan(pageCount);
+        assertThat(countHistoryPagesRead()).isZero();
     }
 
     private static long countHistoryPagesRead() {

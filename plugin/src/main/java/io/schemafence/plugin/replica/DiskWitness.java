@@ -7,6 +7,7 @@ import io.schemafence.plugin.node.ClusterMembers;
 import io.schemafence.protocol.format.DataGap;
 import io.schemafence.protocol.plugin.DiskMark;
 import io.schemafence.protocol.plugin.DiskMarks;
+import io.schemafence.protocol.plugin.SourceState;
 import io.schemafence.protocol.plugin.WitnessState;
 import io.schemafence.protocol.plugin.WitnessedNode;
 import java.io.IOException;
@@ -64,16 +65,9 @@ final class DiskWitness implements AutoCloseable {
         return confirmed;
     }
 
-    /** Returns whether a peer has published that it lost data and has not been repaired. */
-    static boolean hasLostData(InetAddressAndPort peer) {
-        return getGossipState(peer)
-                .filter(state -> readWitnessState(state).getHasLostData())
-                .isPresent();
-    }
-
     /** Returns the empty message for a node whose plugin has published none. */
-    static WitnessState readWitnessState(EndpointState state) {
-        return readState(Optional.of(state), WITNESS_STATE, WitnessState.parser())
+    static WitnessState readWitnessState(InetAddressAndPort peer) {
+        return readState(getGossipState(peer), WITNESS_STATE, WitnessState.parser())
                 .orElse(WitnessState.getDefaultInstance());
     }
 
@@ -81,8 +75,8 @@ final class DiskWitness implements AutoCloseable {
         publishState(MARK_STATE, history.advanceCounter());
     }
 
-    /** Records the current marks of the nodes that this one witnesses, and publishes those of their ended runs. */
-    void witnessPeers(ClusterMetadata metadata) {
+    /** Records the current marks of the nodes that this one witnesses, and publishes those of their ended runs with {@code source}. */
+    void witnessPeers(ClusterMetadata metadata, Optional<SourceState> source) {
         Map<Integer, WitnessedNode> peers = new TreeMap<>();
         WitnessState.Builder published = WitnessState.newBuilder().setHasLostData(ledger.hasUnloggedGap());
         for (NodeId peer : selectNeighbors(metadata, Comparator.naturalOrder())) {
@@ -95,6 +89,7 @@ final class DiskWitness implements AutoCloseable {
                     witnessed.toBuilder().removeMarks(witnessed.getGeneration()).build());
         }
         history.setPeers(peers);
+        source.ifPresent(published::setSource);
         publishState(WITNESS_STATE, published.build());
     }
 

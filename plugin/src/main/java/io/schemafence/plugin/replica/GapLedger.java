@@ -10,10 +10,14 @@ import io.schemafence.protocol.plugin.StoredTableGap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -25,6 +29,9 @@ import org.apache.cassandra.tcm.ClusterMetadata;
 
 /** The node's open gaps, and the summary of the metadata log that they reflect. Thread-safe. */
 final class GapLedger {
+    private static final long OPEN_GAP_EPOCH = Long.MAX_VALUE;
+
+    private final Map<Integer, Long> lastGapEpochs = new TreeMap<>();
     private final Map<TableId, TableGap> gaps = new HashMap<>();
     /** Thousands of tables usually have one gap. */
     private final Interner<TableGap> interner = Interners.newWeakInterner();
@@ -33,6 +40,7 @@ final class GapLedger {
     private final Path file;
     private LogSummary log = LogSummary.getDefaultInstance();
     private Optional<DataGap.Cause> pendingDiskLoss = Optional.empty();
+    private boolean hasCheckedSources = true;
     private boolean changed;
     private long lossId;
 
@@ -49,6 +57,8 @@ final class GapLedger {
             return ledger;
         }
         ledger.log = content.get().getLog();
+        ledger.lastGapEpochs.putAll(content.get().getLastGapEpochsMap());
+        ledger.hasCheckedSources = content.get().getHasCheckedSources() || ledger.log.getEpoch() == 0;
         if (content.get().hasPendingDiskLoss()) {
             ledger.pendingDiskLoss = Optional.of(content.get().getPendingDiskLoss());
         }
@@ -93,6 +103,49 @@ final class GapLedger {
         return pendingDiskLoss.isPresent() || gaps.values().stream().anyMatch(TableGap::dataLost);
     }
 
+    /** Returns false if an earlier version, which trusted unknown sources of streams, has analyzed the log. */
+    synchronized boolean hasCheckedSources() {
+        return hasCheckedSources;
+    }
+
+    /** Returns {@code last_gap_epochs} of the node's SourceState. */
+    synchronized Map<Integer, Long> getLastGapEpochs() {
+        return new TreeMap<>(lastGapEpochs);
+    }
+
+    /** Notes gaps in {@code keyspaces}. That includes gaps in ranges that the node has passed on before it found them. */
+    synchronized void markKeyspaces(Collection<String> keyspaces) {
+        for (String keyspace : keyspaces) {
+            Long previous = lastGapEpochs.put(StreamSources.computeBucket(keyspace), OPEN_GAP_EPOCH);
+            changed |= previous == null || previous != OPEN_GAP_EPOCH;
+        }
+    }
+
+    void markTables(ClusterMetadata metadata, Predicate<TableMetadata> hasGap) {
+        markKeyspaces(LocalReplica.streamTables(metadata)
+                .filter(hasGap)
+                .map(table -> table.keyspace)
+                .toList());
+    }
+
+    /** Returns the gaps in the node's current ranges, and notes the epoch for the keyspaces that no longer have one. */
+    synchronized List<DataGap> refreshKeyspaceGaps(ClusterMetadata metadata) {
+        List<DataGap> described = GapDescriptions.describeGaps(gaps, metadata);
+        List<String> keyspaces = described.stream()
+                .flatMap(gap -> gap.getKeyspacesList().stream())
+                .toList();
+        markKeyspaces(keyspaces);
+        Set<Integer> openBuckets =
+                keyspaces.stream().map(StreamSources::computeBucket).collect(Collectors.toSet());
+        for (Map.Entry<Integer, Long> entry : lastGapEpochs.entrySet()) {
+            if (entry.getValue() == OPEN_GAP_EPOCH && !openBuckets.contains(entry.getKey())) {
+                entry.setValue(metadata.epoch.getEpoch());
+                changed = true;
+            }
+        }
+        return described;
+    }
+
     /** Returns how often this instance has recorded losses, without waiting for the disk. */
     int getLossCount() {
         return lossCount.get();
@@ -126,6 +179,7 @@ final class GapLedger {
             ClusterMetadata metadata, Predicate<TableMetadata> isLost, DataGap.Cause cause, long lossMillis)
             throws IOException {
         Function<String, ImmutableRangeSet<Long>> ownedRanges = LocalReplica.indexSharedRanges(metadata);
+        markTables(metadata, isLost);
         recordLosses(LocalReplica.streamTables(metadata)
                 .filter(isLost)
                 .collect(Collectors.toMap(table -> table.id, table -> {
@@ -137,6 +191,7 @@ final class GapLedger {
     /** Durably opens a gap in each table. The loss ID stays, since the node may have lost nothing. */
     synchronized void recordCrash(ClusterMetadata metadata) throws IOException {
         Function<String, ImmutableRangeSet<Long>> ownedRanges = LocalReplica.indexSharedRanges(metadata);
+        markTables(metadata, table -> true);
         LocalReplica.streamTables(metadata)
                 .forEach(table -> openGap(
                         table.id, TableGap.forLoss(DataGap.Cause.CRASHED, ownedRanges.apply(table.keyspace), false)));
@@ -156,6 +211,7 @@ final class GapLedger {
     /** Opens the gaps that the log entries up to {@code summary} have left. Both are saved together. */
     synchronized void recordLog(LogSummary summary, Map<TableId, TableGap> openedGaps) {
         log = summary;
+        hasCheckedSources = true;
         changed = true;
         openedGaps.forEach(this::openGap);
     }
@@ -181,7 +237,7 @@ final class GapLedger {
             GapLedgerFile.Builder content = GapLedgerFile.newBuilder().setLog(log);
             pendingDiskLoss.ifPresent(content::setPendingDiskLoss);
             groups.values().forEach(content::addGaps);
-            content.setLossId(lossId);
+            content.setLossId(lossId).putAllLastGapEpochs(lastGapEpochs).setHasCheckedSources(hasCheckedSources);
             LedgerFiles.writeMessage(file, content.build());
             changed = false;
         }

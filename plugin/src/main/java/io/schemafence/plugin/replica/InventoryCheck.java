@@ -21,19 +21,24 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.cassandra.cql3.QueryProcessor;
 import org.apache.cassandra.cql3.UntypedResultSet;
 import org.apache.cassandra.db.ColumnFamilyStore;
+import org.apache.cassandra.db.Directories;
 import org.apache.cassandra.db.Keyspace;
 import org.apache.cassandra.db.ReadExecutionController;
 import org.apache.cassandra.db.SinglePartitionReadCommand;
 import org.apache.cassandra.db.SystemKeyspace;
+import org.apache.cassandra.db.lifecycle.LifecycleTransaction;
 import org.apache.cassandra.db.lifecycle.SSTableSet;
 import org.apache.cassandra.db.marshal.CompositeType;
 import org.apache.cassandra.db.rows.UnfilteredRowIterator;
+import org.apache.cassandra.io.sstable.Descriptor;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.schema.SchemaConstants;
 import org.apache.cassandra.schema.TableId;
@@ -73,16 +78,20 @@ final class InventoryCheck {
                 long flushedBytes = store.metric.bytesFlushed.getCount();
                 boolean isFlushing =
                         !store.getTracker().getView().flushingMemtables.isEmpty();
+                Supplier<Set<String>> obsoleteIds = Suppliers.memoize(() -> listObsoleteIds(store));
                 tables.add(new TableState(
                         id,
                         inventory,
                         new TableInventory.LiveTable(
                                 listLiveSstables(store),
                                 ownedRanges.apply(store.getKeyspaceName()),
+                                TransactionFinisher.getProcessStartMillis(),
                                 SystemKeyspace.getTruncatedAt(id),
                                 store.gcBefore(FBUtilities.nowInSeconds()),
-                                !isFlushing && flushedBytes > sumLiveFlushedBytes(store),
-                                sstableId -> readDeletionMillis(store, sstableId))));
+                                isFlushing ? 0 : estimateRewrittenFlushBytes(store, flushedBytes),
+                                sstableId -> obsoleteIds.get().contains(sstableId)
+                                        ? System.currentTimeMillis()
+                                        : readDeletionMillis(store, sstableId))));
             }
         }
         // Read after the files of all tables, so that it has each compaction that has replaced one of them.
@@ -135,13 +144,36 @@ final class InventoryCheck {
                 .toList();
     }
 
-    /** Adds up the files with writes from this process's commit log, whose segment IDs start at or after its start time. */
+    /** Cassandra's average of flush sizes is exact after one flush. Otherwise, the uncompressed size is the upper bound. */
+    private static long estimateRewrittenFlushBytes(ColumnFamilyStore store, long flushedBytes) {
+        long uncompressedBytes = Math.max(0, flushedBytes - sumLiveFlushedBytes(store));
+        return uncompressedBytes > 0 && store.metric.memtableSwitchCount.getCount() == 1
+                ? Math.max(1, (long) store.metric.flushSizeOnDisk.get())
+                : uncompressedBytes;
+    }
+
+    /** Adds up the files with writes only from this process's commit log, whose segment IDs start at or after its start time. */
     private static long sumLiveFlushedBytes(ColumnFamilyStore store) {
         return Streams.stream(store.getSSTables(SSTableSet.CANONICAL))
-                .filter(sstable -> SstableInventory.summarizeSstable(sstable).getCommitLogSegment()
-                        >= TransactionFinisher.getProcessStartMillis())
+                .filter(sstable -> SstableInventory.getLocalIntervals(sstable)
+                        .lowerBound()
+                        .filter(bound -> bound.segmentId >= TransactionFinisher.getProcessStartMillis())
+                        .isPresent())
                 .mapToLong(SSTableReader::uncompressedLength)
                 .sum();
+    }
+
+    /** Lists the files that a transaction is about to delete. Call it first, since their tombstones precede their deletion. */
+    private static Set<String> listObsoleteIds(ColumnFamilyStore store) {
+        return store.getDirectories().getCFDirectories().stream()
+                .flatMap(directory -> LifecycleTransaction.getFiles(
+                        directory.toPath(),
+                        (file, type) -> type == Directories.FileType.TEMPORARY
+                                && file.name().endsWith("-Data.db"),
+                        Directories.OnTxnErr.IGNORE)
+                        .stream())
+                .map(file -> Descriptor.fromFile(file).id.toString())
+                .collect(Collectors.toSet());
     }
 
     /**

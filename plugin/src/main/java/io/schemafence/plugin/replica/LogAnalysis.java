@@ -23,9 +23,7 @@ import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import org.apache.cassandra.audit.AuditLogEntryType;
-import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.locator.NetworkTopologyStrategy;
-import org.apache.cassandra.locator.RangesByEndpoint;
 import org.apache.cassandra.schema.KeyspaceMetadata;
 import org.apache.cassandra.schema.ReplicationParams;
 import org.apache.cassandra.schema.SchemaConstants;
@@ -39,6 +37,7 @@ import org.apache.cassandra.tcm.transformations.ApplyPlacementDeltas;
 import org.apache.cassandra.tcm.transformations.Assassinate;
 import org.apache.cassandra.tcm.transformations.PrepareJoin;
 import org.apache.cassandra.tcm.transformations.PrepareLeave;
+import org.apache.cassandra.tcm.transformations.PrepareMove;
 import org.apache.cassandra.tcm.transformations.PrepareReplace;
 import org.apache.cassandra.tcm.transformations.UnsafeJoin;
 import org.apache.cassandra.utils.FBUtilities;
@@ -48,14 +47,15 @@ import org.apache.cassandra.utils.FBUtilities;
  * entry and loads no past metadata, so names and addresses are resolved in one current metadata. Not thread-safe.
  */
 final class LogAnalysis {
-    private final InetAddressAndPort self = FBUtilities.getBroadcastAddressAndPort();
     private final List<RingEvent> localEvents = new ArrayList<>();
     private final LogSummary.Builder summary;
     private final ClusterMetadata metadata;
+    private final StreamSources sources;
     private boolean hasMovedReads;
 
     /** No entry may be newer than {@code metadata}. */
-    LogAnalysis(LogSummary summary, ClusterMetadata metadata) {
+    LogAnalysis(LogSummary summary, ClusterMetadata metadata, StreamSources sources) {
+        this.sources = sources;
         this.summary = summary.toBuilder();
         this.metadata = metadata;
     }
@@ -116,6 +116,7 @@ final class LogAnalysis {
                     PREPARE_JOIN,
                     PREPARE_REPLACE,
                     PREPARE_LEAVE,
+                    PREPARE_MOVE,
                     MID_JOIN,
                     MID_REPLACE,
                     MID_LEAVE,
@@ -161,6 +162,26 @@ final class LogAnalysis {
             }
         }
         return gaps;
+    }
+
+    /** Includes the keyspaces whose gaps are in ranges that the node has passed on since. */
+    List<String> listKeyspacesWithEvents() {
+        return localEvents.stream()
+                .flatMap(event -> findOlderTables(event).stream())
+                .map(table -> table.keyspace)
+                .distinct()
+                .toList();
+    }
+
+    /** Assumes that every past change of the ring has passed a gap to this node. */
+    void inheritFromUnknownSources() {
+        localEvents.add(RingEvent.newBuilder()
+                .setCause(DataGap.Cause.INHERITED)
+                .setEpoch(metadata.tokenMap.lastModified().getEpoch())
+                .addAllKeyspaces(selectKeyspaces(replication -> true))
+                .addAllRanges(TokenRanges.toRanges(TokenRanges.WHOLE_RING))
+                .setLacksRepairedData(true)
+                .build());
     }
 
     /** Returns whether this node took over ranges of existing tables without the data of their former replica. */
@@ -292,7 +313,7 @@ final class LogAnalysis {
                     event.setCause(DataGap.Cause.NODE_REMOVED).addAllKeyspaces(selectKeyspaces(replication -> true)),
                     true);
         } else if (change instanceof PrepareJoin join) {
-            summary.removeRunningOperations(join.nodeId().id());
+            prepareOperation(join.nodeId(), event.getEpoch());
             if (readField(join, "streamData").equals(false)) {
                 startOperation(join.nodeId(), DataGap.Cause.JOINED_WITHOUT_STREAMING, true);
             }
@@ -302,13 +323,19 @@ final class LogAnalysis {
                     DataGap.Cause.REPLACED_NODE,
                     readField(replace, "streamData").equals(false));
         } else if (change instanceof PrepareLeave leave) {
-            summary.removeRunningOperations(leave.nodeId().id());
+            prepareOperation(leave.nodeId(), event.getEpoch());
             if (!readField(leave, "streamKind").equals(LeaveStreams.Kind.UNBOOTSTRAP)) {
                 startOperation(leave.nodeId(), DataGap.Cause.NODE_REMOVED, false);
             }
+        } else if (change instanceof PrepareMove move) {
+            prepareOperation(move.nodeId(), event.getEpoch());
         } else if (change instanceof ApplyPlacementDeltas step) {
             moveReads(step, event.getEpoch());
         }
+    }
+
+    private void prepareOperation(NodeId node, long epoch) {
+        summary.removeRunningOperations(node.id()).putPrepareEpochs(node.id(), epoch);
     }
 
     private void startOperation(NodeId node, DataGap.Cause cause, boolean lacksRepairedData) {
@@ -350,56 +377,13 @@ final class LogAnalysis {
                     .setEpoch(epoch)
                     .addAllKeyspaces(keyspaces)
                     .build();
-            ImmutableRangeSet<Long> gained =
-                    collectRanges(delta.reads.additions, endpoint -> mayBeSelf(endpoint, step));
-            ImmutableRangeSet<Long> damaged = collectRanges(delta.reads.removals, DiskWitness::hasLostData);
-            inheritGaps(
-                    scope.toBuilder()
-                            .addAllRanges(TokenRanges.toRanges(damaged))
-                            .setLacksRepairedData(true)
-                            .build(),
-                    keyspaces,
-                    gained);
-            summary.getEventsList().forEach(earlier -> inheritGaps(earlier, keyspaces, gained));
-            operation.ifPresent(cause -> {
-                RingEvent event = cause.toBuilder().mergeFrom(scope).build();
-                summary.addEvents(event.toBuilder()
-                        .addAllRanges(TokenRanges.toRanges(collectRanges(delta.reads.additions, endpoint -> true))));
-                if (!gained.isEmpty()) {
-                    localEvents.add(event.toBuilder()
-                            .addAllRanges(TokenRanges.toRanges(gained))
-                            .build());
-                }
-            });
+            RangeMovement movement = new RangeMovement(metadata, step, replication, scope);
+            if (!findOlderTables(scope).isEmpty()) {
+                localEvents.addAll(movement.listLocalEvents(operation, summary, sources));
+            }
+            movement.findClusterEvent(operation).ifPresent(summary::addEvents);
         });
-    }
-
-    private static ImmutableRangeSet<Long> collectRanges(
-            RangesByEndpoint replicas, Predicate<InetAddressAndPort> isSelected) {
-        return LocalReplica.toTokenSet(replicas.keySet().stream()
-                .filter(isSelected)
-                .flatMap(endpoint -> replicas.get(endpoint).ranges().stream())
-                .toList());
-    }
-
-    /** Entries name replicas by address, and one that no member has today may be this node's former address. */
-    private boolean mayBeSelf(InetAddressAndPort endpoint, ApplyPlacementDeltas step) {
-        boolean isJoin = step.kind() == Transformation.Kind.MID_JOIN || step.kind() == Transformation.Kind.MID_REPLACE;
-        return endpoint.equals(self)
-                || (isJoin ? step.nodeId().equals(metadata.myNodeId()) : metadata.directory.peerId(endpoint) == null);
-    }
-
-    private void inheritGaps(RingEvent earlier, List<String> keyspaces, ImmutableRangeSet<Long> gained) {
-        ImmutableRangeSet<Long> ranges = gained.intersection(TokenRanges.toRangeSet(earlier.getRangesList()));
-        if (!ranges.isEmpty()) {
-            localEvents.add(RingEvent.newBuilder()
-                    .setCause(DataGap.Cause.INHERITED)
-                    .setEpoch(earlier.getEpoch())
-                    .addAllKeyspaces(Sets.intersection(Set.copyOf(keyspaces), Set.copyOf(earlier.getKeyspacesList())))
-                    .addAllRanges(TokenRanges.toRanges(ranges))
-                    .setLacksRepairedData(earlier.getLacksRepairedData())
-                    .build());
-        }
+        summary.removePrepareEpochs(step.nodeId().id()).setLastMovementEpoch(epoch);
     }
 
     /** Tracks which datacenters have existed so far. That is known only if the log holds every node's join. */

@@ -60,14 +60,14 @@ final class MetadataLogReader {
     }
 
     /**
-     * Returns when the CMS committed an entry. A node that was down or joined later wrote its own copy much later. For an
-     * entry that the CMS lacks, returns an upper bound: the time of its next entry, or else the current time.
+     * Returns when this node applied an entry, by its own clock. For an entry that it has skipped with a snapshot, returns
+     * an upper bound: the time of its next entry, or else the current time.
      */
-    static long readCommitMillis(long epoch) {
+    static long readApplyMillis(long epoch) {
         long maxEpoch = ClusterMetadata.current().epoch.getEpoch();
         for (long firstEpoch = epoch; firstEpoch <= maxEpoch; firstEpoch += PAGE_ENTRY_COUNT) {
             Map<Long, UntypedResultSet.Row> rows = selectRows(
-                    CMS_TABLE, "epoch, writetime(kind) AS micros", firstEpoch, firstEpoch + PAGE_ENTRY_COUNT - 1);
+                    LOCAL_TABLE, "epoch, writetime(kind) AS micros", firstEpoch, firstEpoch + PAGE_ENTRY_COUNT - 1);
             if (!rows.isEmpty()) {
                 return TimeUnit.MICROSECONDS.toMillis(Collections.min(rows.entrySet(), Map.Entry.comparingByKey())
                         .getValue()

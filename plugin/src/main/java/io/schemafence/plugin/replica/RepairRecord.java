@@ -1,6 +1,7 @@
 package io.schemafence.plugin.replica;
 
 import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Sets;
 import io.schemafence.protocol.format.TokenRanges;
 import java.util.HashSet;
 import java.util.Map;
@@ -28,10 +29,9 @@ record RepairRecord(
         Set<String> tables,
         ImmutableRangeSet<Long> successfulRanges,
         boolean incremental,
-        long startMillis,
         long endMillis) {
     static final String SELECT = "SELECT parent_id, keyspace_name, columnfamily_names, successful_ranges, options,"
-            + " started_at, finished_at FROM system_distributed.parent_repair_history";
+            + " finished_at FROM system_distributed.parent_repair_history";
 
     private static final Pattern RANGE = Pattern.compile("\\((-?\\d+),(-?\\d+)]");
 
@@ -56,19 +56,17 @@ record RepairRecord(
                                 TokenRanges.createRange(Long.parseLong(range.group(1)), Long.parseLong(range.group(2))))
                         .toList()),
                 "true".equals(options.get(RepairOption.INCREMENTAL_KEY)),
-                row.getLong("started_at"),
                 row.getLong("finished_at")));
     }
 
     /**
-     * Returns the addresses of the participants, or none unless each session had as many in this node's datacenter as
-     * its range has replicas there today. That rejects a repair of selected hosts, and one under an earlier replication
-     * whatever its coordinator's clock said.
+     * Returns whether the repair has sessions, and each had the replicas that its range has in this node's datacenter
+     * today. That rejects a repair of selected hosts, and one under an earlier placement whatever any clock said.
      */
-    Set<InetAddressAndPort> readParticipants(ClusterMetadata metadata) {
+    boolean hasCurrentReplicas(ClusterMetadata metadata) {
         ReplicationParams replication = metadata.schema.getKeyspaceMetadata(keyspace).params.replication;
         Predicate<InetAddressAndPort> sharesQuorum = LocalReplica.selectQuorumPeers(metadata, replication);
-        Set<InetAddressAndPort> allParticipants = new HashSet<>();
+        boolean hasSession = false;
         for (UntypedResultSet.Row session : QueryProcessor.execute(
                 "SELECT coordinator, coordinator_port, participants_v2, range_end FROM system_distributed.repair_history"
                         + " WHERE keyspace_name = ? AND columnfamily_name = ? AND id >= ? AND id <= ? AND parent_id = ?"
@@ -88,12 +86,11 @@ record RepairRecord(
             Token token = metadata.partitioner.getTokenFactory().fromString(session.getString("range_end"));
             Set<InetAddressAndPort> replicas =
                     metadata.placement(replication).reads.forRange(token).endpoints();
-            if (participants.stream().filter(sharesQuorum).count()
-                    != replicas.stream().filter(sharesQuorum).count()) {
-                return Set.of();
+            if (!Sets.filter(participants, sharesQuorum::test).equals(Sets.filter(replicas, sharesQuorum::test))) {
+                return false;
             }
-            allParticipants.addAll(participants);
+            hasSession = true;
         }
-        return allParticipants;
+        return hasSession;
     }
 }

@@ -1,11 +1,14 @@
 package io.schemafence.plugin.replica;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.schemafence.plugin.fill.FillRecords;
 import io.schemafence.plugin.metadata.SchemaBarrier;
+import io.schemafence.protocol.fill.FillRecord;
 import io.schemafence.protocol.format.DataGap;
 import io.schemafence.protocol.format.DataGapReport;
 import io.schemafence.protocol.plugin.DiskMark;
 import io.schemafence.protocol.plugin.LogSummary;
+import io.schemafence.protocol.plugin.SourceState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -14,7 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.apache.cassandra.schema.TableId;
+import org.apache.cassandra.service.StorageService;
 import org.apache.cassandra.tcm.ClusterMetadata;
 
 /**
@@ -34,6 +39,7 @@ public final class ReplicaMonitor implements AutoCloseable {
     private final PollingThread diskThread = new PollingThread("disk-monitor", this::watchDisk);
     private final PollingThread gapThread = new PollingThread("gap-monitor", this::updateGaps);
     private final LongSupplier lastPlacementEpoch;
+    private final Supplier<List<FillRecord>> fillRecords;
     private final Path inventoryFile;
     private final DiskHistory history;
     private final GapLedger ledger;
@@ -41,6 +47,7 @@ public final class ReplicaMonitor implements AutoCloseable {
     private final DiskWitness witness;
     private final SstableInventory inventory;
     private final UnreadableDirectories unreadableDirectories;
+    private final ScrubMonitor scrubs;
     private final CatchUpEvidence evidence;
 
     private volatile DataGapReport report;
@@ -60,18 +67,21 @@ public final class ReplicaMonitor implements AutoCloseable {
             DiskHistory history,
             GapLedger ledger,
             CrashMonitor crashes,
-            LongSupplier lastPlacementEpoch) {
+            LongSupplier lastPlacementEpoch,
+            Supplier<List<FillRecord>> fillRecords) {
+        this.fillRecords = fillRecords;
         this.lastPlacementEpoch = lastPlacementEpoch;
         this.history = history;
         this.ledger = ledger;
         this.crashes = crashes;
         inventoryFile = directory.resolve("sstable-inventory");
         witness = new DiskWitness(history, ledger);
-        inventory = new SstableInventory(inventoryFile);
+        scrubs = new ScrubMonitor(ledger);
+        inventory = new SstableInventory(inventoryFile, scrubs);
         unreadableDirectories = new UnreadableDirectories(ledger);
         evidence = new CatchUpEvidence(ledger);
         log = ledger.getLog();
-        report = createReport(false);
+        report = createReport();
     }
 
     /**
@@ -87,10 +97,19 @@ public final class ReplicaMonitor implements AutoCloseable {
                     DiskHistory.open(directory),
                     ledger,
                     CrashMonitor.open(directory, ledger),
-                    lastPlacementEpoch);
+                    lastPlacementEpoch,
+                    () -> readFillRecords(directory));
             monitor.diskThread.start();
             monitor.gapThread.start();
             return monitor;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static List<FillRecord> readFillRecords(Path directory) {
+        try {
+            return FillRecords.open(directory).listRecords();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -113,7 +132,7 @@ public final class ReplicaMonitor implements AutoCloseable {
         isDiskReported = isDiskReported();
         DataGapReport.Builder current = report.toBuilder();
         if (!isDiskReported) {
-            current.setHasLostData(current.getHasLostData() || unreadableDirectories.countDirectories() > 0)
+            current.setHasLostData(current.getHasLostData() || countRunningLosses() > 0)
                     .setRunId(getRunId())
                     .setEpoch(0)
                     .setChecking(true);
@@ -132,9 +151,11 @@ public final class ReplicaMonitor implements AutoCloseable {
     /** The losses are durable before the inventory that shows them is replaced. */
     private void watchDisk() throws IOException {
         ClusterMetadata metadata = ClusterMetadata.current();
-        witness.witnessPeers(metadata);
+        witness.witnessPeers(metadata, describeSource());
         if (!inventoryChecked) {
-            ledger.recordLosses(InventoryCheck.findLosses(inventoryFile, metadata));
+            Map<TableId, TableGap> losses = InventoryCheck.findLosses(inventoryFile, metadata);
+            ledger.markTables(metadata, table -> losses.containsKey(table.id));
+            ledger.recordLosses(losses);
             inventoryChecked = true;
         }
         unreadableDirectories.recordLosses();
@@ -143,8 +164,18 @@ public final class ReplicaMonitor implements AutoCloseable {
         witness.publishMark();
     }
 
+    private Optional<SourceState> describeSource() {
+        long checkedEpoch = isDiskReported() ? report.getEpoch() : 0;
+        return checkedEpoch == 0
+                ? Optional.empty()
+                : Optional.of(SourceState.newBuilder()
+                        .setCheckedEpoch(checkedEpoch)
+                        .putAllLastGapEpochs(ledger.getLastGapEpochs())
+                        .setConsistentRangeMovement(StorageService.useStrictConsistency)
+                        .build());
+    }
+
     private void updateGaps() throws IOException, InterruptedException {
-        boolean isReadingRepairs = false;
         try {
             if (ledger.getPendingDiskLoss().isPresent()) {
                 SchemaBarrier.applyAcknowledgedEpochs();
@@ -157,15 +188,10 @@ public final class ReplicaMonitor implements AutoCloseable {
             }
             evidence.applyRebuilds(metadata);
             evidence.applyOwnRepairs(metadata);
-            evidence.continueHistoryScan(metadata, gapThread);
-            isReadingRepairs = evidence.isScanningHistory();
         } finally {
             int lossCount = ledger.getLossCount();
-            report = createReport(isReadingRepairs);
+            report = createReport();
             reportedLossCount = lossCount;
-        }
-        if (isReadingRepairs) {
-            gapThread.requestRun();
         }
         ledger.saveChanges();
     }
@@ -173,10 +199,11 @@ public final class ReplicaMonitor implements AutoCloseable {
     /** Opens the gaps of the entries that the node has applied, and returns the metadata that results from them. */
     private ClusterMetadata followLog() throws IOException, InterruptedException {
         ClusterMetadata current = ClusterMetadata.current();
-        if (log.getEpoch() >= current.epoch.getEpoch()) {
+        if (log.getEpoch() >= current.epoch.getEpoch() && ledger.hasCheckedSources()) {
             return current;
         }
-        LogAnalysis analysis = runningAnalysis.orElseGet(() -> new LogAnalysis(log, current));
+        LogAnalysis analysis =
+                runningAnalysis.orElseGet(() -> new LogAnalysis(log, current, new StreamSources(fillRecords)));
         runningAnalysis = Optional.of(analysis);
         long lastEpoch = analysis.getMetadata().epoch.getEpoch();
         while (analysis.getEpoch() < lastEpoch) {
@@ -191,15 +218,17 @@ public final class ReplicaMonitor implements AutoCloseable {
         if (analysis.hasUnstreamedRanges()) {
             ledger.renewLossId();
         }
-        Map<TableId, TableGap> gaps = analysis.findGaps(MetadataLogReader::readCommitMillis);
+        if (!ledger.hasCheckedSources()) {
+            analysis.inheritFromUnknownSources();
+        }
+        Map<TableId, TableGap> gaps = analysis.findGaps(MetadataLogReader::readApplyMillis);
+        ledger.markKeyspaces(analysis.listKeyspacesWithEvents());
         if (!gaps.isEmpty()
+                || !ledger.hasCheckedSources()
                 || analysis.dependsOnGossip()
                 || summary.getEventsCount() > log.getEventsCount()
                 || summary.getEpoch() - ledger.getLog().getEpoch() > MAX_UNSAVED_ENTRY_COUNT) {
             ledger.recordLog(summary, gaps);
-        }
-        if (gaps.values().stream().anyMatch(gap -> gap.cause() == DataGap.Cause.INHERITED)) {
-            evidence.restartHistoryScan();
         }
         log = summary;
         runningAnalysis = Optional.empty();
@@ -220,10 +249,14 @@ public final class ReplicaMonitor implements AutoCloseable {
 
     /** A manager discards a snapshot during which this has changed. */
     private long getRunId() {
-        return witness.getRunId() + unreadableDirectories.countDirectories();
+        return witness.getRunId() + countRunningLosses();
     }
 
-    private DataGapReport createReport(boolean isReadingRepairs) {
+    private int countRunningLosses() {
+        return unreadableDirectories.countDirectories() + scrubs.getLossCount();
+    }
+
+    private DataGapReport createReport() {
         // Read before the gaps, which then include those that the checks have found.
         boolean isDiskChecked = isDiskChecked() && ledger.getPendingDiskLoss().isEmpty();
         return DataGapReport.newBuilder()
@@ -231,11 +264,11 @@ public final class ReplicaMonitor implements AutoCloseable {
                 .setHasLostData(ledger.hasLostData())
                 .setLossId(ledger.getLossId())
                 .setEpoch(isDiskChecked ? log.getEpoch() : 0)
-                .setChecking(isReadingRepairs || !isDiskChecked)
+                .setChecking(!isDiskChecked)
                 .addAllGaps(ledger.getPendingDiskLoss().stream()
                         .map(cause -> DataGap.newBuilder().setCause(cause).build())
                         .toList())
-                .addAllGaps(GapDescriptions.describeGaps(ledger.getGaps(), ClusterMetadata.current()))
+                .addAllGaps(ledger.refreshKeyspaceGaps(ClusterMetadata.current()))
                 .build();
     }
 

@@ -51,6 +51,7 @@ public final class SstableInventory implements INotificationConsumer, AutoClosea
     private final List<FileOutputStream> outputs = new ArrayList<>();
 
     private final Path file;
+    private final ScrubMonitor scrubs;
     private long bytesUntilRewrite;
 
     private static final class WatchedTable {
@@ -67,7 +68,8 @@ public final class SstableInventory implements INotificationConsumer, AutoClosea
         }
     }
 
-    SstableInventory(Path file) {
+    SstableInventory(Path file, ScrubMonitor scrubs) {
+        this.scrubs = scrubs;
         this.file = file;
     }
 
@@ -86,13 +88,21 @@ public final class SstableInventory implements INotificationConsumer, AutoClosea
         }
     }
 
-    /** A failure here would fail Cassandra's flush or compaction, so it only causes a rewrite. */
+    /** The loss in a scrub is durable before the inventory forgets the scrubbed file. */
     @Override
-    public synchronized void handleNotification(INotification notification, Object tracker) {
+    public void handleNotification(INotification notification, Object tracker) {
         WatchedTable table = tables.get(tracker);
         if (table == null) {
             return;
         }
+        if (notification instanceof SSTableListChangedNotification changed) {
+            scrubs.checkChange(table.store, changed);
+        }
+        recordNotification(table, notification);
+    }
+
+    /** A failure here would fail Cassandra's flush or compaction, so it only causes a rewrite. */
+    private synchronized void recordNotification(WatchedTable table, INotification notification) {
         try {
             if (notification instanceof SSTableAddedNotification added) {
                 added.memtable().ifPresent(memtable -> markFlushed(table));
@@ -120,6 +130,7 @@ public final class SstableInventory implements INotificationConsumer, AutoClosea
                 .setLastToken(sstable.getLast().getToken().getLongValue())
                 .setMaxLocalDeletionSeconds(sstable.getMaxLocalDeletionTime())
                 .setRepaired(sstable.isRepaired() || sstable.isPendingRepair())
+                .setPartitionCount(countPartitions(sstable))
                 .setMinTimestamp(sstable.getMinTimestamp())
                 .setMaxTimestamp(sstable.getMaxTimestamp());
         // The upper bound itself is also the lower bound of the next flush.
@@ -127,7 +138,16 @@ public final class SstableInventory implements INotificationConsumer, AutoClosea
                 .upperBound()
                 .ifPresent(bound -> summary.setCommitLogSegment(bound.segmentId)
                         .setCommitLogOffset(Math.max(0, bound.position - 1)));
+        getLocalIntervals(sstable)
+                .lowerBound()
+                .ifPresent(bound ->
+                        summary.setCommitLogStartSegment(bound.segmentId).setCommitLogStartOffset(bound.position));
         return summary.build();
+    }
+
+    /** The histogram's sizes are estimates, but its count is exact. */
+    static long countPartitions(SSTableReader sstable) {
+        return sstable.getEstimatedPartitionSize().count();
     }
 
     /** Cassandra's offline tools record no host ID. */

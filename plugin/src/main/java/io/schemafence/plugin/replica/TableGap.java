@@ -13,8 +13,8 @@ import io.schemafence.protocol.plugin.StoredTableGap;
  * @param cause that of the newest event. A crash does not replace the cause of open ranges
  * @param ranges where any write may be missing
  * @param repairedDataRanges where SSTables that other replicas have marked as repaired may be missing
- * @param eventMillis when the newest event of the metadata log was committed or the running node lost files, or 0
- * @param dataLost whether files were lost, which only a repair during the current process is known to follow
+ * @param eventMillis by this node's clock, when it applied the newest event or lost files while it ran, or 0
+ * @param dataLost whether files or unflushed writes were lost, which the metadata log does not show
  */
 record TableGap(
         DataGap.Cause cause,

@@ -5,12 +5,17 @@ import com.google.common.collect.RangeSet;
 import com.google.common.primitives.Longs;
 import io.schemafence.protocol.plugin.InventoryChange;
 import io.schemafence.protocol.plugin.SstableSummary;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -41,15 +46,16 @@ final class TableInventory {
      * The table's current state.
      *
      * @param purgeableSeconds data that was deleted or had expired before this time may be dropped
-     * @param hasRewrittenFlush whether a file that this process has flushed no longer exists
+     * @param rewrittenFlushBytes the size of the files that this process has flushed and that no longer exist
      * @param deletionMillisById when this process last deleted an SSTable with that ID, or 0 if that is unknown
      */
     record LiveTable(
             List<LiveSstable> sstables,
             RangeSet<Long> ownedRanges,
+            long processStartMillis,
             long truncatedAtMillis,
             long purgeableSeconds,
-            boolean hasRewrittenFlush,
+            long rewrittenFlushBytes,
             ToLongFunction<String> deletionMillisById) {}
 
     /** A row of system.compaction_history. */
@@ -101,7 +107,7 @@ final class TableInventory {
                     .collect(Collectors.joining(", ", "one or more of the SSTables with the IDs ", "")));
         }
         return lastChange.getUnflushed()
-                        && !hasReplayedCommitLog(unrecorded, compactions)
+                        && !hasReplayedCommitLog(table, unrecorded, compactions)
                         && unrecorded.stream().noneMatch(live -> isRewrittenReplay(live, table))
                 ? Optional.of("unflushed writes, which the commit log did not replay")
                 : Optional.empty();
@@ -112,21 +118,28 @@ final class TableInventory {
         return sstablesByFingerprint.values().stream().anyMatch(SstableSummary::getRepaired);
     }
 
-    /** A replay ends with a flush. Its header tells it from a flush of later writes, until a compaction replaces it. */
-    private boolean hasReplayedCommitLog(List<LiveSstable> unrecorded, Supplier<List<Compaction>> compactions) {
+    /**
+     * A replay ends with a flush, whose header tells it from a flush of later writes. A compaction's header lacks the
+     * overwritten timestamps, but still has one from before the process.
+     */
+    private boolean hasReplayedCommitLog(
+            LiveTable table, List<LiveSstable> unrecorded, Supplier<List<Compaction>> compactions) {
         List<LiveSstable> flushed =
                 unrecorded.stream().filter(this::holdsUnrecordedFlush).toList();
         return !flushed.isEmpty()
                 && (!lastChange.hasUnflushedMinTimestamp()
                         || flushed.stream()
                                 .anyMatch(live -> live.headerMinTimestamp() <= lastChange.getUnflushedMinTimestamp())
-                        || !compactions.get().isEmpty());
+                        || (flushed.stream()
+                                        .anyMatch(live -> live.headerMinTimestamp()
+                                                < TimeUnit.MILLISECONDS.toMicros(table.processStartMillis()))
+                                && !compactions.get().isEmpty()));
     }
 
     /** Cleanup and scrub remove a file's commit log intervals, but keep its header. */
     private boolean isRewrittenReplay(LiveSstable live, LiveTable table) {
         long timestamp = lastChange.getUnflushedMinTimestamp();
-        return table.hasRewrittenFlush()
+        return table.rewrittenFlushBytes() > 0
                 && lastChange.hasUnflushedMinTimestamp()
                 && mayBeRewrite(live)
                 && live.headerMinTimestamp() <= timestamp
@@ -148,10 +161,11 @@ final class TableInventory {
             LiveTable table, List<LiveSstable> unrecorded, Supplier<List<Compaction>> history) {
         Map<Long, SstableSummary> missing = new HashMap<>(sstablesByFingerprint);
         table.sstables().forEach(live -> missing.remove(live.summary().getFingerprint()));
-        Predicate<SstableSummary> hasCopy =
-                sstable -> unrecorded.stream().anyMatch(live -> isCopy(live, sstable, table.ownedRanges()));
+        Predicate<SstableSummary> hasCopy = findCopiedFiles(missing.values(), unrecorded, table)::contains;
         Predicate<SstableSummary> hasSuccessor = sstable ->
-                unrecorded.stream().anyMatch(live -> hasIntervalOf(live, sstable) && overlaps(live.summary(), sstable));
+                unrecorded.stream().anyMatch(live -> hasIntervalOf(live, sstable) && overlaps(live.summary(), sstable))
+                        && (missing.values().stream().noneMatch(other -> mayShareInterval(other, sstable))
+                                || !lacksDeletionRecord(sstable, table));
         List<SstableSummary> inputs = missing.values().stream()
                 .filter(sstable ->
                         !isPurgeable(sstable, table) && table.ownedRanges().intersects(getTokens(sstable)))
@@ -168,7 +182,9 @@ final class TableInventory {
                 .max()
                 .orElse(0);
         List<SstableSummary> unexplained = withoutSuccessor.stream()
-                .filter(sstable -> !isDeletedByCassandra(sstable, table, maxLoadedNumber))
+                .filter(sstable -> !isDeletedByCassandra(sstable, table, maxLoadedNumber)
+                        || (isScrubbed(sstable, table, unrecorded)
+                                && history.get().isEmpty()))
                 .toList();
         if (unexplained.isEmpty()) {
             return unexplained;
@@ -177,13 +193,78 @@ final class TableInventory {
         long inputBytes = inputs.stream()
                 .mapToLong(sstable -> Math.max(1, sstable.getSize() - MAX_EMPTY_CHUNK_BYTES))
                 .sum();
-        long compactedBytes =
-                compactions.stream().mapToLong(Compaction::inputBytes).sum();
+        long compactedBytes = countRecordedInputBytes(compactions, table, unrecorded);
         boolean isCompacted = inputBytes <= compactedBytes + estimateAnticompactedBytes(unrecorded)
                 && (compactions.stream().anyMatch(compaction -> compaction.outputBytes() == 0)
                         || withoutSuccessor.stream()
                                 .allMatch(sstable -> mayLackSuccessor(sstable, missing.values(), unrecorded, table)));
         return isCompacted ? List.of() : unexplained;
+    }
+
+    /** Subtracts the inputs that are newer than the inventory: flushes, and the outputs of earlier compactions. */
+    private static long countRecordedInputBytes(
+            List<Compaction> compactions, LiveTable table, List<LiveSstable> unrecorded) {
+        long outputBytes =
+                compactions.stream().mapToLong(Compaction::outputBytes).sum();
+        long liveBytes = unrecorded.stream()
+                .filter(LiveSstable::writtenLocally)
+                .mapToLong(live -> live.summary().getSize() + MAX_EMPTY_CHUNK_BYTES)
+                .sum();
+        long rewrittenOutputBytes = compactions.size() > 1 ? Math.max(0, outputBytes - liveBytes) : 0;
+        return Math.max(
+                0,
+                compactions.stream().mapToLong(Compaction::inputBytes).sum()
+                        - rewrittenOutputBytes
+                        - table.rewrittenFlushBytes());
+    }
+
+    /** Each live file is the copy of one file at most, and goes to the largest one that it matches. */
+    private static Set<SstableSummary> findCopiedFiles(
+            Collection<SstableSummary> missing, List<LiveSstable> unrecorded, LiveTable table) {
+        Comparator<SstableSummary> largestFirst =
+                Comparator.comparingLong(SstableSummary::getSize).reversed();
+        List<LiveSstable> candidates = new ArrayList<>(unrecorded);
+        candidates.sort(Comparator.comparing(LiveSstable::summary, largestFirst));
+        Set<SstableSummary> copied = new HashSet<>();
+        for (SstableSummary original : missing.stream().sorted(largestFirst).toList()) {
+            candidates.stream()
+                    .filter(live -> isCopy(live, original, table.ownedRanges())
+                            && (live.summary().getPartitionCount() >= original.getPartitionCount()
+                                    || mayBeCleanedUp(original, table)))
+                    .findFirst()
+                    .ifPresent(live -> {
+                        candidates.remove(live);
+                        copied.add(original);
+                    });
+        }
+        return copied;
+    }
+
+    /** A cleanup drops only partitions that the node does not own, and unlike sstablescrub it runs inside Cassandra. */
+    private static boolean mayBeCleanedUp(SstableSummary sstable, LiveTable table) {
+        return !table.ownedRanges().encloses(getTokens(sstable)) && !lacksDeletionRecord(sstable, table);
+    }
+
+    /** Without a compaction, only a scrub removes the commit log intervals of a file whose tokens the node all owns. */
+    private static boolean isScrubbed(SstableSummary sstable, LiveTable table, List<LiveSstable> unrecorded) {
+        return sstable.getPartitionCount() > 0
+                && sstable.getCommitLogSegment() != 0
+                && table.ownedRanges().encloses(getTokens(sstable))
+                && unrecorded.stream().noneMatch(live -> hasIntervalOf(live, sstable));
+    }
+
+    private static boolean lacksDeletionRecord(SstableSummary sstable, LiveTable table) {
+        return !sstable.getId().isEmpty() && table.deletionMillisById().applyAsLong(sstable.getId()) == 0;
+    }
+
+    /** All outputs of a flush or compaction have the same intervals, so the successor of one also seems to follow the others. */
+    private static boolean mayShareInterval(SstableSummary other, SstableSummary sstable) {
+        CommitLogPosition position = getCommitLogPosition(sstable);
+        return other.getFingerprint() != sstable.getFingerprint()
+                && getCommitLogPosition(other).compareTo(position) >= 0
+                && new CommitLogPosition(other.getCommitLogStartSegment(), other.getCommitLogStartOffset())
+                                .compareTo(position)
+                        <= 0;
     }
 
     /** A restarted node numbers new files from its highest existing one, so the deletion of a higher number can be another file's. */
@@ -205,7 +286,9 @@ final class TableInventory {
     private static boolean mayLackSuccessor(
             SstableSummary input, Collection<SstableSummary> missing, List<LiveSstable> unrecorded, LiveTable table) {
         return input.getCommitLogSegment() == 0
-                || unrecorded.stream().anyMatch(live -> mayBeRewrite(live) && overlaps(live.summary(), input))
+                || unrecorded.stream()
+                        .anyMatch(live ->
+                                (mayBeRewrite(live) || hasIntervalOf(live, input)) && overlaps(live.summary(), input))
                 || (unrecorded.stream().anyMatch(live -> hasIntervalOf(live, input))
                         && missing.stream().anyMatch(other -> isPurgeable(other, table) && overlaps(other, input)));
     }

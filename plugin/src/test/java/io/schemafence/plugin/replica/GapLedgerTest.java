@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemafence.protocol.format.DataGap;
 import io.schemafence.protocol.format.TokenRanges;
+import io.schemafence.protocol.plugin.GapLedgerFile;
 import io.schemafence.protocol.plugin.InventoryChange;
+import io.schemafence.protocol.plugin.LogSummary;
+import io.schemafence.protocol.plugin.SourceState;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -73,6 +76,46 @@ class GapLedgerTest {
 
         assertThat(ledger.getPendingDiskLoss()).contains(DataGap.Cause.DISK_ROLLED_BACK);
         assertThat(ledger.hasLostData()).isTrue();
+    }
+
+    @Test
+    void sourceStillPassesAGapOnAfterARestart(@TempDir Path directory) throws IOException {
+        GapLedger ledger = GapLedger.open(directory);
+        ledger.markKeyspaces(List.of("shop"));
+        ledger.saveChanges();
+
+        SourceState source = SourceState.newBuilder()
+                .putAllLastGapEpochs(GapLedger.open(directory).getLastGapEpochs())
+                .build();
+
+        assertThat(StreamSources.hadGapSince(source, "shop", 100)).isTrue();
+        assertThat(StreamSources.hadGapSince(source, "other", 0)).isFalse();
+    }
+
+    @Test
+    void repairOfTheSourceCountsOnlyBeforeTheMovementWasPrepared() {
+        SourceState source = SourceState.newBuilder()
+                .putLastGapEpochs(StreamSources.computeBucket("shop"), 20)
+                .build();
+
+        assertThat(StreamSources.hadGapSince(source, "shop", 20)).isTrue();
+        assertThat(StreamSources.hadGapSince(source, "shop", 21)).isFalse();
+    }
+
+    @Test
+    void ledgerOfAnEarlierVersionHasUncheckedSourcesUntilTheLogIsRecorded(@TempDir Path directory) throws IOException {
+        LogSummary log = LogSummary.newBuilder().setEpoch(5).build();
+        Files.write(
+                directory.resolve("data-gaps"),
+                GapLedgerFile.newBuilder().setLog(log).build().toByteArray());
+        GapLedger ledger = GapLedger.open(directory);
+        ledger.recordLosses(Map.of(TABLE, LOSS));
+        assertThat(GapLedger.open(directory).hasCheckedSources()).isFalse();
+
+        ledger.recordLog(log, Map.of());
+        ledger.saveChanges();
+
+        assertThat(GapLedger.open(directory).hasCheckedSources()).isTrue();
     }
 
     @Test

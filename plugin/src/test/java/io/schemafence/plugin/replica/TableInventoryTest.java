@@ -186,7 +186,7 @@ class TableInventoryTest {
                 .setUnflushedMinTimestamp(0);
         inventory.applyChange(change.build());
         LiveSstable scrubbed = createWithoutIntervals(2, 0, 50);
-        LiveTable rewritten = new LiveTable(List.of(scrubbed), TokenRanges.WHOLE_RING, 0, 0, true, id -> 0);
+        LiveTable rewritten = new LiveTable(List.of(scrubbed), TokenRanges.WHOLE_RING, 0, 0, 0, SIZE, id -> 0);
 
         assertThat(inventory.findLoss(rewritten, List::of).isPresent()).isFalse();
         assertThat(hasLostData(inventory, scrubbed)).isTrue();
@@ -213,6 +213,75 @@ class TableInventoryTest {
         }
     }
 
+    @Test
+    void compactionOfLaterWritesDoesNotPassForTheReplay() {
+        TableInventory inventory = new TableInventory();
+        inventory.applyChange(InventoryChange.newBuilder()
+                .setTimeMillis(RECORD_MILLIS)
+                .setUnflushed(true)
+                .setUnflushedMinTimestamp(0)
+                .build());
+        LiveTable startedLater =
+                new LiveTable(List.of(SECOND), TokenRanges.WHOLE_RING, RECORD_MILLIS, 0, 0, 0, id -> 0);
+
+        assertThat(hasLostDataAfterCompaction(inventory, SIZE, SIZE, SECOND)).isTrue();
+        assertThat(inventory.findLoss(startedLater, () -> List.of(new Compaction(RECORD_MILLIS, SIZE, SIZE))))
+                .isEmpty();
+    }
+
+    @Test
+    void oneCopyExplainsOneFile() {
+        TableInventory inventory = createInventory(false, FIRST, SECOND);
+
+        assertThat(hasLostData(inventory, createWithoutIntervals(3, 0, 50))).isTrue();
+        assertThat(hasLostData(inventory, createWithoutIntervals(3, 0, 50), createWithoutIntervals(4, 0, 50)))
+                .isFalse();
+    }
+
+    @Test
+    void copyWithFewerOwnedPartitionsIsALoss() {
+        TableInventory inventory = createInventory(false, copyWithCount(FIRST, "a_b", 10));
+        for (int partitionCount : List.of(9, 10)) {
+            LiveSstable copy = copyWithCount(createWithoutIntervals(2, 0, 50), "a_c", partitionCount);
+            LiveTable table = new LiveTable(List.of(copy), TokenRanges.WHOLE_RING, 0, 0, 0, 0, id -> RECORD_MILLIS);
+
+            assertThat(inventory.findLoss(table, List::of).isPresent()).isEqualTo(partitionCount == 9);
+        }
+    }
+
+    @Test
+    void compactionOfASiblingDoesNotExplainAFileWithTheSameInterval() {
+        TableInventory inventory = createInventory(
+                false, copyWithCount(FIRST, "1", 1), copyWithCount(createSstable(2, 0, 100, 10, 20), "2", 1));
+        LiveSstable output = createSstable(3, 0, 100, 0, 50);
+
+        assertThat(hasLostDataAfterCompaction(inventory, SIZE, SIZE, output)).isTrue();
+        assertThat(hasLostDataAfterCompaction(inventory, 2 * SIZE, SIZE, output))
+                .isFalse();
+    }
+
+    @Test
+    void compactedFlushDoesNotExplainALostStreamedFile() {
+        TableInventory inventory = createInventory(false, createWithoutIntervals(1, 0, 50));
+        LiveTable table = new LiveTable(List.of(SECOND), TokenRanges.WHOLE_RING, 0, 0, 0, SIZE, id -> 0);
+
+        assertThat(inventory.findLoss(table, () -> List.of(new Compaction(RECORD_MILLIS, SIZE, SIZE))))
+                .isPresent();
+        assertThat(inventory.findLoss(table, () -> List.of(new Compaction(RECORD_MILLIS, 2 * SIZE, SIZE))))
+                .isEmpty();
+    }
+
+    private static LiveSstable copyWithCount(LiveSstable sstable, String id, long partitionCount) {
+        return new LiveSstable(
+                sstable.summary().toBuilder()
+                        .setId(id)
+                        .setPartitionCount(partitionCount)
+                        .build(),
+                true,
+                sstable.commitLogIntervals(),
+                sstable.headerMinTimestamp());
+    }
+
     /** {@code output} has replaced the file with ID 5, and a streamed file is gone without a successor. */
     private static Optional<String> findLossAfterRewrite(LiveSstable output, String streamedId, long deletionMillis) {
         TableInventory inventory = new TableInventory();
@@ -222,7 +291,7 @@ class TableInventoryTest {
                 .addAdded(createWithoutIntervals(2, 0, 99).summary().toBuilder().setId(streamedId))
                 .build());
         return inventory.findLoss(
-                new LiveTable(List.of(output), TokenRanges.WHOLE_RING, 0, 0, false, id -> deletionMillis), List::of);
+                new LiveTable(List.of(output), TokenRanges.WHOLE_RING, 0, 0, 0, 0, id -> deletionMillis), List::of);
     }
 
     /** The file with ID 5 remains. */
@@ -235,14 +304,14 @@ class TableInventoryTest {
                 .build());
         return inventory
                 .findLoss(
-                        new LiveTable(List.of(FIRST), TokenRanges.WHOLE_RING, 0, 0, false, id -> deletionMillis),
+                        new LiveTable(List.of(FIRST), TokenRanges.WHOLE_RING, 0, 0, 0, 0, id -> deletionMillis),
                         List::of)
                 .isPresent();
     }
 
     private static LiveTable createTable(
             List<LiveSstable> sstables, RangeSet<Long> ownedRanges, long truncatedAtMillis, long purgeableSeconds) {
-        return new LiveTable(sstables, ownedRanges, truncatedAtMillis, purgeableSeconds, false, id -> 0);
+        return new LiveTable(sstables, ownedRanges, 0, truncatedAtMillis, purgeableSeconds, 0, id -> 0);
     }
 
     private static boolean hasLostData(TableInventory inventory, LiveSstable... live) {
