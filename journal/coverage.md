@@ -37,6 +37,8 @@ table would leave the whole cluster without a restorable backup for 12 hours.
 
 ## Crashes
 
+The rule below lost writes. [crash-survivors.md](crash-survivors.md) replaced it.
+
 At 883ab03, all three nodes were killed under writes and restarted, and one agent was stopped. The backup was `restorable`
 and lacked 5 to 61 acknowledged writes that the third node still held. With periodic sync each node loses a different
 suffix of its writes, so a write can end up on one replica. `CrashIT` got `restorable` there too.

@@ -104,7 +104,7 @@ public final class Plugin implements AutoCloseable {
         SchemaConverter converter = new SchemaConverter();
         PlacementLog placements = PlacementLog.start();
         resources.push(placements);
-        ReplicaMonitor replica = ReplicaMonitor.start(path, placements::getLastChangeEpoch);
+        ReplicaMonitor replica = ReplicaMonitor.start(path, placements::getLastChangeEpoch, fillRecords::listRecords);
         resources.push(replica);
         OrphanedIndexFiles indexFiles = OrphanedIndexFiles.start();
         resources.push(indexFiles);

@@ -1,7 +1,6 @@
 package io.schemafence.plugin.replica;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.schemafence.plugin.fill.FillRecords;
 import io.schemafence.plugin.metadata.SchemaBarrier;
 import io.schemafence.protocol.fill.FillRecord;
 import io.schemafence.protocol.format.DataGap;
@@ -89,7 +88,8 @@ public final class ReplicaMonitor implements AutoCloseable {
      *
      * @param lastPlacementEpoch the newest epoch at which the replicas of a keyspace may have changed
      */
-    public static ReplicaMonitor start(Path directory, LongSupplier lastPlacementEpoch) {
+    public static ReplicaMonitor start(
+            Path directory, LongSupplier lastPlacementEpoch, Supplier<List<FillRecord>> fillRecords) {
         try {
             GapLedger ledger = GapLedger.open(directory);
             ReplicaMonitor monitor = new ReplicaMonitor(
@@ -98,18 +98,10 @@ public final class ReplicaMonitor implements AutoCloseable {
                     ledger,
                     CrashMonitor.open(directory, ledger),
                     lastPlacementEpoch,
-                    () -> readFillRecords(directory));
+                    fillRecords);
             monitor.diskThread.start();
             monitor.gapThread.start();
             return monitor;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private static List<FillRecord> readFillRecords(Path directory) {
-        try {
-            return FillRecords.open(directory).listRecords();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,0 +1,29 @@
+# A compaction before the attach hid a lost commit log or SSTable
+
+Found by a review of the documented limits; an independent tester of topology changes reproduced the commit log's case.
+
+A node restarted without its commit log, flushed and compacted, and then got its plugin. A `restorable` backup had 10 of 1,010 rows.
+
+## Cause
+
+Any compaction passed for the replay. By reading: one copy explained two files, new flushes added to the input bytes that explained a
+lost file, and the successor of one file explained every other with the same commit log intervals.
+
+## Fix
+
+The crash opens a gap in any case. For `files_lost`, a compaction's output must hold a timestamp from before the process. Copies are
+matched one to one. Flushes and intermediate outputs are subtracted from the input bytes. A file that shares its intervals needs
+Cassandra's record of its deletion, or the input bytes.
+
+Requiring that record for every file was rejected: `nodetool flush` and `compact` purge it, which would report all tables.
+
+Still open: the bytes of an anticompaction are an estimate, and can cover a lost file. A lost commit log is only `crashed`
+if the compaction included older files.
+
+## Cost
+
+A false `files_lost` if the newest file was streamed, and is compacted with several new flushes before the attach.
+
+## Tests
+
+`TableInventoryTest`, `DiskLossIT`.
