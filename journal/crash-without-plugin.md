@@ -17,7 +17,7 @@ The gossip generation was rejected: it is a time, not a count. The count of repl
 
 ## Cost
 
-Nothing shows whether such a process drained, so each counts as a crash. Nodes that have ever restarted need one repair after the
+Nothing shows whether such a process drained, so each counts as a crash. Nodes that have ever restarted need one full repair after the
 installation, and after the upgrade from 0.2.0, whose records are not trusted.
 
 ## Tests

@@ -6,6 +6,7 @@ import io.schemafence.plugin.node.PluginThreads;
 import io.schemafence.protocol.plugin.CrashLedgerFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.apache.cassandra.db.Keyspace;
 import org.apache.cassandra.db.commitlog.CommitLog;
@@ -31,11 +32,12 @@ final class CrashMonitor implements AutoCloseable {
     /** A corrupt file counts as a crash. The gaps are durable before the file that shows the crash is replaced. */
     static CrashMonitor open(Path directory, GapLedger ledger) throws IOException {
         CrashMonitor monitor = new CrashMonitor(directory.resolve("crashes"));
-        if (LedgerFiles.readMessage(monitor.file, CrashLedgerFile.parser())
-                .map(saved -> hasUnrecordedStop(saved, monitor.baseSegmentId, streamFlushedSegmentIds()))
-                .orElse(true)) {
+        Optional<CrashLedgerFile> record = LedgerFiles.readMessage(monitor.file, CrashLedgerFile.parser());
+        if (record.isEmpty() || hasUnrecordedStop(record.get(), monitor.baseSegmentId, streamFlushedSegmentIds())) {
+            // No inventory lists the SSTables of a process without the plugin, so repaired ones may be lost too.
+            boolean lacksRepairedData = record.isEmpty() || !record.get().getRunning();
             // Cassandra flushes each metadata log entry, so the node knows every table that it has written to.
-            ledger.recordCrash(ClusterMetadata.current());
+            ledger.recordCrash(ClusterMetadata.current(), lacksRepairedData);
         }
         monitor.writeRecord(CrashLedgerFile.newBuilder().setRunning(true));
         monitor.drainHook.registerHook();

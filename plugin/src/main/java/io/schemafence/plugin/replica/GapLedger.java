@@ -189,12 +189,13 @@ final class GapLedger {
     }
 
     /** Durably opens a gap in each table. The loss ID stays, since the node may have lost nothing. */
-    synchronized void recordCrash(ClusterMetadata metadata) throws IOException {
+    synchronized void recordCrash(ClusterMetadata metadata, boolean lacksRepairedData) throws IOException {
         Function<String, ImmutableRangeSet<Long>> ownedRanges = LocalReplica.indexSharedRanges(metadata);
         markTables(metadata, table -> true);
         LocalReplica.streamTables(metadata)
                 .forEach(table -> openGap(
-                        table.id, TableGap.forLoss(DataGap.Cause.CRASHED, ownedRanges.apply(table.keyspace), false)));
+                        table.id,
+                        TableGap.forLoss(DataGap.Cause.CRASHED, ownedRanges.apply(table.keyspace), lacksRepairedData)));
         saveChanges();
     }
 
