@@ -224,7 +224,7 @@ class DiskLossIT {
         JsonNode backup =
                 checks.backUpWithoutAgent(3, intact, lostAll, lostOne, reusedId, lostLog, compacted, flushedLater);
         checks.assertUncounted(backup, 2, "files_lost");
-        assertThat(backup.path("reason").asText())
+        assertThat(checks.getKeyspaces(backup, 2, "files_lost"))
                 .contains("lost_all", "lost_one", "lost_log", "compacted", "flushed_later")
                 .doesNotContain("intact");
         assertThat(backup.path("uncounted_replicas").toString()).contains("reused_id");

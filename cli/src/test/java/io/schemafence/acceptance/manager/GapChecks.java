@@ -66,13 +66,25 @@ final class GapChecks {
     }
 
     List<String> getCauses(JsonNode document, int number) {
-        return document.path("uncounted_replicas")
-                .valueStream()
-                .filter(replica -> replica.path("address")
-                        .asText()
-                        .equals(cluster.getNode(number).getAddress()))
+        return streamGaps(document, number)
                 .map(replica -> replica.path("cause").asText())
                 .toList();
+    }
+
+    /** Returns the keyspaces in which node {@code number} has a gap with {@code cause}. */
+    List<String> getKeyspaces(JsonNode document, int number, String cause) {
+        return streamGaps(document, number)
+                .filter(gap -> gap.path("cause").asText().equals(cause))
+                .flatMap(gap -> gap.path("keyspaces").valueStream())
+                .map(JsonNode::asText)
+                .toList();
+    }
+
+    private Stream<JsonNode> streamGaps(JsonNode document, int number) {
+        String address = cluster.getNode(number).getAddress();
+        return document.path("uncounted_replicas")
+                .valueStream()
+                .filter(gap -> gap.path("address").asText().equals(address));
     }
 
     static void assertQuorum(JsonNode backup) {

@@ -3,7 +3,6 @@ package io.schemafence.acceptance.manager;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
-import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.cluster.CassandraNode;
@@ -129,16 +128,6 @@ class InheritedGapIT {
     }
 
     private static List<String> listUncountedKeyspaces(int number, String cause) {
-        return cluster.runCli("backup", "--json")
-                .parseJson()
-                .path("uncounted_replicas")
-                .valueStream()
-                .filter(replica -> replica.path("cause").asText().equals(cause)
-                        && replica.path("address")
-                                .asText()
-                                .equals(cluster.getNode(number).getAddress()))
-                .flatMap(replica -> replica.path("keyspaces").valueStream())
-                .map(JsonNode::asText)
-                .toList();
+        return checks.getKeyspaces(cluster.runCli("backup", "--json").parseJson(), number, cause);
     }
 }

@@ -81,12 +81,7 @@ class UnobservedRewriteIT {
         JsonNode backup = checks.callWithoutAgent(
                 3, () -> cluster.runCli("backup", "--json").parseJson());
         assertThat(checks.getCauses(backup, 2)).containsOnly("files_lost", "crashed");
-        assertThat(backup.path("uncounted_replicas")
-                        .valueStream()
-                        .filter(replica -> !replica.path("cause").asText().equals("crashed"))
-                        .flatMap(replica -> replica.path("keyspaces").valueStream())
-                        .map(JsonNode::asText))
-                .containsExactly("lost");
+        assertThat(checks.getKeyspaces(backup, 2, "files_lost")).containsExactly("lost");
     }
 
     private static boolean isOwned(int id) {
