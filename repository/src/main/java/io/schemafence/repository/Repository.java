@@ -5,7 +5,6 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.ClusterMatch;
 import io.schemafence.repository.s3.S3ObjectStore;
-import io.schemafence.repository.store.FileObjectStore;
 import io.schemafence.repository.store.HedgingObjectStore;
 import io.schemafence.repository.store.ObjectStore;
 import java.nio.file.Path;
@@ -100,7 +99,7 @@ public final class Repository implements AutoCloseable {
 
     private static ObjectStore openRawStore(RepositorySettings settings) {
         return settings.uri().getScheme().equals("file")
-                ? new FileObjectStore(Path.of(settings.uri()))
+                ? new MountCheckingObjectStore(Path.of(settings.uri()))
                 : new HedgingObjectStore(new S3ObjectStore(settings.uri(), settings.s3()));
     }
 }

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * Checking on first use lets a service start during a store outage, and with read-only credentials.
  */
 final class ValidatingObjectStore extends ForwardingObjectStore {
-    private static final String PROBE_KEY = ObjectKeys.CATALOG_PREFIX + "probe";
+    static final String PROBE_KEY = ObjectKeys.CATALOG_PREFIX + "probe";
 
     private final ExecutorService requestExecutor = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
             .setDaemon(true)

@@ -10,12 +10,14 @@ import io.schemafence.repository.store.ForwardingObjectStore;
 import io.schemafence.repository.store.MemoryObjectStore;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.S3Settings;
+import io.schemafence.repository.store.StoreException;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,6 +39,38 @@ class RepositoryTest {
             assertThatThrownBy(() -> store.put("nodes/a", new byte[1])).hasMessageContaining("mounted on every host");
         }
         assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void directoryThatIsUnmountedAfterUseFailsEveryRequestUntilItReturns() throws IOException {
+        RepositorySettings settings = createSettings(null);
+        try (Repository repository = Repository.openForWriting(settings);
+                ObjectStore agentStore = Repository.openStore(settings)) {
+            appendRecord(repository);
+            agentStore.put("nodes/a", new byte[1]);
+            Path root = Path.of(settings.uri());
+            Path unmounted = Files.move(root, directory.resolve("unmounted"));
+
+            for (ObjectStore store : List.of(agentStore, repository.getStore())) {
+                List<ThrowingCallable> requests = List.of(
+                        () -> store.put("nodes/b", new byte[1]),
+                        () -> store.createIfAbsent("nodes/c", new byte[1]),
+                        () -> store.find("nodes/a"),
+                        () -> store.findSize("nodes/a"),
+                        () -> store.readRange("nodes/a", 0, 1),
+                        () -> store.list("nodes/"),
+                        () -> store.listDirectories(""),
+                        () -> repository.getCatalog().read());
+                requests.forEach(request -> assertThatThrownBy(request)
+                        .matches(StoreException::isRetryable)
+                        .hasMessageContaining("Mount it"));
+            }
+            assertThat(root).doesNotExist();
+
+            Files.move(unmounted, root);
+            agentStore.put("nodes/d", new byte[1]);
+            repository.getCatalog().checkNoFault();
+        }
     }
 
     @Test
