@@ -51,8 +51,9 @@ final class PinnedObjects implements UsableObjects {
     /** Lists those that exist, at least among {@code saved}. For a background upload, all of {@code saved} count as pinned. */
     ObjectListing listObjects(ObjectStore store, ReferencedObjects saved, Executor executor) {
         // An archived object that is readable now is only a temporary copy.
-        Predicate<StoredObject> isUsable =
-                object -> !object.archived() && !scope.damagedKeys().contains(object.key());
+        Predicate<StoredObject> isUsable = object -> !object.archived()
+                && !scope.damagedKeys().contains(object.key())
+                && (!object.mayBeArchived() || (isReuseCandidate(object, saved) && object.isAvailableIn(store)));
         if (!scope.hasSessions()) {
             return ObjectListing.read(
                     store, scope.hostId(), manifests, scope.getResumablePrefixes(), isUsable, executor);
@@ -72,6 +73,12 @@ final class PinnedObjects implements UsableObjects {
                 || isCommitted(MetadataCopies.getOriginalKey(object.key()))
                 || hasPinnedWriter(object.key());
         return ObjectListing.readPrefixes(store, directories, expected, isUsable.and(isPinned), executor);
+    }
+
+    /** A read takes an object out of its cheaper tier, so those that only older backups need are not read. */
+    private boolean isReuseCandidate(StoredObject object, ReferencedObjects saved) {
+        String key = MetadataCopies.getOriginalKey(object.key());
+        return isCommitted(key) || saved.contains(key) || hasPinnedWriter(key);
     }
 
     private boolean hasPinnedWriter(String key) {

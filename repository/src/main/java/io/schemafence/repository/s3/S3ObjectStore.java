@@ -14,6 +14,7 @@ import io.schemafence.repository.store.StoreException;
 import io.schemafence.repository.store.StoredObject;
 import io.schemafence.repository.store.UnknownOutcomeException;
 import io.schemafence.repository.store.UploadLimiter;
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -34,6 +35,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
+import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -54,6 +56,7 @@ public final class S3ObjectStore implements ObjectStore {
             EnumSet.of(ObjectStorageClass.GLACIER, ObjectStorageClass.DEEP_ARCHIVE);
 
     private final UploadLimiter uploadLimiter = new UploadLimiter(Ticker.systemTicker());
+    private final ArchiveTiers archiveTiers = new ArchiveTiers();
     private final S3Client client;
     private final S3Settings settings;
     private final String bucket;
@@ -71,6 +74,10 @@ public final class S3ObjectStore implements ObjectStore {
     public void put(String key, ObjectContent content) {
         PutObjectRequest request = PutRequests.createRequest(bucket, resolveKey(key), key, content, settings)
                 .build();
+        putOnce(key, request, content);
+    }
+
+    private void putOnce(String key, PutObjectRequest request, ObjectContent content) {
         try {
             sendPut(request, content);
         } catch (InterruptedException e) {
@@ -93,23 +100,46 @@ public final class S3ObjectStore implements ObjectStore {
         PutObjectRequest request = PutRequests.createRequest(bucket, resolveKey(key), key, content, settings)
                 .ifNoneMatch("*")
                 .build();
-        if (writeConditionally(key, request, content)) {
+        AtomicBoolean mayBeWritten = new AtomicBoolean();
+        if (writeConditionally(key, request, content, mayBeWritten)) {
             return true;
         }
         // A retry can get 412 because of its own first attempt.
         try {
-            return Arrays.equals(get(key), bytes);
+            ResponseBytes<GetObjectResponse> stored =
+                    findResponse(key).orElseThrow(() -> new ObjectNotFoundException(key));
+            boolean hasOwnContent = Arrays.equals(stored.asByteArrayUnsafe(), bytes);
+            if (hasOwnContent && mayBeWritten.get()) {
+                // An aborted write can be readable without being durable. This request is never repeated, so no
+                // aborted one follows an acknowledged one: see journal/unacknowledged-catalog-record.md.
+                putOnce(
+                        key,
+                        request.toBuilder()
+                                .ifNoneMatch(null)
+                                .ifMatch(stored.response().eTag())
+                                .build(),
+                        content);
+            }
+            return hasOwnContent;
         } catch (StoreException e) {
-            throw new UnknownOutcomeException(key, e);
+            throw e instanceof UnknownOutcomeException ? e : new UnknownOutcomeException(key, e);
         }
     }
 
     @Override
     public Optional<byte[]> find(String key) {
+        return findResponse(key).map(ResponseBytes::asByteArrayUnsafe);
+    }
+
+    private Optional<ResponseBytes<GetObjectResponse>> findResponse(String key) {
         return execute("read", key, () -> {
-            try (InputStream input =
+            try (ResponseInputStream<GetObjectResponse> input =
                     client.getObject(request -> request.bucket(bucket).key(resolveKey(key)))) {
-                return Optional.of(input.readAllBytes());
+                byte[] bytes = input.readAllBytes();
+                if (bytes.length == 0 && input.response().contentLength() == null) {
+                    throw new IOException("The response has neither a body nor a Content-Length");
+                }
+                return Optional.of(ResponseBytes.fromByteArrayUnsafe(input.response(), bytes));
             } catch (NoSuchKeyException e) {
                 return Optional.empty();
             }
@@ -159,7 +189,8 @@ public final class S3ObjectStore implements ObjectStore {
                         object.key().substring(rootPrefix.length()),
                         object.size(),
                         Objects.requireNonNullElse(object.lastModified(), Instant.EPOCH),
-                        ARCHIVE_CLASSES.contains(object.storageClass())))
+                        ARCHIVE_CLASSES.contains(object.storageClass()),
+                        archiveTiers.mayBeArchived(object)))
                 .filter(object -> ObjectKeys.isValidKey(object.key()));
     }
 
@@ -195,9 +226,9 @@ public final class S3ObjectStore implements ObjectStore {
         client.close();
     }
 
-    /** Returns false if the request's precondition failed. */
-    private boolean writeConditionally(String key, PutObjectRequest request, ObjectContent content) {
-        AtomicBoolean mayBeWritten = new AtomicBoolean();
+    /** Returns false if the request's precondition failed. Sets {@code mayBeWritten} if an attempt may have taken effect. */
+    private boolean writeConditionally(
+            String key, PutObjectRequest request, ObjectContent content, AtomicBoolean mayBeWritten) {
         try {
             return execute("write", key, () -> {
                 boolean wasUnknown = mayBeWritten.getAndSet(true);
@@ -205,10 +236,10 @@ public final class S3ObjectStore implements ObjectStore {
                     sendPut(request, content);
                     return true;
                 } catch (RuntimeException e) {
+                    mayBeWritten.set(wasUnknown || !S3Errors.isRejection(e));
                     if (e instanceof S3Exception response && response.statusCode() == 412) {
                         return false;
                     }
-                    mayBeWritten.set(wasUnknown || !S3Errors.isRejection(e));
                     throw e;
                 }
             });
@@ -243,8 +274,10 @@ public final class S3ObjectStore implements ObjectStore {
         }
         return execute("read", key, () -> {
             try {
-                return Optional.of(client.getObject(request ->
-                        request.bucket(bucket).key(resolveKey(key)).range("bytes=" + firstOffset + "-" + lastOffset)));
+                ResponseInputStream<GetObjectResponse> response = client.getObject(request ->
+                        request.bucket(bucket).key(resolveKey(key)).range("bytes=" + firstOffset + "-" + lastOffset));
+                archiveTiers.recordRead(resolveKey(key));
+                return Optional.of(response);
             } catch (NoSuchKeyException e) {
                 throw new ObjectNotFoundException(key);
             } catch (S3Exception e) {
@@ -286,11 +319,23 @@ public final class S3ObjectStore implements ObjectStore {
         return execute(
                 "list",
                 prefix,
-                () -> client.listObjectsV2(request -> request.bucket(bucket)
+                () -> checkListingPage(client.listObjectsV2(request -> request.bucket(bucket)
                         .prefix(rootPrefix + ObjectKeys.checkPrefix(prefix))
                         .delimiter(delimiter)
                         .startAfter(previousKey == null || continuationToken != null ? null : resolveKey(previousKey))
-                        .continuationToken(continuationToken)));
+                        .continuationToken(continuationToken))));
+    }
+
+    /** The SDK parses an empty body, or a document of another type, as a listing without objects. */
+    private static ListObjectsV2Response checkListingPage(ListObjectsV2Response page) throws IOException {
+        if (page.name() == null
+                && page.isTruncated() == null
+                && page.keyCount() == null
+                && page.contents().isEmpty()
+                && page.commonPrefixes().isEmpty()) {
+            throw new IOException("The response has status 200, but its body is not a listing");
+        }
+        return page;
     }
 
     /** A response with status 200 reports errors per key. The keys that failed stay in {@code remainingKeys}. */

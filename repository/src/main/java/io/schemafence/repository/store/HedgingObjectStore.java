@@ -14,8 +14,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Sends a second copy of a request that is much slower than usual, and uses the first answer. Both copies of a
- * conditional write carry the same content. Those of any other write have different keys: see {@link ObjectWrites}.
+ * Sends a second copy of a request that is much slower than usual, and uses the first answer. The copies of a
+ * write have different keys: see {@link ObjectWrites}. A conditional write has a fixed key, and is not hedged.
  */
 public final class HedgingObjectStore extends ForwardingObjectStore {
     private static final int LARGE_READ_BYTES = 1 << 20;
@@ -71,12 +71,6 @@ public final class HedgingObjectStore extends ForwardingObjectStore {
     private void recordSend(long startNanos) {
         long nowNanos = ticker.read();
         drainedNanos.accumulateAndGet(nowNanos + Math.min(nowNanos - startNanos, MAX_DRAIN_TIME.toNanos()), Math::max);
-    }
-
-    @Override
-    public boolean createIfAbsent(String key, byte[] content) {
-        byte[] copy = content.clone();
-        return smallWrites.executeWrite(key, () -> super.createIfAbsent(key, copy));
     }
 
     @Override

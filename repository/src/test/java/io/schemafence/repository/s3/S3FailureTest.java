@@ -33,6 +33,8 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -45,6 +47,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class S3FailureTest {
     private static final byte[] TOKEN = "own-token".getBytes(StandardCharsets.UTF_8);
+    private static final String EMPTY_LISTING = "<ListBucketResult><KeyCount>0</KeyCount></ListBucketResult>";
     private static final HttpHandler LOST_REPLY = exchange -> {
         throw new IOException("The server closes the connection");
     };
@@ -74,12 +77,66 @@ class S3FailureTest {
     }
 
     @Test
-    void preconditionFailureFromOwnFirstAttemptIsASuccess() {
-        server.addResponses(LOST_REPLY, createError(412, "PreconditionFailed"), createResponse(200, "own-token"));
+    void objectOfOwnUnacknowledgedAttemptIsWrittenAgain() {
+        addResponsesOfUnacknowledgedWrite();
+        server.addResponses(createResponse(200, ""));
         assertThat(store.createIfAbsent("record", TOKEN)).isTrue();
         assertThat(server.getRequests())
                 .extracting(ScriptedS3Server.Request::method)
-                .containsExactly("PUT", "PUT", "GET");
+                .containsExactly("PUT", "PUT", "GET", "PUT");
+        Headers headers = server.getRequests().get(3).headers();
+        assertThat(headers.getFirst("If-Match")).isEqualTo("own-etag");
+        assertThat(headers.getFirst("If-None-Match")).isNull();
+    }
+
+    @Test
+    void conditionalWriteThatIsNeverAcknowledgedHasAnUnknownOutcome() {
+        addResponsesOfUnacknowledgedWrite();
+        server.addResponses(LOST_REPLY, createResponse(200, ""));
+
+        assertThatThrownBy(() -> store.createIfAbsent("record", TOKEN)).isInstanceOf(UnknownOutcomeException.class);
+        assertThat(server.getRequests()).hasSize(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "<html><body>Maintenance</body></html>"})
+    void successfulResponseThatIsNotAListingIsRetried(String body) {
+        server.addResponses(
+                createResponse(200, body),
+                createResponse(
+                        200,
+                        "<ListBucketResult><Contents><Key>prefix/nodes/a</Key><Size>1</Size></Contents></ListBucketResult>"));
+
+        assertThat(store.list("nodes/")).extracting(StoredObject::key).containsExactly("nodes/a");
+    }
+
+    @Test
+    void emptyBodyWithoutALengthIsNotTakenForAnEmptyObject() {
+        HttpHandler emptyChunkedResponse = exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            exchange.close();
+        };
+        server.addResponses(emptyChunkedResponse, createResponse(200, "own-token"));
+
+        assertThat(store.get("record")).isEqualTo(TOKEN);
+    }
+
+    @Test
+    void oldIntelligentTieringObjectIsAvailableOnlyAfterASuccessfulRead() {
+        HttpHandler oldObject = createTieredListing(Instant.now().minus(Duration.ofDays(90)));
+        server.addResponses(createTieredListing(Instant.now()));
+        server.addResponses(oldObject, createError(403, "InvalidObjectState"));
+        server.addResponses(oldObject, exchange -> {
+            exchange.getResponseHeaders().set("Content-Range", "bytes 0-0/200000");
+            createResponse(206, "a").handle(exchange);
+        });
+        server.addResponses(oldObject);
+
+        for (boolean expectedAvailable : List.of(true, false, true, true)) {
+            assertThat(store.list("nodes/").map(object -> object.isAvailableIn(store)))
+                    .containsExactly(expectedAvailable);
+        }
+        assertThat(server.getRequests()).hasSize(6);
     }
 
     @Test
@@ -173,7 +230,7 @@ class S3FailureTest {
 
     @Test
     void incompleteListingInACompleteHttpResponseIsRetried() {
-        server.addResponses(createResponse(200, "<ListBucketResult><Cont"), createResponse(200, "<ListBucketResult/>"));
+        server.addResponses(createResponse(200, "<ListBucketResult><Cont"), createResponse(200, EMPTY_LISTING));
         assertThat(store.listDirectories("nodes/")).isEmpty();
         assertThat(server.getRequests()).hasSize(2);
     }
@@ -259,7 +316,7 @@ class S3FailureTest {
     @Test
     void truncatedListingWithoutATokenIsAnError() {
         server.addResponses(
-                createResponse(200, "<ListBucketResult/>"),
+                createResponse(200, EMPTY_LISTING),
                 createResponse(200, "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>"));
         assertThat(store.list("nodes/")).isEmpty();
         assertThatThrownBy(() -> store.list("nodes/").toList()).hasMessageContaining("without a continuation token");
@@ -376,5 +433,19 @@ class S3FailureTest {
     private static HttpHandler createDeleteError(String code) {
         return createResponse(
                 200, "<DeleteResult><Error><Key>prefix/second</Key><Code>" + code + "</Code></Error></DeleteResult>");
+    }
+
+    private void addResponsesOfUnacknowledgedWrite() {
+        server.addResponses(LOST_REPLY, createError(412, "PreconditionFailed"), exchange -> {
+            exchange.getResponseHeaders().set("ETag", "own-etag");
+            createResponse(200, "own-token").handle(exchange);
+        });
+    }
+
+    private static HttpHandler createTieredListing(Instant writtenAt) {
+        return createResponse(
+                200,
+                "<ListBucketResult><Contents><Key>prefix/nodes/pack</Key><Size>200000</Size><LastModified>" + writtenAt
+                        + "</LastModified><StorageClass>INTELLIGENT_TIERING</StorageClass></Contents></ListBucketResult>");
     }
 }
