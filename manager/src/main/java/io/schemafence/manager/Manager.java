@@ -31,7 +31,6 @@ import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.Heartbeats;
 import io.schemafence.repository.catalog.ManagerPolicy;
 import io.schemafence.repository.catalog.OwnershipEvents;
-import io.schemafence.repository.catalog.RecoveryPoints;
 import io.schemafence.repository.cleanup.Cleanup;
 import io.schemafence.repository.repair.RepositoryMonitor;
 import io.schemafence.repository.verify.DamageRecorder;
@@ -260,7 +259,7 @@ public final class Manager implements AutoCloseable {
                 new SecureRandom());
         PointService points = new PointService(
                 catalog,
-                new RecoveryPoints(repository.getStore()),
+                repository.getStore(),
                 new PointLifecycle(backupDependencies, runner.getManagerId(), clock)::takePoint,
                 runner.getManagerId(),
                 clock,

@@ -21,6 +21,7 @@ import io.schemafence.repository.verify.DamageRecorder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -63,7 +64,7 @@ final class DownloadCommand extends Subcommand {
                 Catalog catalog = repository.getCatalog();
                 if (catalog.isOriginal(catalog.getCachedState())) {
                     new DamageRecorder(repository.getStore(), catalog)
-                            .recordCause("user:" + System.getProperty("user.name"), e);
+                            .recordCause("user:" + System.getProperty("user.name"), e, List.of(resolved.backup()));
                 }
                 throw e;
             }

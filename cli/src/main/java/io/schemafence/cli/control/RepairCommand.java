@@ -2,6 +2,7 @@ package io.schemafence.cli.control;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.schemafence.cli.client.ApiCall;
 import io.schemafence.cli.command.Confirmation;
 import io.schemafence.cli.command.ExitCode;
 import io.schemafence.cli.command.Subcommand;
@@ -35,7 +36,8 @@ final class RepairCommand extends Subcommand {
      */
     @Option(
             names = "--discard-unlisted",
-            description = "Let 'cleanup --full' delete the objects of backups whose records are lost.")
+            description =
+                    "Let 'cleanup --full' delete the objects of backups whose records are lost. Needs a manager of the owner.")
     boolean discardUnlisted;
 
     @Mixin
@@ -56,7 +58,8 @@ final class RepairCommand extends Subcommand {
             ObjectNode report = (ObjectNode) ApiJson.toTree(repair.repairRepository(actor, dryRun));
             descriptorKeys.forEach(report.withArrayProperty("rewritten_keys")::add);
             if (discards) {
-                repair.discardUnlistedWriters(actor);
+                // Only a manager can prove that its cluster owns the repository.
+                getClient().sendRequest(ApiCall.of("POST", "repository", "discard-unlisted"));
             }
             getOutput().printResult(report, this::renderReport);
             return ExitCode.SUCCESS;
@@ -73,6 +76,7 @@ final class RepairCommand extends Subcommand {
         report.path("rewritten_keys").forEach(key -> table.addRow(dryRun ? "Would rewrite" : "Rewritten", key));
         report.path("lost_positions").forEach(position -> table.addRow("Lost record", position));
         report.path("damaged_backups").forEach(id -> table.addRow("Damaged backup", id));
+        report.path("damaged_points").forEach(id -> table.addRow("Damaged point", id));
         report.path("unlisted_writers")
                 .forEach(id -> table.addRow(discardUnlisted && !dryRun ? "Discarded" : "Unlisted, kept", id));
         return table

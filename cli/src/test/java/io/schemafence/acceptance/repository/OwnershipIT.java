@@ -104,7 +104,7 @@ class OwnershipIT {
                 "release " + backupId,
                 "schedule pause",
                 "schedule resume",
-                "rate-limit 1MiB/s",
+                "rate-limit 1MiB/s", "repository repair --discard-unlisted --yes",
                 "cleanup")) {
             CommandResult result = other.runCli((command + " --json").split(" "));
             assertThat(result.parseJson().path("reason_code").asText())

@@ -12,6 +12,7 @@ import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ControlEvents;
 import io.schemafence.repository.catalog.Refusal;
 import io.schemafence.repository.cleanup.CleanupReport;
+import io.schemafence.repository.repair.RepositoryRepair;
 import io.schemafence.repository.retention.Expiry;
 import io.schemafence.repository.store.StoreErrorKind;
 import io.schemafence.repository.store.StoreException;
@@ -46,6 +47,7 @@ final class ControlRoutes {
                 Route.of(HandlerType.POST, "/expirations", this::expireBackups),
                 Route.of(HandlerType.DELETE, "/retention/managers/{id}", this::forgetManager),
                 Route.of(HandlerType.POST, "/repository/adopt", this::adoptRepository),
+                Route.of(HandlerType.POST, "/repository/discard-unlisted", this::discardUnlistedWriters),
                 Route.of(HandlerType.GET, "/audit", this::readAuditLog, "limit", "before"));
     }
 
@@ -129,6 +131,11 @@ final class ControlRoutes {
                 true,
                 "held",
                 manager.adoptRepository(request.actor()).holds());
+    }
+
+    private Map<String, Boolean> discardUnlistedWriters(ApiRequest request) {
+        RepositoryRepair.discardUnlistedWriters(catalog, request.actor());
+        return Map.of("discarded", true);
     }
 
     private List<AuditLog.AuditEntry> readAuditLog(ApiRequest request) {

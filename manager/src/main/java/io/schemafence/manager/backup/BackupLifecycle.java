@@ -175,6 +175,7 @@ public final class BackupLifecycle {
         BlobReference rootManifest = dependencies
                 .rootManifests()
                 .writeManifest(BackupId.parse(outcome.manifest().getBackupId()), outcome.manifest());
+        outcome.checkMetadataStored(dependencies.store());
         recorder.appendCommit(outcome.createCommit(managerId, rootManifest, sessions));
         progress.beginStep("done");
         LOGGER.info(

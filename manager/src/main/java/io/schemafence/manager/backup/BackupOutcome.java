@@ -18,6 +18,8 @@ import io.schemafence.repository.catalog.Reason;
 import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.catalog.UnrestorableTables;
 import io.schemafence.repository.cql.SystemKeyspaces;
+import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.verify.LostObjects;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -99,5 +101,16 @@ record BackupOutcome(
                 || manifest.getTableProblemsList().stream()
                         .anyMatch(problem -> problem.getPreventsRestore()
                                 && problem.getKeyspace().equals(SystemKeyspaces.AUTH));
+    }
+
+    /** Throws {@link BackupFailedException} if the store has lost a node manifest or the schema while other nodes uploaded. */
+    void checkMetadataStored(ObjectStore store) {
+        List<String> lostKeys = LostObjects.findLostMetadata(store, manifest);
+        if (!lostKeys.isEmpty()) {
+            throw new BackupFailedException(
+                    ReasonCode.REPOSITORY_ERROR,
+                    "The repository has lost object " + lostKeys.get(0)
+                            + ": it was rolled back, or the object was deleted");
+        }
     }
 }

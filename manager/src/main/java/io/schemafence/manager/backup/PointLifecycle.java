@@ -20,7 +20,9 @@ import io.schemafence.repository.catalog.Reason;
 import io.schemafence.repository.catalog.RecordHeader;
 import io.schemafence.repository.catalog.RecoveryPoints;
 import io.schemafence.repository.catalog.Refusal;
+import io.schemafence.repository.catalog.SeriesUsage;
 import io.schemafence.repository.cql.SystemKeyspaces;
+import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.verify.DamageRecorder;
 import java.time.Clock;
 import java.time.Duration;
@@ -93,10 +95,12 @@ public final class PointLifecycle {
         Catalog catalog = dependencies.catalog();
         new DamageRecorder(dependencies.store(), catalog).recordDamage(managerId, context.getSuspectObjects());
         BlobReference root = dependencies.rootManifests().writeManifest(series.id(), outcome.manifest());
+        outcome.checkMetadataStored(dependencies.store());
+        boolean isSeriesUsable = SeriesUsage.USED.claimSeries(dependencies.store(), series.id());
         CatalogState state = catalog.read();
         catalog.checkNoFault();
         catalog.checkOwner(state);
-        if (!state.getSeriesOfPoint(context.id).open()) {
+        if (!isSeriesUsable || !state.getSeriesOfPoint(context.id).open()) {
             throw new CatalogRefusalException(
                     Refusal.NOT_RUNNING, "Series " + series.id() + " was closed during recovery point " + context.id);
         }
@@ -109,6 +113,9 @@ public final class PointLifecycle {
                 reason,
                 null);
         new RecoveryPoints(dependencies.store()).writePoint(series.id(), point);
+        // A rollback since the last check takes the root manifest. For backups, RepositoryMonitor notices that.
+        new DamageRecorder(dependencies.store(), catalog)
+                .recordLostObjects(managerId, ReferencedObjects.ofKeys(List.of(root.getKey())));
         return point;
     }
 

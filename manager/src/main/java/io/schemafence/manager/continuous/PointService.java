@@ -10,6 +10,8 @@ import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.PointEvents;
 import io.schemafence.repository.catalog.PointSeries;
 import io.schemafence.repository.catalog.RecoveryPoints;
+import io.schemafence.repository.catalog.SeriesUsage;
+import io.schemafence.repository.store.ObjectStore;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.HashSet;
@@ -32,7 +34,9 @@ public final class PointService {
     }
 
     private final Catalog catalog;
+    private final ObjectStore store;
     private final RecoveryPoints points;
+    private final PublishedPoints publishedPoints;
     private final PointTaker taker;
     private final String managerId;
     private final Clock clock;
@@ -43,14 +47,16 @@ public final class PointService {
 
     public PointService(
             Catalog catalog,
-            RecoveryPoints points,
+            ObjectStore store,
             PointTaker taker,
             String managerId,
             Clock clock,
             Supplier<Duration> monotonicClock,
             RandomGenerator random) {
         this.catalog = catalog;
-        this.points = points;
+        this.store = store;
+        points = new RecoveryPoints(store);
+        publishedPoints = new PublishedPoints(store, catalog, managerId);
         this.taker = taker;
         this.managerId = managerId;
         this.clock = clock;
@@ -90,10 +96,7 @@ public final class PointService {
 
     /** Returns whether the open series has a point that this manager has neither taken nor seen. */
     private boolean pollForeignPoints() {
-        List<BackupId> ids = catalog.getCachedState()
-                .findOpenSeries()
-                .map(points::listPoints)
-                .orElse(List.of());
+        List<BackupId> ids = publishedPoints.pollOpenSeries();
         knownIds.retainAll(Set.copyOf(ids));
         return knownIds.addAll(ids);
     }
@@ -117,6 +120,7 @@ public final class PointService {
         BackupId id = BackupId.generatePoint(series.get().id(), clock.instant(), random);
         knownIds.add(id);
         taker.takePoint(state, id);
+        publishedPoints.addPoint(id);
         return Optional.of(id);
     }
 
@@ -125,7 +129,8 @@ public final class PointService {
         List<SessionId> emptyIds = Lists.reverse(state.pointSeries()).stream()
                 .skip(1)
                 .limit(1)
-                .filter(series -> points.listPoints(series).isEmpty())
+                .filter(series ->
+                        points.listPoints(series).isEmpty() && SeriesUsage.EMPTY.claimSeries(store, series.id()))
                 .map(PointSeries::id)
                 .toList();
         expireSeries(current -> emptyIds);

@@ -11,6 +11,7 @@ import io.schemafence.manager.status.SystemStatus.NodeStatus;
 import io.schemafence.manager.status.SystemStatus.Problem;
 import io.schemafence.protocol.id.OperationId;
 import io.schemafence.protocol.plugin.NodeState;
+import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupHistory;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.CatalogFaultException;
@@ -18,11 +19,13 @@ import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.RecoveryState;
 import io.schemafence.repository.catalog.RestoreEntry;
 import io.schemafence.repository.catalog.WriterAuthorization;
+import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.StoreException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 
@@ -275,10 +278,32 @@ final class StatusProblems {
                     "Backups with missing or corrupt objects: " + String.join(", ", damagedIds),
                     "Take a new backup, check the bucket's lifecycle rules, and expire the damaged ones");
         }
+        checkLostPoints(state);
         if (state.schedulePaused() && !schedules.isEmpty()) {
             addProblem("schedule_paused", "Scheduled backups are paused", "Run `schemafence schedule resume`");
         } else {
             schedules.forEach(schedule -> checkSchedule(schedule, state, deadline));
+        }
+    }
+
+    /** The problem lasts until a backup has saved what the lost points held. */
+    private void checkLostPoints(CatalogState state) {
+        long backupPosition = state.listBackups().stream()
+                .filter(BackupEntry::isRestorable)
+                .mapToLong(backup -> backup.start().position())
+                .max()
+                .orElse(0);
+        List<String> keys = state.reuse().damagedKeys().entrySet().stream()
+                .filter(entry ->
+                        entry.getKey().startsWith(ObjectKeys.POINTS_PREFIX) && entry.getValue() > backupPosition)
+                .map(Map.Entry::getKey)
+                .toList();
+        if (!keys.isEmpty()) {
+            addProblem(
+                    "points_lost",
+                    "Recovery points that have disappeared from the repository: " + keys.size() + ", the first being "
+                            + keys.get(0),
+                    "Find out what rolled the repository back or deleted them, run `schemafence repository repair`, and take a new backup");
         }
     }
 

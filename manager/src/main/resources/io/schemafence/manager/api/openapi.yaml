@@ -244,6 +244,15 @@ paths:
             application/json:
               schema: {type: object, properties: {adopted: {type: boolean}, held: {$ref: "#/components/schemas/Strings"}}}
         default: {$ref: "#/components/responses/Failure"}
+  /api/v1/repository/discard-unlisted:
+    post:
+      operationId: discardUnlistedWriters
+      summary: Let a full cleanup delete the objects of backups whose catalog records are lost
+      responses:
+        "200":
+          description: No such backup is kept any more
+          content: {application/json: {schema: {type: object, properties: {discarded: {type: boolean}}}}}
+        default: {$ref: "#/components/responses/Failure"}
   /api/v1/tokens/{id}:
     parameters: [{name: id, in: path, required: true, description: The token's name, schema: {type: string}}]
     delete:

@@ -1,5 +1,9 @@
 package io.schemafence.manager.simulation;
 
+import io.schemafence.repository.catalog.SeriesUsage;
+import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.catalog.PointSeries;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -192,6 +196,59 @@ class PointControlTest {
                 .deletePointsWithoutRoot(environment.checker.openCatalog().read(), Runnable::run);
 
         assertThat(readWindow()).isNull();
+    }
+
+    @Test
+    void pointThatVanishesWithoutACatalogRecordIsRecordedAsLost() throws InterruptedException {
+        BackupId id = BackupId.parse(readWindow().latestId());
+        String key = RecoveryPoints.getEntryKey(manager.catalog.read().getSeriesOfPoint(id).id(), id);
+        environment.checker.stopChecks();
+        environment.store.delete(List.of(key));
+
+        runManagers(Duration.ofSeconds(40), manager);
+
+        assertThat(manager.catalog.read().reuse().damagedKeys()).containsOnlyKeys(key);
+        assertThat(readWindow().latest()).isAfter(id.parseTime());
+    }
+
+    @Test
+    void seriesWhoseFirstEntryIsStillInFlightDoesNotExpireAsEmpty() throws InterruptedException {
+        environment.logPolicy = new LogPolicy(Duration.ofHours(1), List.of(), Duration.ofDays(1));
+        manager.publishLogPolicy(true);
+        var unused = manager.runBackup(TableSelection.ALL, null);
+        runManagers(Duration.ofSeconds(31), manager);
+        PointSeries series = manager.catalog.read().findOpenSeries().orElseThrow();
+        ObjectStore store = environment.checker.getUncheckedStore();
+        Map<String, byte[]> delayedEntries = store.list(ObjectKeys.POINTS_PREFIX + series.id() + "/")
+                .collect(Collectors.toMap(StoredObject::key, object -> store.get(object.key())));
+        assertThat(delayedEntries).isNotEmpty();
+        environment.checker.stopChecks();
+        store.delete(delayedEntries.keySet());
+
+        SimulatedManager other = startManager("original", Duration.ZERO);
+        unused = other.runBackup(TableSelection.ALL, null);
+        runManagers(Duration.ofSeconds(2), other);
+        delayedEntries.forEach(store::put);
+
+        CatalogState state = other.catalog.read();
+        assertThat(state.findOpenSeries().orElseThrow().id()).isNotEqualTo(series.id());
+        assertThat(new RecoveryPoints(store).listPoints(state)).anyMatch(id -> id.isPointOf(series.id()));
+    }
+
+    @Test
+    void seriesThatWasJudgedEmptyGetsNoPoint() throws InterruptedException {
+        RecoveryWindow before = readWindow();
+        environment.logPolicy = new LogPolicy(Duration.ofHours(1), List.of(), WINDOW);
+        manager.publishLogPolicy(true);
+        var unused = manager.runBackup(TableSelection.ALL, null);
+        environment.cluster.setCmsAvailable(false);
+        runManagers(Duration.ofSeconds(31), manager);
+        assertThat(SeriesUsage.EMPTY.claimSeries(environment.store, manager.catalog.read().findOpenSeries().orElseThrow().id())).isTrue();
+
+        environment.cluster.setCmsAvailable(true);
+        assertThatThrownBy(() -> runManagers(Duration.ofSeconds(31), manager)).hasMessageContaining("was closed");
+
+        assertThat(readWindow()).isEqualTo(before);
     }
 
     @CanIgnoreReturnValue

@@ -102,7 +102,7 @@ public final class SimulatedManager {
         PointLifecycle pointLifecycle = new PointLifecycle(dependencies, managerId, clock);
         points = new PointService(
                 catalog,
-                new RecoveryPoints(store),
+                store,
                 (state, id) -> {
                     environment.checker.recordRequest(id);
                     pointLifecycle.takePoint(state, id);

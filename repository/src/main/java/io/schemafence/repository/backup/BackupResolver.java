@@ -58,7 +58,7 @@ public final class BackupResolver {
     public static ResolvedBackup resolveBackup(
             ObjectStore store, CatalogState state, String name, TableSelection selection) {
         if (!name.equals(BackupViews.LATEST)) {
-            return PointResolver.findPoint(store, state, name).orElseGet(() -> resolveId(state, name));
+            return PointResolver.findPoint(store, state, name, selection).orElseGet(() -> resolveId(state, name));
         }
         ResolvedBackup latest = resolveBackup(state, name, selection);
         Optional<String> warning = new RecoveryPoints(store)

@@ -1,6 +1,8 @@
 package io.schemafence.repository.backup;
 
 import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.protocol.selection.TableSet;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupHistory;
 import io.schemafence.repository.catalog.CatalogRefusalException;
@@ -9,6 +11,7 @@ import io.schemafence.repository.catalog.RecoveryPoints;
 import io.schemafence.repository.catalog.Refusal;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.verify.DamageScanner;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -28,22 +31,48 @@ public final class PointResolver {
      * @throws CatalogRefusalException if there is no such point, or the newest is of a cluster that lacks the former owner's data
      */
     public static Optional<ResolvedBackup> findPoint(ObjectStore store, CatalogState state, String name) {
+        return findPoint(store, state, name, TableSelection.ALL);
+    }
+
+    /** Like {@link #findPoint(ObjectStore, CatalogState, String)}. {@code latest-point} skips points with damage in {@code selection}, unless all have some. */
+    public static Optional<ResolvedBackup> findPoint(
+            ObjectStore store, CatalogState state, String name, TableSelection selection) {
         if (!isPointName(name)) {
             return Optional.empty();
         }
         BackupEntry point = name.equals(LATEST_POINT)
                 ? readNewestPoint(store, state)
                 : new RecoveryPoints(store).readPoint(state, BackupId.parse(name));
-        return Optional.of(new ResolvedBackup(
-                DamageScanner.addRecordedDamage(store, state, point),
-                name.equals(LATEST_POINT) ? describeNewerBackup(state, point) : List.of()));
+        BackupEntry current = DamageScanner.addRecordedDamage(store, state, point);
+        return Optional.of(
+                name.equals(LATEST_POINT)
+                        ? skipDamagedPoints(store, state, current, TableSet.of(selection))
+                        : new ResolvedBackup(current, List.of()));
+    }
+
+    private static ResolvedBackup skipDamagedPoints(
+            ObjectStore store, CatalogState state, BackupEntry newest, TableSet tables) {
+        BackupEntry point = Optional.ofNullable(newest.damage())
+                .filter(damage -> damage.mayAffect(tables))
+                .flatMap(damage -> DamageScanner.findNewestUndamagedPoint(store, state, tables))
+                .orElse(newest);
+        checkRestoredCluster(state, point);
+        List<String> warnings = new ArrayList<>(describeNewerBackup(state, point));
+        if (!point.id().equals(newest.id())) {
+            warnings.add(LATEST_POINT + " is " + point.id() + ". The newer recovery points, up to " + newest.id()
+                    + ", are damaged");
+        }
+        return new ResolvedBackup(point, warnings);
     }
 
     private static BackupEntry readNewestPoint(ObjectStore store, CatalogState state) {
-        BackupEntry point = new RecoveryPoints(store)
+        return new RecoveryPoints(store)
                 .findNewestPoint(state)
                 .orElseThrow(
                         () -> new CatalogRefusalException(Refusal.NOT_FOUND, "The repository holds no recovery point"));
+    }
+
+    private static void checkRestoredCluster(CatalogState state, BackupEntry point) {
         BackupHistory history = new BackupHistory(state);
         // The former owner's points also follow its last backup, but they pin one of its backups.
         if (history.findUnrestoredPredecessor(point).isPresent()
@@ -55,7 +84,6 @@ public final class PointResolver {
                     "Recovery point " + point.id()
                             + " is of a cluster that had adopted the repository without restoring all tables; name a point from `schemafence list --recovery-window` by its ID");
         }
-        return point;
     }
 
     private static List<String> describeNewerBackup(CatalogState state, BackupEntry point) {

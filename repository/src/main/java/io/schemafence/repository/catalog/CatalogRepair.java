@@ -31,6 +31,8 @@ public final class CatalogRepair {
         this.store = store;
         log = new RecordLog(store);
         catalog = new Catalog(store, clock, Runnable::run, null, true);
+        // A repair runs without a cluster, so it cannot act for the owner.
+        catalog.restrictWriter(recorded -> ClusterMatch.UNRELATED);
     }
 
     /** Returns a catalog that appends although a fault stops all other writers. */

@@ -1,5 +1,6 @@
 package io.schemafence.repository.catalog;
 
+import io.schemafence.protocol.selection.TableSet;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,11 @@ public record Damage(String firstKey, UnrestorableTables tables) {
         return earlier == null
                 ? this
                 : new Damage(Collections.min(List.of(firstKey, earlier.firstKey)), tables.merge(earlier.tables));
+    }
+
+    /** Returns whether a file of one of {@code requested} may be affected. */
+    public boolean mayAffect(TableSet requested) {
+        return tables.getGlobs().stream().anyMatch(glob -> TableSet.of(glob).mayOverlap(requested));
     }
 
     Reason toReason() {

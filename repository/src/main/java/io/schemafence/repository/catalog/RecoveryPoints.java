@@ -1,18 +1,20 @@
 package io.schemafence.repository.catalog;
 
+import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.SessionId;
 import io.schemafence.repository.store.CorruptObjectException;
 import io.schemafence.repository.store.MetadataCopies;
 import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.repository.store.ObjectNotFoundException;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoreTasks;
 import io.schemafence.repository.store.StoredObject;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
@@ -32,7 +34,7 @@ public final class RecoveryPoints {
 
     /** Publishes {@code point}. Everything that it references must be stored already. */
     public void writePoint(SessionId seriesId, BackupEntry point) {
-        String key = getPrefix(seriesId) + point.id();
+        String key = getEntryKey(seriesId, point.id());
         if (!store.createIfAbsent(key, CatalogCodec.encodePoint(point))) {
             throw new CatalogRefusalException(Refusal.DUPLICATE_ID, "Recovery point " + point.id() + " already exists");
         }
@@ -64,31 +66,38 @@ public final class RecoveryPoints {
 
     /** Returns the newest point whose entry is readable. */
     public Optional<BackupEntry> findNewestPoint(CatalogState state) {
-        for (PointSeries series : Lists.reverse(state.pointSeries())) {
-            for (BackupId id : Lists.reverse(listPoints(series))) {
-                try {
-                    Optional<BackupEntry> point = findPoint(series, id);
-                    if (point.isPresent()) {
-                        return point;
-                    }
-                } catch (CorruptObjectException e) {
-                    LOGGER.warn("Skipping recovery point {}: {}", id, e.getMessage());
-                }
-            }
-        }
-        return Optional.empty();
+
+        return Streams.stream(readNewestFirst(state)).findFirst();
     }
 
-    /** Deletes the entries whose root manifests are gone, as after a rollback of the catalog to before their expiry. */
+    /** Reads the points whose entries are readable, lazily. */
+    public Iterable<BackupEntry> readNewestFirst(CatalogState state) {
+        return FluentIterable.from(Lists.reverse(state.pointSeries()))
+                .transformAndConcat(series -> Lists.reverse(listPoints(series)))
+                .transformAndConcat(id -> findReadablePoint(state, id).stream().toList());
+    }
+
+    /** Returns empty unless {@code id} names a retained point whose entry is readable. */
+    public Optional<BackupEntry> findReadablePoint(CatalogState state, BackupId id) {
+        try {
+            return state.findSeriesOfPoint(id).flatMap(series -> findPoint(series, id));
+        } catch (CorruptObjectException e) {
+            LOGGER.warn("Skipping recovery point {}: {}", id, e.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    /** Returns the key of a point's entry. */
+    public static String getEntryKey(SessionId seriesId, BackupId id) {
+        return getPrefix(seriesId) + id;
+    }
+
+    /** Deletes the unheld entries whose root manifests are gone, as after a rollback of the catalog to before their expiry. */
     public void deletePointsWithoutRoot(CatalogState state, Executor executor) {
-        for (PointSeries series : state.pointSeries()) {
-            List<BackupId> ids = listPoints(series);
-            Set<String> rootKeys = listKeys(ObjectKeys.getBackupPrefix(series.id())).stream()
-                    .map(MetadataCopies::getOriginalKey)
-                    .collect(Collectors.toSet());
-            StoreTasks.runConcurrently(executor, ids, id -> {
-                if (!hasRoot(series, id, rootKeys)) {
-                    store.delete(List.of(getPrefix(series.id()) + id));
+        for (PointSeries series : state.listExpirableSeries()) {
+            StoreTasks.runConcurrently(executor, listPoints(series), id -> {
+                if (findReadablePoint(state, id).filter(this::lacksRoot).isPresent()) {
+                    store.delete(List.of(getEntryKey(series.id(), id)));
                 }
             });
         }
@@ -99,19 +108,19 @@ public final class RecoveryPoints {
                 Refusal.NOT_FOUND, "Recovery point " + id + " does not exist or has expired");
     }
 
-    private boolean hasRoot(PointSeries series, BackupId id, Set<String> rootKeys) {
+    private boolean lacksRoot(BackupEntry point) {
+        String key = point.requireResult().rootManifest().getKey();
         try {
-            return findPoint(series, id)
-                    .filter(point -> rootKeys.contains(
-                            point.requireResult().rootManifest().getKey()))
-                    .isPresent();
-        } catch (CorruptObjectException e) {
+            return store.find(key).isEmpty()
+                    && store.find(MetadataCopies.getCopyKey(key)).isEmpty();
+        } catch (CorruptObjectException | ObjectNotFoundException e) {
+            // The object exists, and is corrupt or archived.
             return false;
         }
     }
 
     private Optional<BackupEntry> findPoint(PointSeries series, BackupId id) {
-        String key = getPrefix(series.id()) + id;
+        String key = getEntryKey(series.id(), id);
         return store.find(key).map(stored -> CatalogCodec.decodePoint(key, stored));
     }
 

@@ -162,6 +162,11 @@ public final class ObjectListing {
         return getSize(NumberedKey.parse(blob.getKey())) >= Extents.getEndOffset(blob);
     }
 
+    /** Returns whether neither the object {@code key} nor its copy is listed. */
+    public boolean lacksObject(NumberedKey key) {
+        return getSize(key) == 0 && !hasCopy(key.toString());
+    }
+
     /** Returns whether the copy of the segment {@code key} exists. */
     public boolean hasCopy(String key) {
         return copiedKeys.contains(key);

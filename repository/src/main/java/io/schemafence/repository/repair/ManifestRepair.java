@@ -11,14 +11,15 @@ import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.catalog.BackupEntry;
-import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.manifest.SegmentReader;
 import io.schemafence.repository.pack.Blobs;
+import io.schemafence.repository.store.CorruptObjectException;
 import io.schemafence.repository.store.MemoryObjectStore;
 import io.schemafence.repository.store.MetadataCopies;
 import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.repository.store.ObjectNotFoundException;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoreTasks;
 import java.util.BitSet;
@@ -51,11 +52,10 @@ final class ManifestRepair {
         this.rewriter = rewriter;
     }
 
-    /** Returns the committed backups of {@code state} that lack a pack, or both copies of a metadata object. */
-    Set<BackupId> repairManifests(CatalogState state) {
+    /** Returns those of the committed {@code backups} and points that lack a pack, or every copy of a metadata object. */
+    Set<BackupId> repairManifests(List<BackupEntry> backups) {
         Set<BackupId> damaged = new TreeSet<>();
-        List<BackupEntry> backups =
-                state.listBackups().stream().filter(BackupEntry::isCommitted).toList();
+
         StoreTasks.mapConcurrently(
                         executor, backups, backup -> repairRoot(backup) ? List.<BackupId>of() : List.of(backup.id()))
                 .forEach(damaged::addAll);
@@ -112,10 +112,17 @@ final class ManifestRepair {
     }
 
     private boolean repairNodeManifest(BackupId id, BlobReference reference, ReferencedObjects present) {
-        if (!repairBlobs(reference)) {
+        // The node manifest of a point has no copy.
+        if (!id.isPoint() && !repairBlobs(reference)) {
             return false;
         }
-        NodeManifest manifest = NodeManifests.read(store, reference);
+        NodeManifest manifest;
+        try {
+            manifest = NodeManifests.read(store, reference);
+        } catch (ObjectNotFoundException | CorruptObjectException e) {
+            addLostObject(reference.getKey());
+            return false;
+        }
         List<ObjectSeries> missing = present.findMissing(manifest);
         synchronized (lostObjects) {
             lostObjects.addSeries(missing);
@@ -128,6 +135,10 @@ final class ManifestRepair {
                                 + BitSet.valueOf(series.getNumbers().toByteArray())
                                         .nextSetBit(0)));
         boolean isIntact = missing.isEmpty();
+        if (id.isPoint()) {
+            // The window has a segment for every few seconds of each node's log, so those are only listed.
+            return isIntact;
+        }
         for (BlobReference index : Stream.concat(
                         manifest.getSegmentsList().stream().map(SegmentReference::getIndex),
                         manifest.getLogRunsList().stream()
@@ -162,12 +173,14 @@ final class ManifestRepair {
                                 repairs.forEach(rewriter);
                                 intactKeys.add(key);
                             },
-                            () -> {
-                                synchronized (lostObjects) {
-                                    lostObjects.add(key);
-                                }
-                            });
+                            () -> addLostObject(key));
         }
         return intactKeys.contains(key);
+    }
+
+    private void addLostObject(String key) {
+        synchronized (lostObjects) {
+            lostObjects.add(key);
+        }
     }
 }

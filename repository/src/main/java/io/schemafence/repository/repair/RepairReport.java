@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param rewrittenKeys the metadata objects that were written again from their intact copies
  * @param lostPositions the positions inside the log whose records could not be kept
  * @param damagedBackups the listed backups that lack an object
+ * @param damagedPoints the recovery points that lack an object
  * @param unlistedWriters the backups and sessions that have objects but no record
  */
 public record RepairReport(
@@ -19,4 +20,5 @@ public record RepairReport(
         List<String> rewrittenKeys,
         List<Long> lostPositions,
         List<BackupId> damagedBackups,
+        List<BackupId> damagedPoints,
         List<String> unlistedWriters) {}

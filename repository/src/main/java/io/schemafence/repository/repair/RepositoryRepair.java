@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.WriterId;
+import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogRepair;
 import io.schemafence.repository.catalog.CatalogState;
@@ -17,7 +18,6 @@ import io.schemafence.repository.store.ObjectWrites;
 import io.schemafence.repository.store.StoreTasks;
 import io.schemafence.repository.verify.DamageRecorder;
 import java.time.Clock;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,6 +27,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Restores the second copy of every metadata object, marks the backups that lack objects, and lets writers continue after
@@ -66,12 +67,24 @@ public final class RepositoryRepair {
                     position -> catalogRepair.findRecordRepairs(position).forEach(rewriter));
         }
         ManifestRepair manifests = new ManifestRepair(store, executor, rewriter);
-        List<BackupId> damaged = new ArrayList<>(manifests.repairManifests(state));
+        RecoveryPoints storedPoints = new RecoveryPoints(store);
+        List<BackupEntry> points = StoreTasks.mapConcurrently(
+                        executor, storedPoints.listPoints(state), id -> storedPoints.findReadablePoint(state, id))
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
+        Set<BackupId> damaged = manifests.repairManifests(
+                Stream.concat(state.listBackups().stream().filter(BackupEntry::isCommitted), points.stream())
+                        .toList());
         // Cleanup may have deleted a backup that expired during the scan.
-        damaged.retainAll(catalog.read().backups().keySet());
+        CatalogState current = catalog.read();
+        List<BackupEntry> damagedPoints = points.stream()
+                .filter(point -> damaged.contains(point.id())
+                        && current.findSeriesOfPoint(point.id()).isPresent())
+                .toList();
         if (!dryRun) {
-            new DamageRecorder(store, catalog).recordDamage(actor, manifests.getLostObjects());
-            new RecoveryPoints(store).deletePointsWithoutRoot(state, executor);
+            new DamageRecorder(store, catalog).recordDamage(actor, manifests.getLostObjects(), damagedPoints);
+            storedPoints.deletePointsWithoutRoot(state, executor);
             markRemainingBackups(actor, manifests.getFirstMissingKeys());
             fault.ifPresent(description -> catalogRepair.acceptLoss(actor, description));
         }
@@ -80,7 +93,8 @@ public final class RepositoryRepair {
                 fault.orElse(null),
                 List.copyOf(rewrittenKeys),
                 lostPositions,
-                damaged,
+                damaged.stream().filter(current.backups()::containsKey).toList(),
+                damagedPoints.stream().map(BackupEntry::id).toList(),
                 catalog.read().repairs().unlistedWriters().stream()
                         .map(WriterId::value)
                         .toList());
@@ -101,10 +115,11 @@ public final class RepositoryRepair {
         });
     }
 
-    /** Lets a full cleanup delete what the unlisted writers stored, unless a listed backup references it. */
-    public void discardUnlistedWriters(String actor) {
-        catalogRepair.getCatalog().appendIfPresent(actor, state -> {
-            List<WriterId> ids = List.copyOf(
+    /** Lets a full cleanup delete what the unlisted writers stored, unless a listed backup references it. Only the owner's {@code catalog} accepts this. */
+    public static void discardUnlistedWriters(Catalog catalog, String actor) {
+        catalog.appendIfPresent(actor, state -> {
+            catalog.checkOwner(state);
+List<WriterId> ids = List.copyOf(
                     Sets.difference(new TreeSet<>(state.repairs().unlistedWriters()), state.getKnownWriters()));
             return ids.isEmpty() ? Optional.empty() : Optional.of(new RepairEvents.WritersDiscarded(ids));
         });

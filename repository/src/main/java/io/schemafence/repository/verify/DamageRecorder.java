@@ -1,9 +1,11 @@
 package io.schemafence.repository.verify;
 
+import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.SessionId;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupEvents;
 import io.schemafence.repository.catalog.Catalog;
@@ -11,6 +13,7 @@ import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.Damage;
 import io.schemafence.repository.catalog.DamageEvents;
 import io.schemafence.repository.catalog.RecoveryPoints;
+import io.schemafence.repository.catalog.RestoreEntry;
 import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.store.CorruptObjectException;
 import io.schemafence.repository.store.ObjectNotFoundException;
@@ -24,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,8 +59,16 @@ public final class DamageRecorder {
         recordDamage(actor, suspects, List.of());
     }
 
-    /** Also records the objects that only {@code points} or the newest recovery point need, so that no later point reuses them. */
-    void recordDamage(String actor, ReferencedObjects suspects, List<BackupEntry> points) {
+    /**
+     * Also records the objects that recovery points need, which marks those and keeps later points from reusing them:
+     * each missing object that a series retains, and each corrupt one of {@code points}, the newest or a restored point.
+     */
+    public void recordDamage(String actor, ReferencedObjects suspects, List<BackupEntry> points) {
+        recordDamage(actor, suspects, points, List.of());
+    }
+
+    private void recordDamage(
+            String actor, ReferencedObjects suspects, List<BackupEntry> points, List<String> lostKeys) {
         if (suspects.streamKeys().findAny().isEmpty()) {
             return;
         }
@@ -64,22 +76,25 @@ public final class DamageRecorder {
         // After a lost race, only the backups that were committed meanwhile are scanned.
         catalog.appendIfPresent(actor, state -> {
             Map<BackupId, Damage> found = scanner.findDamage(Streams.concat(
-                            state.listBackups().stream().filter(BackupEntry::isCommitted),
+                            state.getProtectedBackups().stream().sorted().map(state::getBackupIncludingExpired),
+                            readRestoredPoints(state),
                             points.stream()
                                     .filter(point ->
                                             state.findSeriesOfPoint(point.id()).isPresent()),
                             new RecoveryPoints(store).findNewestPoint(state).stream())
                     .toList());
-            List<String> keys = Stream.concat(
+            List<String> retainedKeys = lostKeys.isEmpty() ? findLostKeysOfSeries(state, suspects) : lostKeys;
+            List<String> keys = Streams.concat(
+                            retainedKeys.stream(),
                             scanner.listDamagedKeys().stream(),
                             found.values().stream().map(Damage::firstKey))
                     .toList();
             Map<BackupId, Damage> changed =
-                    Maps.filterEntries(Map.copyOf(Maps.filterKeys(found, id -> !id.isPoint())), entry -> {
+                    Maps.filterEntries(Map.copyOf(Maps.filterKeys(found, state.backups()::containsKey)), entry -> {
                         Damage recorded = state.getBackup(entry.getKey()).damage();
                         return !entry.getValue().merge(recorded).equals(recorded);
                     });
-            return found.isEmpty()
+            return (found.isEmpty() && retainedKeys.isEmpty())
                             || (changed.isEmpty()
                                     && state.reuse().damagedKeys().keySet().containsAll(keys))
                     ? Optional.empty()
@@ -87,8 +102,39 @@ public final class DamageRecorder {
         });
     }
 
+    /** Records those of {@code needed} that are lost, even if only an unfinished backup or point needs them. */
+    public void recordLostObjects(String actor, ReferencedObjects needed) {
+        List<String> lostKeys = findLostKeys(needed.streamKeys());
+        recordDamage(actor, ReferencedObjects.ofKeys(lostKeys), List.of(), lostKeys);
+    }
+
+    private List<String> findLostKeysOfSeries(CatalogState state, ReferencedObjects suspects) {
+        Set<String> writerIds = state.pointSeries().stream()
+                .flatMap(series -> Stream.concat(Stream.of(series.id()), series.pins().sessions().stream()))
+                .map(SessionId::value)
+                .collect(Collectors.toSet());
+        return findLostKeys(suspects.streamKeys()
+                .filter(key -> Splitter.on('/').splitToStream(key).anyMatch(writerIds::contains)));
+    }
+
+    private List<String> findLostKeys(Stream<String> keys) {
+        return LostObjects.findLostKeys(
+                store, keys.limit(SuspectObjects.MAX_RECORDED_MISSING_COUNT).toList());
+    }
+
+    private Stream<BackupEntry> readRestoredPoints(CatalogState state) {
+        return state.restores().values().stream()
+                .filter(RestoreEntry::isRunning)
+                .flatMap(restore -> new RecoveryPoints(store).findReadablePoint(state, restore.backupId()).stream());
+    }
+
     /** Records the object that caused {@code failure}, if one did. A store error is logged, so that it hides no failure. */
     public void recordCause(String actor, Throwable failure) {
+        recordCause(actor, failure, List.of());
+    }
+
+    /** Like {@link #recordCause(String, Throwable)}, for a failure to read one of {@code points}. */
+    public void recordCause(String actor, Throwable failure, List<BackupEntry> points) {
         List<String> keys = new ArrayList<>();
         for (Throwable cause : Throwables.getCausalChain(failure)) {
             if (cause instanceof ObjectNotFoundException missing) {
@@ -98,7 +144,7 @@ public final class DamageRecorder {
             }
         }
         try {
-            recordDamage(actor, keys);
+            recordDamage(actor, ReferencedObjects.ofKeys(keys), points);
         } catch (StoreException e) {
             LOGGER.warn("Cannot record that objects {} are damaged: {}", keys, e.getMessage());
         }

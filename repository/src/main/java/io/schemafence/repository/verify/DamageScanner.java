@@ -2,6 +2,7 @@ package io.schemafence.repository.verify;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.RootManifest;
@@ -14,6 +15,7 @@ import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.Damage;
+import io.schemafence.repository.catalog.RecoveryPoints;
 import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.pack.Blobs;
 import io.schemafence.repository.schema.SchemaStore;
@@ -34,6 +36,9 @@ import java.util.stream.Stream;
  * reads only the manifests of the nodes that wrote such an object, and writes nothing.
  */
 public final class DamageScanner {
+    /** The points of one batch share the reads of their segments. */
+    private static final int POINT_BATCH_SIZE = 32;
+
     /** What a scan keeps of one backup. {@code schema} has no layers if none is proven. */
     private record ScannedBackup(
             BackupDamage damage, SchemaReference schema, Map<HostId, BlobReference> nodeManifests) {}
@@ -70,6 +75,24 @@ public final class DamageScanner {
                 : point.withDamage(new DamageScanner(store, ReferencedObjects.ofKeys(keys))
                         .findDamage(point.requireResult().rootManifest())
                         .orElse(null));
+    }
+
+    /** Returns the newest recovery point in which the recorded damage affects none of {@code tables}. */
+    public static Optional<BackupEntry> findNewestUndamagedPoint(
+            ObjectStore store, CatalogState state, TableSet tables) {
+        DamageScanner scanner = new DamageScanner(
+                store, ReferencedObjects.ofKeys(state.reuse().damagedKeys().keySet()));
+        for (List<BackupEntry> points :
+                Iterables.partition(new RecoveryPoints(store).readNewestFirst(state), POINT_BATCH_SIZE)) {
+            Map<BackupId, Damage> damageById = scanner.findDamage(points);
+            for (BackupEntry point : points) {
+                Damage damage = damageById.get(point.id());
+                if (damage == null || !damage.mayAffect(tables)) {
+                    return Optional.of(point.withDamage(damage));
+                }
+            }
+        }
+        return Optional.empty();
     }
 
     /** Returns the damage of each of the committed {@code backups} that has any. A backup is scanned only once. */

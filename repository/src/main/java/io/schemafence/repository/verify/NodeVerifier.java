@@ -69,7 +69,7 @@ final class NodeVerifier {
         ObjectListing listing = ObjectListing.read(store, hostId, List.of(manifest), Set.of(), filter, readExecutor);
         referenced.streamKeys().forEach(key -> {
             findings.objectCount.increment();
-            if (listing.getSize(NumberedKey.parse(key)) == 0 && !listing.hasCopy(key)) {
+            if (listing.lacksObject(NumberedKey.parse(key))) {
                 findings.addObject(
                         key,
                         hostId,

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 /** The objects that one scan examines, and those that it has found damaged. Thread-safe. */
 final class SuspectObjects {
     /** A lifecycle rule can delete millions of objects. Agents notice a missing object without being told. */
-    private static final int MAX_RECORDED_MISSING_COUNT = 10_000;
+    static final int MAX_RECORDED_MISSING_COUNT = 10_000;
 
     private final ReferencedObjects suspects;
     private final ReferencedObjects missing = new ReferencedObjects();

@@ -12,6 +12,7 @@ import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogFaultException;
 import io.schemafence.repository.catalog.CatalogFixture;
+import io.schemafence.repository.catalog.CatalogRepair;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ControlEvents;
 import io.schemafence.repository.catalog.RetentionEvents;
@@ -182,10 +183,13 @@ class RepositoryRepairTest {
         assertThat(openCatalog(store).confirmState().listBackups())
                 .extracting(BackupEntry::getStatus)
                 .containsExactly(BackupStatus.DAMAGED);
+        Catalog catalogWithoutCluster = new CatalogRepair(store, Clock.systemUTC()).getCatalog();
+        assertThatThrownBy(() -> RepositoryRepair.discardUnlistedWriters(catalogWithoutCluster, "operator"))
+                .hasMessageContaining("belongs to another cluster");
         history.expireBackup(deleted);
         runCleanup(openCatalog(store), store);
         assertThat(store.list(ObjectKeys.getBackupPrefix(unlisted))).isNotEmpty();
-        new RepositoryRepair(store, Clock.systemUTC(), Runnable::run).discardUnlistedWriters("operator");
+        RepositoryRepair.discardUnlistedWriters(openCatalog(store), "operator");
         runCleanup(openCatalog(store), store);
         assertThat(copyObjects("").keySet()).allMatch(key -> key.startsWith("catalog/"));
     }
@@ -197,7 +201,7 @@ class RepositoryRepairTest {
         store.delete(List.of(getRecordKey("records", 1), getRecordKey("mirrors", 1)));
 
         assertThat(repairRepository().lostPositions()).containsExactly(1L);
-        new RepositoryRepair(store, Clock.systemUTC(), Runnable::run).discardUnlistedWriters("operator");
+        RepositoryRepair.discardUnlistedWriters(openCatalog(store), "operator");
         runCleanup(openCatalog(store), store);
 
         CatalogState state = openCatalog(store).confirmState();

@@ -1,0 +1,35 @@
+package io.schemafence.manager.simulation;
+
+import io.schemafence.repository.catalog.BackupEntry;
+import java.time.Duration;
+import io.schemafence.protocol.id.BackupId;
+import org.junit.jupiter.api.Test;
+import io.schemafence.repository.store.StoredObject;
+import io.schemafence.manager.backup.BackupSettings;
+import java.util.List;
+import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.ObjectKeys;
+import java.util.stream.IntStream;
+import io.schemafence.repository.catalog.BackupStatus;
+import io.schemafence.protocol.selection.TableSelection;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class LostMetadataTest {
+    @Test
+    void backupFailsIfAFinishedNodesObjectsAreLostWhileAnotherUploads() throws InterruptedException {
+        try (Environment environment = new Environment(1, PlantedBug.NONE)) {
+            SimulatedManager manager = new SimulatedManager(environment, BackupSettings.DEFAULT, Duration.ZERO);
+            IntStream.range(0, 20).forEach(index -> environment.cluster.writeRow());
+            List<SimulatedNode> nodes = environment.cluster.getNodes();
+            nodes.get(0).packUploadMillis = 10_000;
+            ObjectStore store = environment.checker.getUncheckedStore();
+            environment.scheduler.schedule(5_000, () -> store.delete(store.list(ObjectKeys.getNodePrefix(nodes.get(1).getHostId())).map(StoredObject::key).toList()));
+
+            BackupId id = manager.runBackup(TableSelection.ALL, null);
+
+            BackupEntry backup = manager.catalog.read().getBackup(id);
+            assertThat(backup.getStatus()).isEqualTo(BackupStatus.FAILED);
+            assertThat(backup.findReason().orElseThrow().message()).contains("has lost object");
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package io.schemafence.repository.verify;
+
+import com.google.common.collect.Streams;
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.protocol.format.ObjectSeries;
+import io.schemafence.protocol.format.RootManifest;
+import io.schemafence.protocol.format.SavedNode;
+import io.schemafence.protocol.format.SchemaLayerReference;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.repository.backup.RootManifests;
+import io.schemafence.repository.manifest.ObjectListing;
+import io.schemafence.repository.manifest.ReferencedObjects;
+import io.schemafence.repository.store.CorruptObjectException;
+import io.schemafence.repository.store.MetadataCopies;
+import io.schemafence.repository.store.ObjectNotFoundException;
+import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.StoreTasks;
+import io.schemafence.repository.store.StoredObject;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Asks the store whether objects that were acknowledged still exist. An object whose copy exists is not lost. */
+public final class LostObjects {
+    private LostObjects() {}
+
+    /** Returns the packs and segments that {@code manifest} needs and that a new listing lacks. */
+    public static List<ObjectSeries> findUnlistedObjects(ObjectStore store, NodeManifest manifest) {
+        ReferencedObjects needed = ReferencedObjects.of(manifest);
+        Executor executor = store.getRequestExecutor();
+        Predicate<StoredObject> isUsable = object -> !object.archived();
+        // The node's whole prefix, to which the second form can resort, holds the runs of every retained point.
+        ObjectListing listing = manifest.hasCut()
+                ? ObjectListing.readPrefixes(
+                        store,
+                        needed.toSeries().stream()
+                                .map(series -> ObjectListing.getDirectory(series.getKeyPrefix()))
+                                .collect(Collectors.toSet()),
+                        needed,
+                        isUsable,
+                        executor)
+                : ObjectListing.read(
+                        store, HostId.fromBytes(manifest.getHostId()), List.of(manifest), Set.of(), isUsable, executor);
+        ReferencedObjects unlisted = new ReferencedObjects();
+        needed.streamNumberedKeys().filter(listing::lacksObject).forEach(unlisted::add);
+        return unlisted.toSeries();
+    }
+
+    /** Returns the keys of the lost node manifests, schema layers and role copies of {@code root}. */
+    public static List<String> findLostMetadata(ObjectStore store, RootManifest root) {
+        return findLostKeys(
+                store,
+                Streams.concat(
+                                root.getNodesList().stream().map(SavedNode::getManifest),
+                                root.getSchema().getLayersList().stream().map(SchemaLayerReference::getDefinitions),
+                                RootManifests.listRoleBlobs(root).stream())
+                        .map(BlobReference::getKey)
+                        .distinct()
+                        .toList());
+    }
+
+    /** Returns those of {@code keys} whose first byte is absent or corrupt, with one request for each. */
+    public static List<String> findLostKeys(ObjectStore store, List<String> keys) {
+        return StoreTasks.mapConcurrently(
+                        store.getRequestExecutor(), keys, key -> isLost(store, key) ? List.of(key) : List.<String>of())
+                .stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private static boolean isLost(ObjectStore store, String key) {
+        try {
+            var unused = MetadataCopies.readWithFallback(key, candidate -> store.readRange(candidate, 0, 1));
+            return false;
+        } catch (ObjectNotFoundException | CorruptObjectException e) {
+            return true;
+        }
+    }
+}
