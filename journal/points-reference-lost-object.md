@@ -6,8 +6,8 @@ deleted, every later point was `restorable` and failed to restore, until the nex
 **Cause.** To save requests, a point trusted earlier acknowledgments and listed nothing.
 
 **Fix.** After it has written a node manifest, of a point or a backup, the agent lists the objects that the manifest needs,
-and returns the missing ones. The manager fails that node's attempt, confirms the loss with reads of its own, and records
-it. The record marks earlier points and backups, and makes the agent renew the affected bases.
+and reports the missing ones in a second manifest. The manager confirms the loss with reads of its own, records
+it, and repeats the point or the backup. The record marks earlier points and backups, and makes the agent renew the affected bases.
 
 A listing by the manager would also cover old agents, but its work would grow with the cluster's data. The existing
 `recordDamage` did not suffice: it ignores an object that nothing listed needs, so points would have failed until the next backup.

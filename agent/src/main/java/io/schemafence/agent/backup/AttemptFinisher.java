@@ -1,5 +1,7 @@
 package io.schemafence.agent.backup;
 
+import io.schemafence.repository.verify.LostObjects;
+import io.schemafence.protocol.format.ObjectSeries;
 import com.google.protobuf.ByteString;
 import io.schemafence.agent.source.NodeSnapshot;
 import io.schemafence.agent.source.SnapshotClient;
@@ -77,6 +79,18 @@ final class AttemptFinisher {
         NodeManifest finished = manifest.mergeFrom(result.toManifest())
                 .setUploadedBytes(uploadedBytes)
                 .build();
+        BlobReference reference = writeManifest(attempt, finished);
+        // The listing follows the write, so a later rollback of the store that takes an object also takes the manifest.
+        List<ObjectSeries> unlisted = LostObjects.findUnlistedObjects(store, finished);
+        if (unlisted.isEmpty()) {
+            return reference;
+        }
+        // The manager records the loss, and rejects a manifest that needs its own unusable objects.
+        manifest.getUnusableObjectsBuilder().addAllSeries(unlisted);
+        return writeManifest(attempt, manifest.build());
+    }
+
+    private BlobReference writeManifest(Attempt attempt, NodeManifest finished) {
         return attempt.findPointSeries()
                 .map(seriesId -> NodeManifests.writeForPoint(store, seriesId, finished))
                 .orElseGet(() -> uploader.writeManifest(finished));

@@ -44,7 +44,7 @@ final class RepairCommand extends Subcommand {
     Confirmation confirmation = new Confirmation();
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         boolean discards = discardUnlisted && !dryRun;
         if (discards && confirmation.needsPrompt("--discard-unlisted")) {
             confirmation.askUser(getOutput(), "Let cleanup delete the objects of backups whose records are lost?");

@@ -104,7 +104,8 @@ class OwnershipIT {
                 "release " + backupId,
                 "schedule pause",
                 "schedule resume",
-                "rate-limit 1MiB/s", "repository repair --discard-unlisted --yes",
+                "rate-limit 1MiB/s",
+                "repository repair --discard-unlisted --yes",
                 "cleanup")) {
             CommandResult result = other.runCli((command + " --json").split(" "));
             assertThat(result.parseJson().path("reason_code").asText())

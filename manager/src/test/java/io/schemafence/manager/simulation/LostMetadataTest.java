@@ -1,18 +1,19 @@
 package io.schemafence.manager.simulation;
 
-import io.schemafence.repository.catalog.BackupEntry;
-import java.time.Duration;
-import io.schemafence.protocol.id.BackupId;
-import org.junit.jupiter.api.Test;
-import io.schemafence.repository.store.StoredObject;
-import io.schemafence.manager.backup.BackupSettings;
-import java.util.List;
-import io.schemafence.repository.store.ObjectStore;
-import io.schemafence.repository.store.ObjectKeys;
-import java.util.stream.IntStream;
-import io.schemafence.repository.catalog.BackupStatus;
-import io.schemafence.protocol.selection.TableSelection;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemafence.manager.backup.BackupSettings;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.catalog.BackupEntry;
+import io.schemafence.repository.catalog.BackupStatus;
+import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.StoredObject;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class LostMetadataTest {
     @Test
@@ -23,7 +24,12 @@ class LostMetadataTest {
             List<SimulatedNode> nodes = environment.cluster.getNodes();
             nodes.get(0).packUploadMillis = 10_000;
             ObjectStore store = environment.checker.getUncheckedStore();
-            environment.scheduler.schedule(5_000, () -> store.delete(store.list(ObjectKeys.getNodePrefix(nodes.get(1).getHostId())).map(StoredObject::key).toList()));
+            environment.scheduler.schedule(
+                    5_000,
+                    () -> store.delete(
+                            store.list(ObjectKeys.getNodePrefix(nodes.get(1).getHostId()))
+                                    .map(StoredObject::key)
+                                    .toList()));
 
             BackupId id = manager.runBackup(TableSelection.ALL, null);
 

@@ -1,9 +1,5 @@
 package io.schemafence.manager.simulation;
 
-import io.schemafence.repository.catalog.SeriesUsage;
-import io.schemafence.repository.catalog.CatalogState;
-import io.schemafence.protocol.selection.TableSelection;
-import io.schemafence.repository.catalog.PointSeries;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,14 +8,18 @@ import com.google.protobuf.ByteString;
 import io.schemafence.manager.history.AuditLog;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.backup.RecoveryWindow;
+import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ControlEvents;
 import io.schemafence.repository.catalog.LogPolicy;
+import io.schemafence.repository.catalog.PointSeries;
 import io.schemafence.repository.catalog.RecoveryPoints;
 import io.schemafence.repository.catalog.RestoreEvents;
 import io.schemafence.repository.catalog.RestoreProgress;
 import io.schemafence.repository.catalog.RestoreScope;
 import io.schemafence.repository.catalog.RetentionEvents;
+import io.schemafence.repository.catalog.SeriesUsage;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoredObject;
@@ -201,7 +201,8 @@ class PointControlTest {
     @Test
     void pointThatVanishesWithoutACatalogRecordIsRecordedAsLost() throws InterruptedException {
         BackupId id = BackupId.parse(readWindow().latestId());
-        String key = RecoveryPoints.getEntryKey(manager.catalog.read().getSeriesOfPoint(id).id(), id);
+        String key = RecoveryPoints.getEntryKey(
+                manager.catalog.read().getSeriesOfPoint(id).id(), id);
         environment.checker.stopChecks();
         environment.store.delete(List.of(key));
 
@@ -243,7 +244,10 @@ class PointControlTest {
         var unused = manager.runBackup(TableSelection.ALL, null);
         environment.cluster.setCmsAvailable(false);
         runManagers(Duration.ofSeconds(31), manager);
-        assertThat(SeriesUsage.EMPTY.claimSeries(environment.store, manager.catalog.read().findOpenSeries().orElseThrow().id())).isTrue();
+        assertThat(SeriesUsage.EMPTY.claimSeries(
+                        environment.store,
+                        manager.catalog.read().findOpenSeries().orElseThrow().id()))
+                .isTrue();
 
         environment.cluster.setCmsAvailable(true);
         assertThatThrownBy(() -> runManagers(Duration.ofSeconds(31), manager)).hasMessageContaining("was closed");

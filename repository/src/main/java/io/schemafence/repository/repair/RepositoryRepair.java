@@ -119,7 +119,7 @@ public final class RepositoryRepair {
     public static void discardUnlistedWriters(Catalog catalog, String actor) {
         catalog.appendIfPresent(actor, state -> {
             catalog.checkOwner(state);
-List<WriterId> ids = List.copyOf(
+            List<WriterId> ids = List.copyOf(
                     Sets.difference(new TreeSet<>(state.repairs().unlistedWriters()), state.getKnownWriters()));
             return ids.isEmpty() ? Optional.empty() : Optional.of(new RepairEvents.WritersDiscarded(ids));
         });

@@ -1,5 +1,6 @@
 package io.schemafence.repository.verify;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
@@ -102,10 +103,10 @@ public final class DamageRecorder {
         });
     }
 
-    /** Records those of {@code needed} that are lost, even if only an unfinished backup or point needs them. */
-    public void recordLostObjects(String actor, ReferencedObjects needed) {
+    /** Records and returns those of {@code needed} that are lost, even if only an unfinished backup or point needs them. */
+@CanIgnoreReturnValue public List<String> recordLostObjects(String actor, ReferencedObjects needed) {
         List<String> lostKeys = findLostKeys(needed.streamKeys());
-        recordDamage(actor, ReferencedObjects.ofKeys(lostKeys), List.of(), lostKeys);
+        recordDamage(actor, ReferencedObjects.ofKeys(lostKeys), List.of(), lostKeys); return lostKeys;
     }
 
     private List<String> findLostKeysOfSeries(CatalogState state, ReferencedObjects suspects) {
