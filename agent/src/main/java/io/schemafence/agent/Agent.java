@@ -15,6 +15,7 @@ import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.schemafence.agent.attach.AttachSettings;
 import io.schemafence.agent.attach.PluginAttacher;
 import io.schemafence.agent.backup.NodeBackupService;
+import io.schemafence.agent.backup.NodeCatalogMarkService;
 import io.schemafence.agent.fill.NodeReplicaFillService;
 import io.schemafence.agent.rate.CpuPriority;
 import io.schemafence.agent.restore.NodeRestoreService;
@@ -131,6 +132,7 @@ public final class Agent implements AutoCloseable {
                 backupService,
                 prioritizeCalls(new NodeRestoreService(staging), priority),
                 new NodeSchemaService(plugin),
+                new NodeCatalogMarkService(settings.stateDirectory().resolve("catalog")),
                 new NodeReplicaFillService(plugin));
         Server server = startServer(
                 new InetSocketAddress(settings.listenAddress().orElse(null), settings.port()), tls, services);

@@ -6,6 +6,7 @@ import io.schemafence.manager.backup.BackupService;
 import io.schemafence.manager.backup.BackupWarmUp;
 import io.schemafence.manager.backup.PointLifecycle;
 import io.schemafence.manager.cluster.AgentChannels;
+import io.schemafence.manager.cluster.CatalogMarkExchange;
 import io.schemafence.manager.cluster.Cluster;
 import io.schemafence.manager.cluster.GrpcAgentClient;
 import io.schemafence.manager.cluster.GrpcRestoreAgentClient;
@@ -73,6 +74,7 @@ public final class Manager implements AutoCloseable {
     private final RetentionService retentionService;
     private final LogController logController;
     private final RepositoryMonitor repositoryMonitor;
+    private final CatalogMarkExchange markExchange;
     private final StatusService statusService;
 
     private Manager(ManagerSettings settings) {
@@ -121,6 +123,7 @@ public final class Manager implements AutoCloseable {
                 agents,
                 backupDependencies.rootManifests()::readManifest,
                 monotonicClock);
+        markExchange = new CatalogMarkExchange(cluster, backupDependencies.ownership(), agents, repository);
         repositoryMonitor = new RepositoryMonitor(
                 repository, runner.getManagerId(), backupDependencies.ownership()::ownsRepository);
         statusService = new StatusService(
@@ -235,7 +238,12 @@ public final class Manager implements AutoCloseable {
                 retentionService,
                 !settings.schedules().isEmpty(),
                 runner.getManagerId());
-        backgroundTasks.startTask("maintenance", MAX_MAINTENANCE_RETRY_DELAY, maintenance::runDueMaintenance);
+        backgroundTasks.startTask("catalog-marks", MAX_POLL_RETRY_DELAY, markExchange::exchangeMarks);
+        // A rollback may have lost a hold.
+        backgroundTasks.startTask(
+                "maintenance",
+                MAX_MAINTENANCE_RETRY_DELAY,
+                () -> markExchange.hasCheckedMarks() ? maintenance.runDueMaintenance() : OperationRunner.POLL_INTERVAL);
         if (!settings.schedules().isEmpty()) {
             BackupScheduler scheduler =
                     new BackupScheduler(settings.schedules(), catalog, backupService::startBackup, clock);

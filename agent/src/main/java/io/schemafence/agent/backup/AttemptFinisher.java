@@ -1,7 +1,5 @@
 package io.schemafence.agent.backup;
 
-import io.schemafence.repository.verify.LostObjects;
-import io.schemafence.protocol.format.ObjectSeries;
 import com.google.protobuf.ByteString;
 import io.schemafence.agent.source.NodeSnapshot;
 import io.schemafence.agent.source.SnapshotClient;
@@ -11,6 +9,7 @@ import io.schemafence.protocol.agent.FinishAttemptRequest;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.protocol.format.ObjectSeries;
 import io.schemafence.protocol.format.SchemaLayerReference;
 import io.schemafence.protocol.format.SchemaReference;
 import io.schemafence.protocol.format.StandaloneTable;
@@ -21,6 +20,7 @@ import io.schemafence.protocol.plugin.PinnedSnapshot;
 import io.schemafence.protocol.plugin.RawSchema;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.verify.LostObjects;
 import java.io.IOException;
 import java.lang.ref.SoftReference;
 import java.util.HashMap;

@@ -1,33 +1,34 @@
 package io.schemafence.acceptance.continuous;
 
-import io.schemafence.repository.store.ObjectKeys;
-import io.schemafence.testkit.process.CommandResult;
-import io.schemafence.acceptance.AcceptanceFixture;
-import java.util.stream.Collectors;
-import org.junit.jupiter.api.Test;
-import io.schemafence.repository.store.FileObjectStore;
-import com.google.common.collect.Sets;
-import java.time.Instant;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.schemafence.repository.store.ObjectStore;
-import java.util.Set;
-import io.schemafence.testkit.cluster.ClusterSettings;
-import org.junit.jupiter.api.Order;
-import org.junit.jupiter.api.TestMethodOrder;
-import java.time.Duration;
-import org.junit.jupiter.api.MethodOrderer;
-import java.nio.ByteBuffer;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import io.schemafence.repository.store.StoredObject;
-import io.schemafence.acceptance.TestCluster;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
+import static io.schemafence.acceptance.continuous.ContinuousBackups.assertRestoresTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import static io.schemafence.acceptance.continuous.ContinuousBackups.assertRestoresTable;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Sets;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.schemafence.acceptance.AcceptanceFixture;
+import io.schemafence.acceptance.TestCluster;
+import io.schemafence.repository.store.FileObjectStore;
+import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.StoredObject;
+import io.schemafence.testkit.cluster.ClusterSettings;
+import io.schemafence.testkit.process.CommandResult;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The repository loses acknowledged objects while a node takes recovery points and backups. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -42,7 +43,8 @@ class LostObjectIT {
 
     @BeforeAll
     static void startCluster() {
-        cluster = FIXTURE.startCluster(settings -> settings.nodeCount(1).continuous(true).putConfig(ClusterSettings.WINDOW_KEY, "30s"));
+        cluster = FIXTURE.startCluster(
+                settings -> settings.nodeCount(1).continuous(true).putConfig(ClusterSettings.WINDOW_KEY, "30s"));
         store = new FileObjectStore(cluster.getRepositoryDirectory());
         cluster.executeDdl(
                 "CREATE KEYSPACE shop WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}",
@@ -72,11 +74,15 @@ class LostObjectIT {
         }
         cluster.runJson("rate-limit", "4MiB/s");
         String backupId = cluster.runJson("backup", "--detach").path("id").asText();
-        store.delete(await("a pack of the backup").atMost(TIMEOUT).pollInterval(Duration.ofMillis(10))
+        store.delete(await("a pack of the backup")
+                .atMost(TIMEOUT)
+                .pollInterval(Duration.ofMillis(10))
                 .until(() -> listKeys(".*/" + backupId + "/pack-.*"), keys -> !keys.isEmpty()));
         cluster.runJson("rate-limit", "unlimited");
 
-        await("the end of the backup").atMost(TIMEOUT).until(() -> !readStatus(backupId).equals("running"));
+        await("the end of the backup")
+                .atMost(TIMEOUT)
+                .until(() -> !readStatus(backupId).equals("running"));
 
         assertThat(readStatus(backupId)).isEqualTo("restorable");
         cluster.runJson("verify", backupId, "--read-data");
@@ -90,12 +96,17 @@ class LostObjectIT {
         cluster.runJson("hold", writeRowAndAwaitPoint(3));
         String pointId = damageNewestPoint(4);
 
-        assertThat(cluster.runJson("repository", "repair").path("damaged_points")).map(JsonNode::asText).contains(pointId);
+        assertThat(cluster.runJson("repository", "repair").path("damaged_points"))
+                .map(JsonNode::asText)
+                .contains(pointId);
 
         assertThat(readStatus(pointId)).isEqualTo("damaged");
         JsonNode restore = cluster.runJson("restore", "latest-point", "--rename", "shop=skipped");
         assertThat(restore.path("warnings").toString()).contains("are damaged");
-        assertThat(cluster.executeCql("SELECT k FROM skipped.orders")).map(row -> row.getInt(0)).contains(3).doesNotContain(4);
+        assertThat(cluster.executeCql("SELECT k FROM skipped.orders"))
+                .map(row -> row.getInt(0))
+                .contains(3)
+                .doesNotContain(4);
     }
 
     @ParameterizedTest
@@ -116,7 +127,11 @@ class LostObjectIT {
 
         CommandResult result = command.equals("restore")
                 ? cluster.runCli(command, pointId, "--rename", "shop=failed")
-                : cluster.runCli(command, pointId, "--output-directory", FIXTURE.createDirectory().toString());
+                : cluster.runCli(
+                        command,
+                        pointId,
+                        "--output-directory",
+                        FIXTURE.createDirectory().toString());
 
         assertThat(result.exitCode()).isOne();
         assertThat(readStatus(pointId)).isEqualTo("damaged");
@@ -140,7 +155,9 @@ class LostObjectIT {
                 .atMost(TIMEOUT)
                 .until(
                         () -> cluster.runJson("list", "--recovery-window").path("recovery_window"),
-                        window -> window.isObject() && Instant.parse(window.path("latest").asText()).isAfter(start) && window.path("omitted_tables").isEmpty())
+                        window -> window.isObject()
+                                && Instant.parse(window.path("latest").asText()).isAfter(start)
+                                && window.path("omitted_tables").isEmpty())
                 .path("latest_id")
                 .asText();
     }
@@ -154,6 +171,9 @@ class LostObjectIT {
     }
 
     private static Set<String> listKeys(String pattern) {
-        return store.list(ObjectKeys.NODES_PREFIX).map(StoredObject::key).filter(key -> key.matches(pattern)).collect(Collectors.toSet());
+        return store.list(ObjectKeys.NODES_PREFIX)
+                .map(StoredObject::key)
+                .filter(key -> key.matches(pattern))
+                .collect(Collectors.toSet());
     }
 }

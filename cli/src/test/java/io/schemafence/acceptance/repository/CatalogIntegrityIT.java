@@ -1,15 +1,19 @@
 package io.schemafence.acceptance.repository;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.acceptance.continuous.ContinuousBackups;
+import io.schemafence.agent.reuse.LocalCache;
 import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.store.FileObjectStore;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoredObject;
@@ -20,8 +24,11 @@ import io.schemafence.testkit.process.Directories;
 import io.schemafence.testkit.process.JvmProfile;
 import io.schemafence.testkit.process.ManagedProcess;
 import io.schemafence.testkit.process.Unchecked;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -99,6 +106,39 @@ class CatalogIntegrityIT {
         assertThat(cluster.runJson("list").findValuesAsText("id")).containsExactly(kept, added);
         assertThat(listProblems()).doesNotContain("catalog_damaged");
         assertRestores(added, rowCount);
+    }
+
+    @Test
+    void rollbackWhileNoManagerRunsIsNoticed() {
+        String held = addRowsAndTakeBackup();
+        cluster.getManagers().forEach(ManagedProcess::kill);
+        Path older = copyRepository();
+        startManagers();
+        cluster.runJson("hold", held);
+        long holdPosition =
+                new Catalog(store, Clock.systemUTC(), Runnable::run).read().position();
+        LocalCache agentFiles =
+                new LocalCache(cluster.getAgent(1).getStateDirectory().resolve("catalog"));
+        await("the agent has the mark of the hold")
+                .atMost(Duration.ofMinutes(2))
+                .until(() -> agentFiles
+                        .findValue("mark")
+                        .map(bytes -> Splitter.on(' ').splitToList(new String(bytes, StandardCharsets.UTF_8)))
+                        .filter(fields -> Long.parseLong(fields.get(1)) >= holdPosition)
+                        .isPresent());
+        cluster.getManagers().forEach(ManagedProcess::kill);
+        cluster.getAgent(1).kill();
+        replaceDirectory(cluster.getRepositoryDirectory(), older);
+        cluster.getAgent(1).start();
+        startManagers();
+
+        await("catalog_damaged")
+                .atMost(Duration.ofMinutes(2))
+                .until(() -> listProblems().contains("catalog_damaged"));
+
+        cluster.runJson("repository", "repair");
+        assertRestores(addRowsAndTakeBackup(), rowCount);
+        assertThat(listProblems()).doesNotContain("catalog_damaged");
     }
 
     @Test

@@ -1,10 +1,10 @@
 package io.schemafence.repository.verify;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.SessionId;
 import io.schemafence.repository.catalog.BackupEntry;
@@ -104,9 +104,11 @@ public final class DamageRecorder {
     }
 
     /** Records and returns those of {@code needed} that are lost, even if only an unfinished backup or point needs them. */
-@CanIgnoreReturnValue public List<String> recordLostObjects(String actor, ReferencedObjects needed) {
+    @CanIgnoreReturnValue
+    public List<String> recordLostObjects(String actor, ReferencedObjects needed) {
         List<String> lostKeys = findLostKeys(needed.streamKeys());
-        recordDamage(actor, ReferencedObjects.ofKeys(lostKeys), List.of(), lostKeys); return lostKeys;
+        recordDamage(actor, ReferencedObjects.ofKeys(lostKeys), List.of(), lostKeys);
+        return lostKeys;
     }
 
     private List<String> findLostKeysOfSeries(CatalogState state, ReferencedObjects suspects) {
