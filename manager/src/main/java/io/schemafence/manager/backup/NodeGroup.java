@@ -200,9 +200,11 @@ final class NodeGroup {
                 && drivers.values().stream()
                         .noneMatch(driver -> driver.getPhase() == Phase.FINISHING
                                 && driver.getLiveness().isAwaited()));
-        return streamDrivers(snapshots)
+        List<StoredNode> stored = streamDrivers(snapshots)
                 .flatMap(driver -> driver.getStored().stream())
                 .toList();
+        stored.forEach(node -> node.checkNeededObjects(context));
+        return stored;
     }
 
     /** Waits, past the deadline too, for one more node's upload. Returns false once no further one can be expected. */

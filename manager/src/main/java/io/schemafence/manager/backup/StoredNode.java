@@ -5,8 +5,13 @@ import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.repository.manifest.NodeManifests;
+import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.store.ObjectNotFoundException;
 import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.StoreErrorKind;
+import io.schemafence.repository.store.StoreException;
+import io.schemafence.repository.verify.DamageRecorder;
+import java.util.List;
 
 /** A node manifest that the manager has read back from the repository. */
 record StoredNode(BlobReference reference, NodeManifest manifest) {
@@ -24,5 +29,26 @@ record StoredNode(BlobReference reference, NodeManifest manifest) {
 
     HostId getHostId() {
         return HostId.fromBytes(manifest.getHostId());
+    }
+
+    /**
+     * Throws a retryable {@link StoreException} if the manifest needs a lost object. The record of the loss marks what
+     * else needs it, and makes the node renew the affected bases. A resumed backup uploads the files again.
+     */
+    void checkNeededObjects(BackupContext context) {
+        ReferencedObjects unusable = new ReferencedObjects();
+        unusable.addSeries(manifest.getUnusableObjects().getSeriesList());
+        ReferencedObjects needed = new ReferencedObjects();
+        unusable.streamNumberedKeys()
+                .filter(ReferencedObjects.of(manifest)::contains)
+                .forEach(needed::add);
+        List<String> lostKeys = new DamageRecorder(context.dependencies.store(), context.dependencies.catalog())
+                .recordLostObjects(context.writerId.value(), needed);
+        if (!lostKeys.isEmpty()) {
+            throw new StoreException(
+                    StoreErrorKind.TRANSIENT,
+                    "The repository has lost " + lostKeys.size() + " objects that " + context.id
+                            + " needs, the first being " + lostKeys.get(0));
+        }
     }
 }
