@@ -1,5 +1,6 @@
 package io.schemafence.acceptance.continuous;
 
+import org.junit.jupiter.api.AfterEach;
 import static io.schemafence.acceptance.continuous.ContinuousBackups.assertRestoresTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -86,7 +87,12 @@ class LostObjectIT {
 
         assertThat(readStatus(backupId)).isEqualTo("restorable");
         cluster.runJson("verify", backupId, "--read-data");
-        cluster.executeCql("DROP TABLE shop.events");
+        }
+
+    /** Points omit that table. */
+    @AfterEach
+    void dropEventsTable() {
+        cluster.executeCql("DROP TABLE IF EXISTS shop.events");
     }
 
     @Test
