@@ -132,7 +132,7 @@ class LostObjectIT {
         store.delete(packKeys);
 
         CommandResult result = command.equals("restore")
-                ? cluster.runCli(command, pointId, "--rename", "shop=failed")
+                ? cluster.runCli(command, pointId, "--include", "shop.orders", "--rename", "shop=failed")
                 : cluster.runCli(
                         command,
                         pointId,
