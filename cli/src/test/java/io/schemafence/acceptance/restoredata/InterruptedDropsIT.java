@@ -141,11 +141,24 @@ class InterruptedDropsIT {
         cluster.executeDdl("CREATE TABLE " + keyspace + ".early (k int PRIMARY KEY)");
         cluster.executeCql("INSERT INTO " + keyspace + ".early (k) VALUES (7)");
         String backupId = backUpKeyspace(cluster, keyspace);
-        SafetyBackups.throttleUploads(cluster, keyspace);
-        String restoreId = startRestore(cluster, backupId, "--replace", "--yes");
-        SafetyBackups.awaitSnapshots(cluster, 2);
+        // The restore cannot confirm its write block until node 2 has applied it, so it is paused before any drop.
         cluster.getNode(2).blockLogReplication();
-        SafetyBackups.resumeUploads(cluster);
+        String restoreId = startRestore(cluster, backupId, "--replace", "--yes");
+        Polling.waitUntil(
+                "both tables are blocked",
+                () -> cluster.executeOnNode(
+                                        1,
+                                        ConsistencyLevel.ONE,
+                                        "SELECT trigger_name FROM system_schema.triggers WHERE keyspace_name = ?",
+                                        keyspace)
+                                .all()
+                                .size()
+                        == 2);
+        cluster.getManager(1).pause();
+        resumeLogReplication();
+        cluster.awaitSchemaAgreement();
+        cluster.getNode(2).blockLogReplication();
+        cluster.getManager(1).resume();
         Polling.waitUntil(
                 "the first table is dropped",
                 () -> cluster.executeOnNode(
