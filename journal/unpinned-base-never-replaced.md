@@ -10,4 +10,4 @@ then stores new ones. It waits until no backup has run for 3 s, since nothing pi
 
 Restricting only what a renewal may reuse was not built: the base would stay unusable until its next renewal.
 
-Cost: those files are uploaded again. Test: `PointCutTest.baseThatTheNewestBackupDoesNotPinIsReplacedInTheBackground`.
+Cost: those files are uploaded again, and points omit a large table until then. After the expiry of the newest backup, that took 13 s for 19 MiB on a busy machine. Test: `PointCutTest.baseThatTheNewestBackupDoesNotPinIsReplacedInTheBackground`.
