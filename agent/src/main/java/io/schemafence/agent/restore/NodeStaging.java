@@ -132,6 +132,9 @@ public final class NodeStaging implements Closeable {
         if (findJob(restoreId)
                 .filter(job -> !job.hasFailed() && job.hasAssignment(request.getAssignmentId()))
                 .isEmpty()) {
+            FailureIsolation isolation = new FailureIsolation(
+                    request.getIsolateTableFailures(),
+                    findJob(restoreId).map(RestoreJob::getFailedAttemptCount).orElse(0));
             stopJob(restoreId);
             jobs.put(
                     restoreId,
@@ -139,6 +142,7 @@ public final class NodeStaging implements Closeable {
                             restoreId,
                             request.getAssignmentId(),
                             resolvePlan(request),
+                            isolation,
                             new RestoreJob.Services(plugin, resources, governor, reservations)));
         }
     }

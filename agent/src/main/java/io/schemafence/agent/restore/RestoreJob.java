@@ -22,7 +22,6 @@ import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.BuildResult;
 import io.schemafence.protocol.plugin.BuildSstableRequest;
-import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.PluginException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -46,6 +45,7 @@ final class RestoreJob implements SstableDestination, Closeable {
     private final RestoreId restoreId;
     private final String assignmentId;
     private final NodePlan plan;
+    private final FailureIsolation isolation;
     private final Services services;
     private final SkippedReplicas skippedReplicas;
     private final Map<TableId, ImmutableRangeSet<Long>> assignedRanges = new HashMap<>();
@@ -60,7 +60,9 @@ final class RestoreJob implements SstableDestination, Closeable {
             StagingClient plugin, StagingResources resources, RateGovernor governor, DiskReservations reservations) {}
 
     /** Starts staging. */
-    RestoreJob(RestoreId restoreId, String assignmentId, NodePlan plan, Services services) throws IOException {
+    RestoreJob(RestoreId restoreId, String assignmentId, NodePlan plan, FailureIsolation isolation, Services services)
+            throws IOException {
+        this.isolation = isolation;
         this.restoreId = restoreId;
         this.assignmentId = assignmentId;
         this.plan = plan;
@@ -85,6 +87,10 @@ final class RestoreJob implements SstableDestination, Closeable {
 
     boolean hasFailed() {
         return state.hasFailed();
+    }
+
+    int getFailedAttemptCount() {
+        return isolation.failedAttemptCount() + (hasFailed() ? 1 : 0);
     }
 
     void releaseTables(ImportTablesRequest request) {
@@ -151,6 +157,16 @@ final class RestoreJob implements SstableDestination, Closeable {
                 table.id(), table.getQualifiedName(), requireNonNull(assignedRanges.get(table.id())), results));
     }
 
+    @Override
+    public boolean tryFailTable(PlannedTable table, TableRestoreException failure) {
+        boolean isIsolated = isolation.includesStaging() && isolation.isTableFailure(failure);
+        if (isIsolated) {
+            LOG.error("{} continues without {}", restoreId, table.getQualifiedName(), failure);
+            state.markStagingFailed(table.id(), String.valueOf(failure.getMessage()));
+        }
+        return isIsolated;
+    }
+
     /** Stops the job and keeps its staging area. */
     @Override
     public void close() throws IOException {
@@ -204,8 +220,7 @@ final class RestoreJob implements SstableDestination, Closeable {
             }
             state.markImported(table.getDataBytes());
         } catch (PluginException e) {
-            if (e.getCode() != CallStatus.Code.FAILED_PRECONDITION
-                    || release.fillingRestoreId().isEmpty()) {
+            if (!isolation.isTableFailure(e) || release.fillingRestoreId().isEmpty()) {
                 throw new TableRestoreException(table.name(), e);
             }
             state.markRejected(release.targetId(), String.valueOf(e.getMessage()));

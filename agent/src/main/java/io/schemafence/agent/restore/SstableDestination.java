@@ -26,6 +26,11 @@ public interface SstableDestination {
      */
     PlannedTable skipReplica(PlannedTable table, UnreadableReplicaException failure);
 
+    /** Returns whether the other tables continue after this failure. The table is then never completed. */
+    default boolean tryFailTable(PlannedTable table, TableRestoreException failure) {
+        return false;
+    }
+
     /** Called once for each table, when all of its SSTables are built. */
     void completeTable(PlannedTable table, List<BuildResult> results);
 }

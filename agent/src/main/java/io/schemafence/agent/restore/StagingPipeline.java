@@ -100,7 +100,7 @@ public final class StagingPipeline implements Closeable {
     /**
      * Returns when every table is complete. It is called once.
      *
-     * @throws TableRestoreException as soon as one table fails; the pipeline must then be closed
+     * @throws TableRestoreException as soon as one table fails, unless the destination continues; the pipeline must then be closed
      */
     public void stageTables(SourceNodes sources, List<PlannedTable> tables) throws InterruptedException {
         tables.forEach(table -> pendingTables.put(
@@ -137,7 +137,15 @@ public final class StagingPipeline implements Closeable {
         long batchBytes = 0;
         for (List<PlannedTable> group : groups) {
             for (SourceNodes.TableEntries table : sources.readEntries(group)) {
-                TableWork work = planTable(sources, table);
+                TableWork work;
+                try {
+                    work = planTable(sources, table);
+                } catch (TableRestoreException e) {
+                    if (destination.tryFailTable(table.table(), e)) {
+                        continue;
+                    }
+                    throw e;
+                }
                 if (batchBytes + work.memoryBytes() > MAX_BATCH_MEMORY_BYTES / resources.countPipelines()) {
                     stageBatch(batch, batchBytes);
                     batch.clear();
@@ -176,9 +184,9 @@ public final class StagingPipeline implements Closeable {
                     Maps.toMap(
                             Sets.intersection(work.smallExtents(), contents.keySet()),
                             extent -> requireNonNull(contents.get(extent))));
-            var unused = new TaskSequence(
-                            work, new TaskRunner(resources.getWorker(), streams, options, work, extents), destination)
-                    .startTasks(builds)
+            TaskSequence tasks = new TaskSequence(
+                    work, new TaskRunner(resources.getWorker(), streams, options, work, extents), destination);
+            var unused = tasks.startTasks(builds)
                     .thenAccept(outcome -> {
                         extents.close();
                         outcome.replacement()
@@ -187,9 +195,17 @@ public final class StagingPipeline implements Closeable {
                         state.releaseMemory(work.memoryBytes());
                     })
                     .whenComplete((ignored, failure) -> {
-                        if (failure != null) {
-                            state.recordFailure(
-                                    new TableRestoreException(work.table().getQualifiedName(), failure));
+                        if (failure == null) {
+                            return;
+                        }
+                        var exception = new TableRestoreException(work.table().getQualifiedName(), failure);
+                        if (destination.tryFailTable(work.table(), exception)) {
+                            tasks.runAfterTermination(() -> {
+                                extents.close();
+                                state.releaseMemory(work.memoryBytes());
+                            });
+                        } else {
+                            state.recordFailure(exception);
                         }
                     });
         }

@@ -21,6 +21,7 @@ final class TableTracker {
     private final Set<TableId> tableIds;
     private final BiConsumer<StagedTable, Release> importScheduler;
     private final Map<TableId, StagedTable> unreleasedTables = new HashMap<>();
+    private final Map<TableId, String> stagingFailures = new HashMap<>();
     private final Map<TableId, Release> releases = new HashMap<>();
     private final NodeRestoreProgress.Builder progress = NodeRestoreProgress.newBuilder();
 
@@ -42,6 +43,29 @@ final class TableTracker {
         notifyAll();
     }
 
+    /** Counts the table as staged, and as rejected once it is released. */
+    synchronized void markStagingFailed(TableId sourceId, String reason) {
+        if (stagingFailures.putIfAbsent(sourceId, reason) == null) {
+            progress.setStagedTableCount(progress.getStagedTableCount() + 1);
+            reportStagingFailure(sourceId);
+            notifyAll();
+        }
+    }
+
+    /** Nothing would show that a table without a mark, such as one of roles, is incomplete. So it fails the restore. */
+    private void reportStagingFailure(TableId sourceId) {
+        String reason = stagingFailures.get(sourceId);
+        Release release = releases.get(sourceId);
+        if (reason == null || release == null) {
+            return;
+        }
+        if (release.fillingRestoreId().isPresent()) {
+            markRejected(release.targetId(), reason);
+        } else {
+            markFailed(reason, false);
+        }
+    }
+
     synchronized void releaseTable(TableId sourceId, Release release) {
         if (!tableIds.contains(sourceId)) {
             throw new IllegalArgumentException("Table " + sourceId + " is not in the staging plan");
@@ -51,6 +75,7 @@ final class TableTracker {
             throw new IllegalArgumentException(
                     "Table " + sourceId + " was released for " + earlier.targetId() + ", not " + release.targetId());
         }
+        reportStagingFailure(sourceId);
         StagedTable table = unreleasedTables.remove(sourceId);
         if (table != null) {
             importScheduler.accept(table, release);

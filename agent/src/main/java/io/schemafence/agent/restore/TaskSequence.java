@@ -24,6 +24,7 @@ final class TaskSequence {
     private final SstableDestination destination;
     private final Iterator<BuildTask> tasks;
     private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
     private final List<BuildResult> results = new ArrayList<>();
     private final BitSet finishedTasks = new BitSet();
 
@@ -32,6 +33,7 @@ final class TaskSequence {
 
     private Optional<PlannedTable> replacement = Optional.empty();
     private int startedCount;
+    private int endedCount;
 
     /** The results of all tasks; or, if a replica was unreadable, what to stage instead. */
     record Outcome(List<BuildResult> results, Optional<PlannedTable> replacement) {}
@@ -53,11 +55,29 @@ final class TaskSequence {
                     }
                 } catch (IOException | InterruptedException | RuntimeException e) {
                     outcome.completeExceptionally(e);
+                } finally {
+                    countEndedTask();
                 }
             });
         }
+        if (work.taskCount() == 0) {
+            termination.complete(true);
+        }
         completeIfFinished();
         return outcome;
+    }
+
+    /** Runs {@code action} once no task runs any more, which can be long after one has failed. */
+    void runAfterTermination(Runnable action) {
+        var unused = termination.thenRun(action);
+    }
+
+    private synchronized void countEndedTask() {
+        if (++endedCount == work.taskCount()) {
+            retainedFiles.values().forEach(files -> files.forEach(StreamedFile::close));
+            retainedFiles.clear();
+            termination.complete(true);
+        }
     }
 
     private void runNextTask() throws IOException, InterruptedException {
@@ -68,13 +88,16 @@ final class TaskSequence {
             task = tasks.next();
         }
         List<StreamedFile> files = new ArrayList<>();
+        synchronized (this) {
+            retainedFiles.put(index, files);
+        }
         try {
             addResult(destination.obtainSstables(
                     work.table(), task, directory -> runner.runTask(task, directory, files)));
         } catch (UnreadableReplicaException e) {
             skipReplica(e);
         }
-        finishTask(index, files);
+        finishTask(index);
     }
 
     private synchronized void addResult(BuildResult result) {
@@ -85,11 +108,13 @@ final class TaskSequence {
         replacement = Optional.of(destination.skipReplica(replacement.orElse(work.table()), failure));
     }
 
-    private synchronized void finishTask(int finishedIndex, List<StreamedFile> files) {
+    private synchronized void finishTask(int finishedIndex) {
         finishedTasks.set(finishedIndex);
-        retainedFiles.put(finishedIndex, files);
         for (int index = finishedIndex - 1; index <= finishedIndex + 1; index++) {
-            if (retainedFiles.containsKey(index) && isFinished(index - 1) && isFinished(index + 1)) {
+            if (retainedFiles.containsKey(index)
+                    && isFinished(index - 1)
+                    && isFinished(index)
+                    && isFinished(index + 1)) {
                 retainedFiles.remove(index).forEach(StreamedFile::close);
             }
         }

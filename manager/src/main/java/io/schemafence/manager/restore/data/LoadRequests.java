@@ -72,6 +72,8 @@ public final class LoadRequests {
                 .setRootManifest(plan.getRootManifest())
                 .setAssignmentId(assignment.computeId())
                 .setMaxBytesPerSecond(maxBytesPerSecond)
+                .setIsolateTableFailures(TablePlans.filterByAction(plan, TablePlan.Action.REPLACE)
+                        .isEmpty())
                 .addAssignedRanges(AssignedRanges.getDefaultInstance());
         Map<String, Integer> rangeIndexes = new HashMap<>();
         for (RangeAssignment.Part part : assignment.parts()) {
