@@ -21,6 +21,9 @@ import io.schemafence.protocol.plugin.CaptureSchemaResponse;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.NodeStateRequest;
 import io.schemafence.protocol.plugin.ReadBarrierResult;
+import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
+import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
+import io.schemafence.protocol.schema.NodeSchemaChangesGrpc;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.store.ObjectStore;
 import java.util.List;
@@ -116,5 +119,15 @@ final class EmptyNodeAgent extends NodeBackupGrpc.NodeBackupImplBase {
     private static <T> void sendResponse(StreamObserver<T> observer, T response) {
         observer.onNext(response);
         observer.onCompleted();
+    }
+
+    /** Accepts every definition. */
+    static final class SchemaService extends NodeSchemaChangesGrpc.NodeSchemaChangesImplBase {
+        @Override
+        public void applySchemaChanges(
+                ApplySchemaChangesRequest request, StreamObserver<ApplySchemaChangesResponse> observer) {
+            observer.onNext(ApplySchemaChangesResponse.getDefaultInstance());
+            observer.onCompleted();
+        }
     }
 }

@@ -128,6 +128,7 @@ class ManagerTest {
                     NettyServerBuilder.forAddress(new InetSocketAddress(ADDRESS, 0), agentTls.createServerCredentials())
                             .executor(agentExecutor)
                             .addService(new EmptyNodeAgent(metadata, member.getHostId(), agentStore))
+                            .addService(new EmptyNodeAgent.SchemaService())
                             .build()
                             .start());
         }

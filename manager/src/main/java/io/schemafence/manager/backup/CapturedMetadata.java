@@ -1,5 +1,6 @@
 package io.schemafence.manager.backup;
 
+import com.google.protobuf.ByteString;
 import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.id.Epoch;
@@ -9,14 +10,20 @@ import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.cql.SystemKeyspaces;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
  * One immutable cluster metadata. By itself it proves nothing about freshness: see {@link ProvenSchema}.
  *
  * @param schema the whole schema, of which {@code response} may hold only a delta
+ * @param rejections by table ID, why Cassandra would not create the table or view
  */
-record CapturedMetadata(ClusterSchema schema, CaptureSchemaResponse response) {
+record CapturedMetadata(ClusterSchema schema, CaptureSchemaResponse response, Map<ByteString, String> rejections) {
+    CapturedMetadata(ClusterSchema schema, CaptureSchemaResponse response) {
+        this(schema, response, Map.of());
+    }
+
     /** Stands in when no node could provide its metadata. Its placement history is incomplete. */
     static CapturedMetadata createUnknown(List<ClusterMember> members) {
         return new CapturedMetadata(

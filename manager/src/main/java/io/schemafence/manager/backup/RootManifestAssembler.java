@@ -91,11 +91,27 @@ final class RootManifestAssembler {
                         liveTables.stream(), droppedTables.stream().map(StandaloneTable::getTable))
                 .toList();
         root.addAllDroppedTables(droppedTables).addAllTableProblems(TableProblems.findProblems(tables, fenced, nodes));
+        addRejectedDefinitions(root);
         addCoverage(
                 root,
                 nodes,
                 tables.stream().map(TableDefinition::getKeyspace).distinct().toList());
         return root.build();
+    }
+
+    private void addRejectedDefinitions(RootManifest.Builder root) {
+        for (TableDefinition table : liveTables) {
+            String rejection = fenced.metadata().rejections().get(table.getId());
+            if (rejection != null) {
+                root.addTableProblemsBuilder()
+                        .setTableId(table.getId())
+                        .setKeyspace(table.getKeyspace())
+                        .setTable(table.getName())
+                        .setKind(TableProblem.Kind.DEFINITION_REJECTED)
+                        .setDetail("Cassandra rejects the statements that create it: " + rejection)
+                        .setPreventsRestore(true);
+            }
+        }
     }
 
     private void addNodes(RootManifest.Builder root, List<StoredNode> nodes, Map<HostId, String> missingReasons) {

@@ -24,10 +24,12 @@ public final class SchemaCapturer {
     private record Capture(String endpoint, CapturedMetadata metadata) {}
 
     private final AgentClient agents;
+    private final DefinitionValidator validator;
     private volatile Capture lastCapture = new Capture("", CapturedMetadata.createUnknown(List.of()));
 
     SchemaCapturer(AgentClient agents) {
         this.agents = agents;
+        validator = new DefinitionValidator(agents);
     }
 
     /**
@@ -45,10 +47,7 @@ public final class SchemaCapturer {
                 .setPlacementHistoryFromEpoch(historyStart.value())
                 .setKnownCaptureId(known.metadata().response().getCaptureId())
                 .build();
-        List<String> targets = endpoints.stream()
-                .sorted(Comparator.comparing(endpoint -> !endpoint.equals(known.endpoint())))
-                .limit(MAX_NODE_COUNT)
-                .toList();
+        List<String> targets = selectTargets(endpoints, known);
         CompletableFuture<Capture> withoutHistory = new CompletableFuture<>();
         return HedgedCall.start(
                         loop,
@@ -72,6 +71,21 @@ public final class SchemaCapturer {
                     lastCapture = capture;
                     return capture.metadata();
                 });
+    }
+
+    /** Returns {@code metadata} with the definitions that a restore could not create. */
+    CompletableFuture<CapturedMetadata> validateDefinitions(
+            EventLoop loop, List<String> endpoints, CapturedMetadata metadata) {
+        return validator
+                .findRejections(loop, selectTargets(endpoints, lastCapture), metadata.schema())
+                .thenApply(rejections -> new CapturedMetadata(metadata.schema(), metadata.response(), rejections));
+    }
+
+    private static List<String> selectTargets(List<String> endpoints, Capture known) {
+        return endpoints.stream()
+                .sorted(Comparator.comparing(endpoint -> !endpoint.equals(known.endpoint())))
+                .limit(MAX_NODE_COUNT)
+                .toList();
     }
 
     private static CapturedMetadata resolveDelta(ClusterSchema knownSchema, CaptureSchemaResponse response) {

@@ -96,7 +96,11 @@ final class SchemaFence {
                         .toList())
                 .build();
         context.loop.onCompletion(
-                captureMetadata(barrierEpoch).thenApply(metadata -> new ProvenSchema(barrier, metadata)),
+                captureMetadata(barrierEpoch)
+                        .thenCompose(metadata -> context.dependencies
+                                .capturer()
+                                .validateDefinitions(context.loop, listEndpoints(), metadata))
+                        .thenApply(metadata -> new ProvenSchema(barrier, metadata)),
                 proven -> provenSchema = stopped ? Optional.empty() : Optional.of(proven),
                 failure -> {
                     capturing = false;
@@ -110,10 +114,14 @@ final class SchemaFence {
                 .capturer()
                 .captureMetadata(
                         context.loop,
-                        snapshots.stream().map(NodeSnapshot::endpoint).toList(),
+                        listEndpoints(),
                         minimumEpoch,
                         Collections.min(List.of(context.getRequestEpoch(), minimumEpoch)),
                         RestoreOverlap.computeStartEpoch(context.getRequestEpoch(), snapshots));
+    }
+
+    private List<String> listEndpoints() {
+        return snapshots.stream().map(NodeSnapshot::endpoint).toList();
     }
 
     private void recordFailure(Throwable failure) {

@@ -21,6 +21,8 @@ import io.schemafence.protocol.plugin.NodeStateRequest;
 import io.schemafence.protocol.plugin.ReadBarrierResult;
 import io.schemafence.protocol.plugin.ReadRolesRequest;
 import io.schemafence.protocol.plugin.ReadRolesResponse;
+import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
+import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.store.MemoryObjectStore;
 import io.schemafence.repository.store.ObjectStore;
@@ -61,6 +63,12 @@ final class WarmUpAgentClient implements AgentClient {
     @Override
     public CompletableFuture<CaptureSchemaResponse> captureSchema(String endpoint, CaptureSchemaRequest request) {
         return agents.captureSchema(endpoint, request);
+    }
+
+    @Override
+    public CompletableFuture<ApplySchemaChangesResponse> validateSchemaChanges(
+            String endpoint, ApplySchemaChangesRequest request) {
+        return agents.validateSchemaChanges(endpoint, request);
     }
 
     @Override

@@ -19,6 +19,8 @@ import io.schemafence.protocol.plugin.NodeStateRequest;
 import io.schemafence.protocol.plugin.ReadBarrierResult;
 import io.schemafence.protocol.plugin.ReadRolesRequest;
 import io.schemafence.protocol.plugin.ReadRolesResponse;
+import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
+import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -35,6 +37,10 @@ public interface AgentClient {
     CompletableFuture<ReadBarrierResult> readBarrier(String endpoint);
 
     CompletableFuture<CaptureSchemaResponse> captureSchema(String endpoint, CaptureSchemaRequest request);
+
+    /** Sends a dry run, which every node accepts. */
+    CompletableFuture<ApplySchemaChangesResponse> validateSchemaChanges(
+            String endpoint, ApplySchemaChangesRequest request);
 
     CompletableFuture<ReadRolesResponse> readRoles(String endpoint, ReadRolesRequest request);
 

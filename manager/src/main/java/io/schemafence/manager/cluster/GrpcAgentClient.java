@@ -30,6 +30,9 @@ import io.schemafence.protocol.plugin.NodeStateRequest;
 import io.schemafence.protocol.plugin.ReadBarrierResult;
 import io.schemafence.protocol.plugin.ReadRolesRequest;
 import io.schemafence.protocol.plugin.ReadRolesResponse;
+import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
+import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
+import io.schemafence.protocol.schema.NodeSchemaChangesGrpc;
 import java.io.UncheckedIOException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -89,6 +92,12 @@ public final class GrpcAgentClient implements AgentClient {
                 NodeBackupGrpc.getCaptureSchemaMethod(),
                 request,
                 CALL_TIMEOUT.plusMillis(request.getTimeoutMillis()));
+    }
+
+    @Override
+    public CompletableFuture<ApplySchemaChangesResponse> validateSchemaChanges(
+            String endpoint, ApplySchemaChangesRequest request) {
+        return callAgent(endpoint, NodeSchemaChangesGrpc.getApplySchemaChangesMethod(), request, CALL_TIMEOUT);
     }
 
     @Override

@@ -21,6 +21,8 @@ import io.schemafence.protocol.plugin.ReadBarrierResult;
 import io.schemafence.protocol.plugin.ReadRolesRequest;
 import io.schemafence.protocol.plugin.ReadRolesResponse;
 import io.schemafence.protocol.plugin.TransactionUse;
+import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
+import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -76,6 +78,12 @@ final class SimulatedNetwork implements AgentClient {
     @Override
     public CompletableFuture<CaptureSchemaResponse> captureSchema(String endpoint, CaptureSchemaRequest request) {
         return sendCall(endpoint, node -> CompletableFuture.completedFuture(node.captureSchema(request)));
+    }
+
+    @Override
+    public CompletableFuture<ApplySchemaChangesResponse> validateSchemaChanges(
+            String endpoint, ApplySchemaChangesRequest request) {
+        return CompletableFuture.completedFuture(ApplySchemaChangesResponse.getDefaultInstance());
     }
 
     @Override

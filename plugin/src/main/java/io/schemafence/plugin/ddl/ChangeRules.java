@@ -84,7 +84,7 @@ final class ChangeRules {
         return keyspaces;
     }
 
-    static String describeRejection(SchemaChange change, RuntimeException cause) {
+    static String describeRejection(SchemaChange change, Throwable cause) {
         String subject = change.getTableName().isEmpty()
                 ? "keyspace " + change.getKeyspace()
                 : "table " + change.getKeyspace() + "." + change.getTableName();

@@ -76,7 +76,8 @@ final class SchemaChanges {
         for (SchemaChange change : changes) {
             try {
                 draft.applyChange(change);
-            } catch (RequestValidationException e) {
+            } catch (RuntimeException | AssertionError e) {
+                // Cassandra has no validation message for some definitions that it cannot build.
                 rejections.add(ChangeRules.describeRejection(change, e));
                 if (change.getTableName().isEmpty()) {
                     // Its tables would be rejected only as a consequence.

@@ -7,12 +7,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.apache.cassandra.db.marshal.UserType;
+import org.apache.cassandra.exceptions.InvalidRequestException;
+import org.apache.cassandra.exceptions.RequestValidationException;
 import org.apache.cassandra.schema.DistributedSchema;
 import org.apache.cassandra.schema.KeyspaceMetadata;
 import org.apache.cassandra.schema.Keyspaces;
 import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.schema.Tables;
+import org.apache.cassandra.schema.Types;
 import org.apache.cassandra.tcm.ClusterMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * own table, because it copies every table that it sees.
  */
 final class SchemaDraft {
+    private static final Pattern VIEW_CREATION = Pattern.compile("CREATE MATERIALIZED VIEW (\\S+)");
+
     private final ClusterMetadata base;
     private final String keyspaceName;
     private final List<SchemaChange> changes = new ArrayList<>();
@@ -63,12 +71,29 @@ final class SchemaDraft {
                 ? Keyspaces.none()
                 : Keyspaces.of(keyspace.withSwapped(table == null ? Tables.none() : Tables.of(table)));
         for (String cql : change.getStatementsList()) {
-            visible = ChangeRules.applyStatement(
-                    ChangeRules.prepareStatement(change, cql),
-                    cql,
-                    new ClusterMetadata(base.partitioner, base.directory, new DistributedSchema(visible)));
+            try {
+                visible = ChangeRules.applyStatement(
+                        ChangeRules.prepareStatement(change, cql),
+                        cql,
+                        new ClusterMetadata(base.partitioner, base.directory, new DistributedSchema(visible)));
+            } catch (RequestValidationException e) {
+                Matcher view = VIEW_CREATION.matcher(cql);
+                throw view.lookingAt()
+                        ? new InvalidRequestException(
+                                e.getMessage() + " (in view " + view.group(1) + ", which --exclude leaves out)", e)
+                        : e;
+            }
         }
+        Types previousTypes = keyspace == null ? Types.none() : keyspace.types;
         keyspace = visible.get(keyspaceName).orElseThrow();
+        for (UserType type : keyspace.types) {
+            if (previousTypes
+                    .get(type.name)
+                    .filter(previous -> previous.size() != type.size())
+                    .isPresent()) {
+                tables.replaceAll((name, hiddenTable) -> hiddenTable.withUpdatedUserType(type));
+            }
+        }
         tables.remove(change.getTableName());
         keyspace.tables.forEach(changedTable -> tables.put(changedTable.name, changedTable));
         changed = true;

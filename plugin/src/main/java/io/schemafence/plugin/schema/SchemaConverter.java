@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.apache.cassandra.db.marshal.CompositeType;
 import org.apache.cassandra.schema.IndexMetadata;
 import org.apache.cassandra.schema.KeyspaceMetadata;
 import org.apache.cassandra.schema.TableMetadata;
@@ -36,6 +37,8 @@ public final class SchemaConverter {
     private final Map<TableMetadata, TableDefinition> tables =
             new MapMaker().weakKeys().makeMap();
     private final Map<KeyspaceMetadata, ConvertedKeyspace> keyspaces =
+            new MapMaker().weakKeys().makeMap();
+    private final Map<ViewMetadata, ViewDefinition> views =
             new MapMaker().weakKeys().makeMap();
     private final Interner<TableOptions> options = Interners.newWeakInterner();
 
@@ -66,7 +69,9 @@ public final class SchemaConverter {
         TableDefinition definition = convertTable(table);
         return keyspace.views
                 .get(table.name)
-                .map(view -> definition.toBuilder().setView(convertView(view)).build())
+                .map(view -> definition.toBuilder()
+                        .setView(views.computeIfAbsent(view, key -> convertView(keyspace, key)))
+                        .build())
                 .orElse(definition);
     }
 
@@ -112,6 +117,9 @@ public final class SchemaConverter {
                 .setOptions(options.intern(OptionConverter.convertTableOptions(table)));
         ColumnConverter.sortColumns(table.columns())
                 .forEach(column -> result.addColumns(ColumnConverter.convertColumn(column)));
+        if (table.partitionKeyColumns().size() == 1 && table.partitionKeyType instanceof CompositeType composite) {
+            result.getColumnsBuilder(0).getTypeBuilder().addAllParameters(TypeConverter.toDataTypes(composite.types));
+        }
         table.droppedColumns.values().stream()
                 .map(ColumnConverter::convertDroppedColumn)
                 .sorted(Comparator.comparing(DroppedColumnDefinition::getName))
@@ -136,12 +144,14 @@ public final class SchemaConverter {
                 .build();
     }
 
-    private static ViewDefinition convertView(ViewMetadata view) {
+    private static ViewDefinition convertView(KeyspaceMetadata keyspace, ViewMetadata view) {
+        String filter = new FilterConverter(keyspace, view).renderFilter();
         return ViewDefinition.newBuilder()
                 .setBaseTableId(convertId(view.baseTableId))
                 .setBaseTableName(view.baseTableName)
                 .setIncludeAllColumns(view.includeAllColumns)
-                .setWhereClause(view.whereClause.toCQLString())
+                .setWhereClause(filter)
+                .setWhereClauseEscaped(!filter.equals(view.whereClause.toCQLString()))
                 .build();
     }
 }

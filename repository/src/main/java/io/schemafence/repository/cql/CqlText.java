@@ -14,6 +14,8 @@ import java.util.regex.Pattern;
 
 /** Quotes identifiers and literals, so that users' text is never interpreted as CQL. */
 final class CqlText {
+    static final String QUOTED_IDENTIFIER = "\"(?:[^\"]|\"\")*+\"";
+
     private static final Pattern STRING_LITERAL = Pattern.compile("'((?:[^']|'')*+)'");
     private static final Pattern UNQUOTED_IDENTIFIER = Pattern.compile("[a-z][a-z0-9_]*");
     /** The lexer reads a name such as {@code p1d} or {@code pt} as an ISO 8601 duration. */

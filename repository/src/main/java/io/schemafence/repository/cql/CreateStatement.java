@@ -39,7 +39,7 @@ final class CreateStatement {
         return "CREATE MATERIALIZED VIEW " + qualifyName(view) + " AS"
                 + "\n    SELECT " + (view.getView().getIncludeAllColumns() ? "*" : joinNames(columns))
                 + "\n    FROM " + qualifyName(view.getKeyspace(), view.getView().getBaseTableName())
-                + "\n    WHERE " + view.getView().getWhereClause()
+                + "\n    WHERE " + ViewFilter.renderFilter(view)
                 + "\n    " + renderPrimaryKey(columns) + renderProperties(view, columns);
     }
 

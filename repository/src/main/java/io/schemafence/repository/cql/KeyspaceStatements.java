@@ -12,7 +12,9 @@ import io.schemafence.protocol.format.KeyspaceDefinition;
 import io.schemafence.protocol.format.UserTypeDefinition;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -43,8 +45,21 @@ public final class KeyspaceStatements {
 
     /** Creates the types, functions and aggregates, each after those that it uses. */
     public static List<String> renderMembers(KeyspaceDefinition keyspace) {
+        return renderMembers(keyspace, KeyspaceDefinition.getDefaultInstance());
+    }
+
+    /** Creates the members, and adds the missing fields to the types of which {@code present} has the first ones. */
+    public static List<String> renderMembers(KeyspaceDefinition keyspace, KeyspaceDefinition present) {
+        Map<String, Integer> fieldCounts = new HashMap<>();
+        present.getTypesList()
+                .forEach(type ->
+                        fieldCounts.put(type.getType().getName(), type.getType().getFieldNamesCount()));
         List<String> statements = new ArrayList<>();
-        sortTypes(keyspace).forEach(type -> statements.addAll(renderType(keyspace.getName(), type)));
+        sortTypes(keyspace)
+                .forEach(type -> statements.addAll(renderType(
+                        keyspace.getName(),
+                        type,
+                        fieldCounts.getOrDefault(type.getType().getName(), Integer.MAX_VALUE))));
         keyspace.getFunctionsList().forEach(function -> statements.add(renderFunction(keyspace.getName(), function)));
         keyspace.getAggregatesList()
                 .forEach(aggregate -> statements.add(renderAggregate(keyspace.getName(), aggregate)));
@@ -70,25 +85,33 @@ public final class KeyspaceStatements {
                         .orElse(0);
     }
 
-    private static List<String> renderType(String keyspace, UserTypeDefinition definition) {
+    private static List<String> renderType(String keyspace, UserTypeDefinition definition, int maxInitialFieldCount) {
         DataType type = definition.getType();
         String name = qualifyName(keyspace, type.getName());
         List<String> statements = new ArrayList<>();
         List<String> fields = IntStream.range(0, type.getFieldNamesCount())
-                .mapToObj(index ->
-                        quoteIdentifier(type.getFieldNames(index)) + " " + CqlTypes.render(type.getParameters(index)))
+                .mapToObj(index -> renderField(type, index))
                 .toList();
-        List<String> initialFields =
-                StatementSize.splitDeclarations(name, fields, field -> field).get(0);
+        List<String> initialFields = StatementSize.splitDeclarations(
+                        name, fields.subList(0, Math.min(fields.size(), maxInitialFieldCount)), field -> field)
+                .get(0);
         statements.add(
                 "CREATE TYPE IF NOT EXISTS " + name + " (\n    " + String.join(",\n    ", initialFields) + "\n)");
-        fields.subList(initialFields.size(), fields.size())
-                .forEach(field -> statements.add("ALTER TYPE " + name + " ADD IF NOT EXISTS " + field));
+        IntStream.range(initialFields.size(), fields.size())
+                .forEach(index -> statements.add(renderFieldAddition(keyspace, type, index)));
         statements.addAll(CqlText.renderAnnotations("TYPE " + name, NONE, definition.getAnnotations()));
         new TreeMap<>(definition.getFieldAnnotationsMap())
                 .forEach((field, annotations) -> statements.addAll(
                         CqlText.renderAnnotations("FIELD " + name + "." + quoteIdentifier(field), NONE, annotations)));
         return statements;
+    }
+
+    static String renderFieldAddition(String keyspace, DataType type, int index) {
+        return "ALTER TYPE " + qualifyName(keyspace, type.getName()) + " ADD IF NOT EXISTS " + renderField(type, index);
+    }
+
+    private static String renderField(DataType type, int index) {
+        return quoteIdentifier(type.getFieldNames(index)) + " " + CqlTypes.render(type.getParameters(index));
     }
 
     static String renderFunction(String keyspace, FunctionDefinition function) {

@@ -111,7 +111,7 @@ public final class SchemaDiff {
                 "ID " + TableId.fromBytes(table.getId()));
         element.addAnnotations(table.getAnnotations().toBuilder().clearComment().build());
         element.addChild("primary key", "", CreateStatement.renderPrimaryKey(table.getColumnsList()));
-        element.addChild("filter", "", table.getView().getWhereClause());
+        element.addChild("filter", "", table.hasView() ? ViewFilter.renderFilter(table) : "");
         for (ColumnDefinition column : table.getColumnsList()) {
             Element child = element.addChild(
                     "column",

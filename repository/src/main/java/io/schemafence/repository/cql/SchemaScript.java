@@ -9,6 +9,7 @@ import io.schemafence.protocol.format.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Renders a schema as a script for people and for cqlsh. */
 public final class SchemaScript {
@@ -27,17 +28,45 @@ public final class SchemaScript {
                 .collect(joining("\n"));
     }
 
-    private static List<String> renderKeyspace(KeyspaceDefinition keyspace, List<TableDefinition> tables) {
+    /** Returns the statements that create a keyspace with its tables and views, in the order of a restore. */
+    public static List<String> renderKeyspace(KeyspaceDefinition savedKeyspace, List<TableDefinition> savedTables) {
+        TypeResolver resolver = new TypeResolver(savedKeyspace);
+        List<TableDefinition> tables =
+                savedTables.stream().map(resolver::resolveTable).toList();
+        KeyspaceDefinition keyspace = resolver.resolveKeyspace();
         List<String> statements = new ArrayList<>(KeyspaceStatements.renderCreation(keyspace));
-        statements.addAll(KeyspaceStatements.renderMembers(keyspace));
+
         Map<String, List<TableDefinition>> viewsByBase = tables.stream()
                 .filter(TableDefinition::hasView)
                 .collect(groupingBy(view -> view.getView().getBaseTableName()));
+        List<TableDefinition> initialDefinitions = new ArrayList<>();
+        List<String> initialStatements = new ArrayList<>();
+        List<String> finalStatements = new ArrayList<>();
         tables.stream().filter(table -> !table.hasView()).forEach(table -> {
             List<TableDefinition> views = viewsByBase.getOrDefault(table.getName(), List.of());
-            statements.addAll(TableStatements.renderCreation(table, views));
-            statements.addAll(TableStatements.renderDependents(table, views));
+            if (!InitialSchema.includesTable(table, views)) {
+                finalStatements.addAll(renderTable(table, views));
+                return;
+            }
+            TableDefinition initial = InitialSchema.reduceTable(table);
+            List<TableDefinition> initialViews = InitialSchema.selectViews(table, views);
+            initialDefinitions.add(initial);
+            initialDefinitions.addAll(initialViews);
+            initialStatements.addAll(renderTable(initial, initialViews));
+            finalStatements.addAll(TableStatements.renderCompletion(initial, initialViews, table, views));
         });
+        KeyspaceDefinition initialKeyspace = InitialSchema.reduceKeyspace(keyspace, initialDefinitions);
+        statements.addAll(KeyspaceStatements.renderMembers(initialKeyspace));
+        statements.addAll(initialStatements);
+        statements.addAll(KeyspaceStatements.renderMembers(keyspace, initialKeyspace));
+        statements.addAll(finalStatements);
         return statements;
+    }
+
+    private static List<String> renderTable(TableDefinition table, List<TableDefinition> views) {
+        return Stream.concat(
+                        TableStatements.renderCreation(table, views).stream(),
+                        TableStatements.renderDependents(table, views).stream())
+                .toList();
     }
 }

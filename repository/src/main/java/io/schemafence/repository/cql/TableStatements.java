@@ -6,16 +6,19 @@ import static io.schemafence.repository.cql.CqlText.quoteText;
 
 import io.schemafence.protocol.format.ColumnDefinition;
 import io.schemafence.protocol.format.ColumnKind;
+import io.schemafence.protocol.format.DataType;
 import io.schemafence.protocol.format.DroppedColumnDefinition;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.WriteBlock;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -33,8 +36,9 @@ public final class TableStatements {
      * gets its definition's ID unless that is empty.
      */
     public static List<String> renderCreation(TableDefinition table, List<TableDefinition> views) {
-        TableDefinition initial = limitToOneStatement(
-                deriveInitialDefinition(selectEarlyViews(table, views).isEmpty() ? table : removeStaticColumns(table)));
+        TableDefinition initial = limitToOneStatement(removeColumns(
+                deriveInitialDefinition(selectEarlyViews(table, views).isEmpty() ? table : removeStaticColumns(table)),
+                TableStatements::needsPlaceholderType));
         List<String> statements = new ArrayList<>(List.of(CreateStatement.renderTable(initial)));
         statements.addAll(renderRemainingCreation(initial, table, views));
         return statements;
@@ -64,6 +68,26 @@ public final class TableStatements {
         return statements;
     }
 
+    /** Creates what the table's part of the {@link InitialSchema} lacks, with indexes, triggers and views. */
+    public static List<String> renderCompletion(
+            TableDefinition initial,
+            List<TableDefinition> initialViews,
+            TableDefinition table,
+            List<TableDefinition> views) {
+        List<String> statements = renderAlterations(initial, table);
+        statements.addAll(renderDependents(
+                table.toBuilder()
+                        .clearIndexes()
+                        .addAllIndexes(subtractList(table.getIndexesList(), initial.getIndexesList()))
+                        .build(),
+                subtractList(views, initialViews)));
+        return statements;
+    }
+
+    private static <T> List<T> subtractList(List<T> elements, List<T> removed) {
+        return elements.stream().filter(element -> !removed.contains(element)).toList();
+    }
+
     /** Returns the views that cannot be created on the finished table: {@code SELECT *} rejects a static column. */
     public static List<TableDefinition> selectEarlyViews(TableDefinition table, List<TableDefinition> views) {
         return views.stream()
@@ -72,12 +96,45 @@ public final class TableStatements {
                 .toList();
     }
 
+    /**
+     * Returns whether {@code column} has a user type that is not frozen and has gained a collection that is not frozen.
+     * Cassandra rejects such a declaration. So the column is added with a type of that name without fields, which the next
+     * ALTER TYPE replaces with the keyspace's type, even if it changes nothing else.
+     */
+    public static boolean needsPlaceholderType(ColumnDefinition column) {
+        DataType type = column.getType();
+        return type.getKind() == DataType.Kind.USER
+                && type.getMultiCell()
+                && type.getParametersList().stream().anyMatch(DataType::getMultiCell);
+    }
+
+    /** Returns whether {@code column} still has the type that {@link #needsPlaceholderType} describes. */
+    public static boolean hasPlaceholderType(ColumnDefinition column) {
+        return column.getType().getKind() == DataType.Kind.USER
+                && column.getType().getFieldNamesCount() == 0;
+    }
+
+    private static String renderAddedColumn(TableDefinition table, ColumnDefinition column) {
+        ColumnDefinition.Builder added = column.toBuilder().clearMask();
+        if (needsPlaceholderType(column)) {
+            String hexName =
+                    HexFormat.of().formatHex(column.getType().getNameBytes().toByteArray());
+            added.setType(DataType.newBuilder()
+                    .setKind(DataType.Kind.CUSTOM)
+                    .setName("UserType(" + table.getKeyspace() + "," + hexName + ")"));
+        }
+        return CreateStatement.renderColumn(table, added.build());
+    }
+
     private static TableDefinition removeStaticColumns(TableDefinition table) {
+        return removeColumns(table, TableStatements::isStatic);
+    }
+
+    private static TableDefinition removeColumns(TableDefinition table, Predicate<ColumnDefinition> filter) {
         return table.toBuilder()
                 .clearColumns()
-                .addAllColumns(table.getColumnsList().stream()
-                        .filter(column -> !isStatic(column))
-                        .toList())
+                .addAllColumns(
+                        table.getColumnsList().stream().filter(filter.negate()).toList())
                 .build();
     }
 
@@ -98,7 +155,7 @@ public final class TableStatements {
                 .toList();
         for (List<ColumnDefinition> columns : splitColumns(alter, expected, absentColumns)) {
             statements.add(columns.stream()
-                    .map(column -> CreateStatement.renderColumn(expected, column))
+                    .map(column -> renderAddedColumn(expected, column))
                     .collect(Collectors.joining(", ", alter + " ADD (", ")")));
         }
         absentColumns.forEach(column -> liveColumns.put(column.getName(), column));
@@ -113,13 +170,15 @@ public final class TableStatements {
             ColumnDefinition column = expected.getColumns(index);
             ColumnDefinition existing = isKey(column) ? current.getColumns(index) : liveColumns.get(column.getName());
             if (existing == null) {
-                statements.add(alter + " ADD "
-                        + CreateStatement.renderColumn(
-                                expected, column.toBuilder().clearMask().build()));
+                statements.add(alter + " ADD " + renderAddedColumn(expected, column));
                 existing = ColumnDefinition.getDefaultInstance();
             } else if (!existing.getName().equals(column.getName())) {
                 statements.add(alter + " RENAME " + quoteIdentifier(existing.getName()) + " TO "
                         + quoteIdentifier(column.getName()));
+            }
+            if (needsPlaceholderType(column)
+                    && (!existing.hasType() || hasPlaceholderType(existing) || absentColumns.contains(existing))) {
+                statements.add(KeyspaceStatements.renderFieldAddition(expected.getKeyspace(), column.getType(), 0));
             }
             statements.addAll(renderColumnDetails(expected, existing, column));
         }
@@ -211,8 +270,7 @@ public final class TableStatements {
 
     private static List<List<ColumnDefinition>> splitColumns(
             String fixedText, TableDefinition table, List<ColumnDefinition> columns) {
-        return StatementSize.splitDeclarations(
-                fixedText, columns, column -> CreateStatement.renderColumn(table, column));
+        return StatementSize.splitDeclarations(fixedText, columns, column -> renderAddedColumn(table, column));
     }
 
     /** Returns the table before any drop. A key column that has a dropped column's name gets a temporary one. */
@@ -257,7 +315,7 @@ public final class TableStatements {
                 .toList());
     }
 
-    private static boolean isKey(ColumnDefinition column) {
+    static boolean isKey(ColumnDefinition column) {
         return column.getKind() == ColumnKind.COLUMN_KIND_PARTITION_KEY
                 || column.getKind() == ColumnKind.COLUMN_KIND_CLUSTERING;
     }

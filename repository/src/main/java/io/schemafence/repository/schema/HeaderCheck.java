@@ -38,10 +38,15 @@ public final class HeaderCheck {
 
     private static Optional<String> findKeyMismatch(
             List<DataType> writtenTypes, TableDefinition table, ColumnKind kind) {
-        List<DataType> definedTypes = table.getColumnsList().stream()
+        List<DataType> columnTypes = table.getColumnsList().stream()
                 .filter(column -> column.getKind() == kind)
                 .map(ColumnDefinition::getType)
                 .toList();
+        // A header cannot tell one column of CompositeType from several columns.
+        boolean isComposite = columnTypes.size() == 1
+                && columnTypes.get(0).getKind() == DataType.Kind.CUSTOM
+                && columnTypes.get(0).getParametersCount() > 0;
+        List<DataType> definedTypes = isComposite ? columnTypes.get(0).getParametersList() : columnTypes;
         boolean described = definedTypes.size() == writtenTypes.size()
                 && IntStream.range(0, writtenTypes.size())
                         .allMatch(index ->

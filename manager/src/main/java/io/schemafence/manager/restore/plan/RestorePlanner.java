@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.schemafence.manager.restore.plan.SourceSelection.SelectedTable;
 import io.schemafence.protocol.format.ColumnDefinition;
+import io.schemafence.protocol.format.IndexDefinition;
 import io.schemafence.protocol.format.KeyspaceDefinition;
 import io.schemafence.protocol.format.RestorePlan;
 import io.schemafence.protocol.format.TableDefinition;
@@ -16,11 +17,17 @@ import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.repository.cql.TableStatements;
+import io.schemafence.repository.cql.TypeResolver;
 import io.schemafence.repository.schema.TypeCompatibility;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Decides what happens to each selected keyspace and table on the target. */
@@ -50,9 +57,23 @@ public final class RestorePlanner {
                 .setNoBulkSchema(request.hasOption(RestoreOption.NO_BULK_SCHEMA))
                 .setSchemaOnly(request.hasOption(RestoreOption.SCHEMA_ONLY))
                 .setSafetyBackup(!request.hasOption(RestoreOption.SKIP_SAFETY_BACKUP));
-        selection.getKeyspaces().forEach(keyspace -> plan.addKeyspaces(planKeyspace(keyspace)));
+        Map<String, TypeResolver> resolvers = new LinkedHashMap<>();
+        selection
+                .getKeyspaces()
+                .forEach(keyspace -> resolvers.put(
+                        keyspace.getName(),
+                        new TypeResolver(
+                                keyspace,
+                                targetSchema
+                                        .findKeyspace(keyspace.getName())
+                                        .orElse(KeyspaceDefinition.getDefaultInstance()))));
         List<SelectedTable> tables = skipUndroppedTables(source, selection.getTables());
-        tables.forEach(table -> plan.addTables(planTable(table)));
+        tables.forEach(table -> plan.addTables(resolveTypes(
+                planTable(table),
+                Objects.requireNonNull(resolvers.get(table.target().getKeyspace())))));
+        resolvers.values().forEach(resolver -> plan.addKeyspaces(planKeyspace(resolver.resolveKeyspace())));
+        InitialPlan.derivePlan(plan.build()).checkTypes(plan.build(), targetSchema, findings);
+        checkIndexNames(plan.getTablesList());
         BackupChecks checks = new BackupChecks(source, request, findings);
         checks.checkAbsentTables();
         if (!plan.getSchemaOnly()) {
@@ -105,6 +126,41 @@ public final class RestorePlanner {
                                 existing.getId().equals(table.source().getId())
                                         && !SystemKeyspaces.contains(existing.getKeyspace()))
                         .isPresent();
+    }
+
+    private static TablePlan resolveTypes(TablePlan table, TypeResolver resolver) {
+        return table.getAction() == Action.CREATE || table.getAction() == Action.REPLACE
+                ? table.toBuilder()
+                        .setTarget(resolver.resolveTable(table.getTarget()))
+                        .build()
+                : table;
+    }
+
+    /** Index names are unique per keyspace. */
+    private void checkIndexNames(List<TablePlan> tables) {
+        Set<ByteString> replacedIds =
+                tables.stream().map(TablePlan::getReplacedId).collect(Collectors.toSet());
+        Map<TableName, TableName> owners = new HashMap<>();
+        target.schema().getTablesList().stream()
+                .filter(table -> !replacedIds.contains(table.getId()))
+                .forEach(table -> table.getIndexesList()
+                        .forEach(index ->
+                                owners.put(new TableName(table.getKeyspace(), index.getName()), TableName.of(table))));
+        for (TablePlan table : tables) {
+            TableName name = TableName.of(table.getTarget());
+            Optional<TableDefinition> filled =
+                    targetSchema.findTable(name).filter(unused -> table.getAction() == Action.FILL);
+            for (IndexDefinition index : table.getTarget().getIndexesList()) {
+                TableName owner = owners.getOrDefault(new TableName(name.keyspace(), index.getName()), name);
+                if (!owner.equals(name)
+                        && filled.filter(existing -> SchemaSteps.hasEquivalentIndex(existing, index))
+                                .isEmpty()) {
+                    findings.addProblem(
+                            "Index " + index.getName() + " of table " + name + " has the name of an index of table "
+                                    + owner + "; drop that index, or give the table another name with --rename");
+                }
+            }
+        }
     }
 
     private KeyspaceDefinition planKeyspace(KeyspaceDefinition saved) {

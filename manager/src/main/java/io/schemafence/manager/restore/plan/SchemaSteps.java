@@ -42,9 +42,27 @@ public final class SchemaSteps {
         Optional<KeyspaceDefinition> existing = current.findKeyspace(keyspace.getName());
         List<String> statements =
                 new ArrayList<>(existing.isPresent() ? List.of() : KeyspaceStatements.renderCreation(keyspace));
-        statements.addAll(KeyspaceStatements.renderMembers(
-                KeyspaceMembers.subtractPresent(keyspace, existing.orElse(KeyspaceDefinition.getDefaultInstance()))));
+        KeyspaceDefinition present = existing.orElse(KeyspaceDefinition.getDefaultInstance());
+        statements.addAll(
+                KeyspaceStatements.renderMembers(KeyspaceMembers.subtractPresent(keyspace, present), present));
         return withStatements(SchemaChange.newBuilder().setKeyspace(keyspace.getName()), statements);
+    }
+
+    /** Returns, for validation, what {@link #createKeyspace} does once the types of {@code initial} exist. */
+    public Optional<SchemaChange> completeKeyspace(KeyspaceDefinition keyspace, KeyspaceDefinition initial) {
+        KeyspaceDefinition present =
+                current.findKeyspace(keyspace.getName()).orElse(KeyspaceDefinition.getDefaultInstance());
+        return withStatements(
+                SchemaChange.newBuilder().setKeyspace(keyspace.getName()),
+                KeyspaceStatements.renderMembers(KeyspaceMembers.subtractPresent(keyspace, present), initial));
+    }
+
+    /** Returns, for validation, what the steps do for {@code plan} once its {@code initial} form exists. */
+    public Optional<SchemaChange> completeTable(TablePlan plan, TablePlan initial) {
+        return withStatements(
+                guardTable(plan.getTarget(), Precondition.SAME_TABLE_ID),
+                TableStatements.renderCompletion(
+                        initial.getTarget(), initial.getViewsList(), plan.getTarget(), plan.getViewsList()));
     }
 
     /** Returns whether the table that {@code plan} replaces has not been dropped. */
@@ -94,6 +112,7 @@ public final class SchemaSteps {
 
     /** Creates the table, or completes its creation, or takes an existing one; in each case marked as being filled. */
     public Optional<SchemaChange> createTable(TablePlan plan) {
+        requirePlaceholderTypesUnchanged(plan.getTarget());
         if (plan.getAction() != Action.FILL
                 && current.findTable(TableName.of(plan.getTarget())).isEmpty()) {
             return createAbsentTable(plan);
@@ -131,7 +150,8 @@ public final class SchemaSteps {
         TableDefinition table = getPlannedTable(plan);
         requireSameFieldNames(plan, table);
         if (table.getColumnsCount() + table.getDroppedColumnsCount()
-                < plan.getTarget().getColumnsCount() + plan.getTarget().getDroppedColumnsCount()) {
+                        < plan.getTarget().getColumnsCount() + plan.getTarget().getDroppedColumnsCount()
+                || table.getColumnsList().stream().anyMatch(TableStatements::hasPlaceholderType)) {
             throw new TargetChangedException("Table " + TableName.of(table) + " lacks columns that the backup has");
         }
     }
@@ -211,6 +231,18 @@ public final class SchemaSteps {
         });
     }
 
+    /** The statement that replaces a placeholder type would add its first field again after a client has renamed it. */
+    private void requirePlaceholderTypesUnchanged(TableDefinition table) {
+        KeyspaceDefinition.Builder expected = KeyspaceDefinition.newBuilder().setName(table.getKeyspace());
+        table.getColumnsList().stream()
+                .filter(TableStatements::needsPlaceholderType)
+                .forEach(column -> expected.addTypesBuilder().setType(column.getType()));
+        if (expected.getTypesCount() > 0) {
+            var unused = current.findKeyspace(table.getKeyspace())
+                    .map(present -> KeyspaceMembers.subtractPresent(expected.build(), present));
+        }
+    }
+
     private static TargetChangedException createRecreationError(TablePlan plan) {
         return new TargetChangedException(
                 "Another client dropped or created table " + TableName.of(plan.getTarget()) + " during the restore");
@@ -271,7 +303,7 @@ public final class SchemaSteps {
                 : List.of(options);
     }
 
-    private static boolean hasEquivalentIndex(TableDefinition table, IndexDefinition index) {
+    static boolean hasEquivalentIndex(TableDefinition table, IndexDefinition index) {
         return table.getIndexesList().stream()
                 .anyMatch(existing -> existing.getOptionsMap().equals(index.getOptionsMap()));
     }

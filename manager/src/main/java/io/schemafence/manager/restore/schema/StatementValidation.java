@@ -2,6 +2,7 @@ package io.schemafence.manager.restore.schema;
 
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.manager.eventloop.LoopFutures;
+import io.schemafence.manager.restore.plan.InitialPlan;
 import io.schemafence.manager.restore.plan.SchemaSteps;
 import io.schemafence.manager.restore.plan.TablePlans;
 import io.schemafence.protocol.format.RestorePlan;
@@ -20,9 +21,15 @@ public final class StatementValidation {
     /** Returns the reasons for which the target would reject the statements of a restore that has changed nothing yet. */
     public static List<String> findRejections(EventLoop loop, SchemaClient schema, RestorePlan plan, SchemaSteps steps)
             throws InterruptedException {
-        List<SchemaChange> keyspaceChanges = plan.getKeyspacesList().stream()
-                .flatMap(keyspace -> steps.createKeyspace(keyspace).stream())
-                .toList();
+        InitialPlan initial = InitialPlan.derivePlan(plan);
+        List<SchemaChange> keyspaceChanges = new ArrayList<>();
+        initial.keyspaces().forEach(keyspace -> steps.createKeyspace(keyspace).ifPresent(keyspaceChanges::add));
+        initial.tables().forEach(table -> keyspaceChanges.addAll(steps.listAllChanges(table)));
+        plan.getKeyspacesList()
+                .forEach(keyspace -> initial.findKeyspace(keyspace.getName())
+                        .map(reduced -> steps.completeKeyspace(keyspace, reduced))
+                        .orElseGet(() -> steps.createKeyspace(keyspace))
+                        .ifPresent(keyspaceChanges::add));
         Set<String> rejections =
                 new LinkedHashSet<>(LoopFutures.awaitResult(loop, schema.validateChanges(keyspaceChanges)));
         LoopFutures.runForEach(
@@ -32,7 +39,11 @@ public final class StatementValidation {
                     keyspaceChanges.stream()
                             .filter(change -> keyspaces.contains(change.getKeyspace()))
                             .forEach(changes::add);
-                    batch.forEach(table -> changes.addAll(steps.listAllChanges(table)));
+                    batch.forEach(table -> initial.findTable(table)
+                            .ifPresentOrElse(
+                                    reduced ->
+                                            steps.completeTable(table, reduced).ifPresent(changes::add),
+                                    () -> changes.addAll(steps.listAllChanges(table))));
                     return schema.validateChanges(changes).thenApply(rejections::addAll);
                 });
         return List.copyOf(rejections);

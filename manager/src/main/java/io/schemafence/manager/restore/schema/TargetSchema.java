@@ -5,6 +5,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.manager.eventloop.LoopFutures;
 import io.schemafence.manager.restore.node.TargetNodes;
+import io.schemafence.manager.restore.plan.InitialPlan;
 import io.schemafence.manager.restore.plan.SchemaIndex;
 import io.schemafence.manager.restore.plan.SchemaSteps;
 import io.schemafence.manager.restore.plan.TableName;
@@ -141,6 +142,7 @@ public final class TargetSchema {
         chooseCommitMode(description);
         LoopFutures.awaitResult(
                 loop, schema.awaitEpoch(new Epoch(description.getSchema().getEpoch())));
+        createInitialSchema(dropCheck);
         Epoch epoch = LoopFutures.awaitResult(
                 loop, runStep(getKeyspaceNames(), plan.getKeyspacesList(), SchemaSteps::createKeyspace));
         listener.accept(TablePlans.filterByAction(plan, Action.MERGE), epoch);
@@ -151,6 +153,20 @@ public final class TargetSchema {
         for (List<TablePlan> tables :
                 TablePlans.splitByBulkEligibility(TablePlans.filterByAction(plan, Action.CREATE, Action.REPLACE))) {
             createBatches(tables, dropCheck, listener);
+        }
+    }
+
+    /** A table that is left out here could never be created, so any conflict fails the restore. */
+    private void createInitialSchema(DropCheck dropCheck) throws InterruptedException {
+        InitialPlan initial = InitialPlan.derivePlan(plan);
+        if (!initial.tables().isEmpty()) {
+            LoopFutures.awaitResult(
+                    loop, runStep(getKeyspaceNames(), initial.keyspaces(), SchemaSteps::createKeyspace));
+            createBatches(initial.tables(), dropCheck, (tables, epoch) -> {});
+            if (!failedTables.listTables().isEmpty()) {
+                throw new TargetChangedException(failedTables.describeReasons());
+            }
+            LoopFutures.awaitResult(loop, runTableStep(initial.tables(), SchemaSteps::createIndexesAndViews));
         }
     }
 
