@@ -232,6 +232,7 @@ public final class RestorePlanner {
                 warnOfLostViews(existing, selected.views());
             } else {
                 plan.setAction(Action.FILL).getTargetBuilder().setId(existing.getId());
+                plan.setUsedAccord(TablePlans.mayUseAccord(existing));
                 checkSameColumns(saved, existing);
                 checkPreviousRestoreHasEnded(existing);
                 TableStatements.selectEarlyViews(saved, selected.views()).stream()
@@ -253,12 +254,13 @@ public final class RestorePlanner {
         }
     }
 
-    /** Another manager's read-only restore is known only by its mark. Two imports into one table would add up counters. */
+    /** A node can import a restore's rows for as long as the table has its mark, even after a cancellation. */
     private void checkPreviousRestoreHasEnded(TableDefinition existing) {
         String previousId = existing.getFillingRestoreId();
-        if (!previousId.isEmpty() && !target.endedRestoreIds().contains(previousId)) {
+        if (!previousId.isEmpty()) {
             findings.addProblem("Table " + TableName.of(existing) + " is marked by " + previousId
-                    + ", which may still be running; use --replace, or drop it");
+                    + (target.endedRestoreIds().contains(previousId) ? ", whose imports" : ", which")
+                    + " may still be running; use --replace, or drop it");
         }
     }
 

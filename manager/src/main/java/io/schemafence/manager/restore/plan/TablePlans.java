@@ -82,7 +82,8 @@ public final class TablePlans {
      */
     public static List<TablePlan> filterNeedingAllReplicas(RestorePlan plan) {
         return plan.getTablesList().stream()
-                .filter(table -> isTransactional(table.getTarget())
+                .filter(table -> table.getUsedAccord()
+                        || isTransactional(table.getTarget())
                         || table.getViewsCount() > 0
                         || (table.getAction() == TablePlan.Action.FILL && table.getHadViews()))
                 .toList();
@@ -91,7 +92,7 @@ public final class TablePlans {
     /** Returns the tables on which an Accord transaction may read a single replica, so that all replicas must be equal. */
     static List<TablePlan> filterTransactional(RestorePlan plan) {
         return plan.getTablesList().stream()
-                .filter(table -> isTransactional(table.getTarget()))
+                .filter(table -> table.getUsedAccord() || isTransactional(table.getTarget()))
                 .toList();
     }
 

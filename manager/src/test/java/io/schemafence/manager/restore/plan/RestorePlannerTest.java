@@ -29,6 +29,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class RestorePlannerTest {
+    private static final String ENDED_RESTORE_ID = "restore-20270101T000000Z-000001";
     private static final RestoreId ID = RestoreId.parse("restore-20270108T030000Z-000001");
     private static final BackupId BACKUP_ID = BackupId.parse("20270108T020000Z-000001");
     private static final TableDefinition ORDERS = createTable("orders", 1);
@@ -128,6 +129,25 @@ class RestorePlannerTest {
     }
 
     @Test
+    void fillOfAnAccordTableNeedsAllReplicas() {
+        TableDefinition.Builder existing = ORDERS.toBuilder();
+        existing.getOptionsBuilder().setTransactionalMode("full");
+
+        assertThat(TablePlans.filterNeedingAllReplicas(
+                        planRestore(createRequest(List.of("shop.orders"), Map.of()), existing.build())))
+                .hasSize(1);
+    }
+
+    @Test
+    void tableWithTheMarkOfAnEndedRestoreIsNotFilled() {
+        planRestore(
+                createRequest(List.of("shop.orders"), Map.of()),
+                ORDERS.toBuilder().setFillingRestoreId(ENDED_RESTORE_ID).build());
+
+        assertThat(findings.getProblems()).singleElement().asString().contains(ENDED_RESTORE_ID, "--replace");
+    }
+
+    @Test
     void undoSkipsTheTablesThatWereNeverDroppedUnlessTheyAreNamed() {
         isSafetyBackup = true;
         RestoreRequest undo = createRequest(List.of(), Map.of(), RestoreOption.REPLACE);
@@ -153,8 +173,8 @@ class RestorePlannerTest {
                 createSchema(ITEMS, ORDERS),
                 new BackupDamage(),
                 isSafetyBackup);
-        RestoreTarget target =
-                new RestoreTarget(createSchema(targetTables), targetNodes, Set.of("6.0-alpha2"), Set.of(), Set.of());
+        RestoreTarget target = new RestoreTarget(
+                createSchema(targetTables), targetNodes, Set.of("6.0-alpha2"), Set.of(), Set.of(ENDED_RESTORE_ID));
         return new RestorePlanner(ID, request, target, findings)
                 .planRestore(source, new SourceSelection(source, request, findings));
     }
