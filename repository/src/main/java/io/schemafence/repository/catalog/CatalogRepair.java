@@ -138,6 +138,11 @@ public final class CatalogRepair {
             state.validateEvent(event);
             return event;
         } catch (CatalogRefusalException e) {
+            if (event instanceof PointEvents.SeriesOpened opening
+                    && !opening.pins().equals(Pins.NONE)) {
+                // The points are still readable. See PointSeries#hasLostPins.
+                return salvageEvent(state, new PointEvents.SeriesOpened(opening.id(), opening.selection(), Pins.NONE));
+            }
             return new RepairEvents.RecordLost(stored.getTypeName() + " depended on a lost record: " + e.getMessage());
         }
     }

@@ -11,6 +11,11 @@ import java.time.Instant;
  */
 public record PointSeries(
         SessionId id, Instant openedAt, TableSelection selection, Pins pins, boolean open, boolean held) {
+    /** Returns whether a repair has removed the pins, so that it is unknown what the points reference. Any other series pins a session. */
+    public boolean hasLostPins() {
+        return pins.equals(Pins.NONE);
+    }
+
     PointSeries withOpen(boolean isOpen) {
         return new PointSeries(id, openedAt, selection, pins, isOpen, held);
     }

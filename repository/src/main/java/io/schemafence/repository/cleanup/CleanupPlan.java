@@ -6,6 +6,8 @@ import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.WriterId;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.ManagerPolicy;
+import io.schemafence.repository.store.StoreException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,16 @@ record CleanupPlan(
     private static final int ALWAYS_FULL_BACKUP_COUNT = 5;
 
     static CleanupPlan create(CatalogState state, CleanupOptions requested) {
+        state.pointSeries().stream()
+                .filter(series ->
+                        series.hasLostPins() && !state.repairs().recordHashes().isEmpty())
+                .findFirst()
+                .ifPresent(series -> {
+                    throw new StoreException(
+                            "Cleanup deletes nothing until the recovery points of series " + series.id()
+                                    + " have expired, because they build on a lost catalog record. Restore what you need of them, release their hold, and run `schemafence retention forget "
+                                    + ManagerPolicy.REPAIR_NAME + "`");
+                });
         Set<BackupId> protectedIds = new TreeSet<>(state.getProtectedBackups());
         // One full cleanup per N backups, with N retained, adds a constant amortized cost to each backup.
         boolean full = requested.full()

@@ -173,7 +173,10 @@ final class ManifestRepair {
                                 repairs.forEach(rewriter);
                                 intactKeys.add(key);
                             },
-                            () -> addLostObject(key));
+                            () -> {
+                                checkEncryptionKey(key);
+                                addLostObject(key);
+                            });
         }
         return intactKeys.contains(key);
     }
@@ -181,6 +184,15 @@ final class ManifestRepair {
     private void addLostObject(String key) {
         synchronized (lostObjects) {
             lostObjects.add(key);
+        }
+    }
+
+    /** Throws if the key file lacks the object's key, which says nothing about the object. */
+    private void checkEncryptionKey(String key) {
+        try {
+            var unused = store.find(key);
+        } catch (ObjectNotFoundException | CorruptObjectException e) {
+            // The caller reports the damage.
         }
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.SessionId;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupResult;
@@ -15,20 +16,26 @@ import io.schemafence.repository.catalog.CatalogFixture;
 import io.schemafence.repository.catalog.CatalogRepair;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ControlEvents;
+import io.schemafence.repository.catalog.Pins;
+import io.schemafence.repository.catalog.PointEvents;
+import io.schemafence.repository.catalog.RecoveryPoints;
 import io.schemafence.repository.catalog.RetentionEvents;
 import io.schemafence.repository.cleanup.Cleanup;
 import io.schemafence.repository.cleanup.CleanupOptions;
 import io.schemafence.repository.cleanup.RandomHistory;
+import io.schemafence.repository.encryption.EncryptionKeyException;
 import io.schemafence.repository.store.ForwardingObjectStore;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoredObject;
 import java.time.Clock;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -192,6 +199,52 @@ class RepositoryRepairTest {
         RepositoryRepair.discardUnlistedWriters(openCatalog(store), "operator");
         runCleanup(openCatalog(store), store);
         assertThat(copyObjects("").keySet()).allMatch(key -> key.startsWith("catalog/"));
+    }
+
+    @Test
+    void heldPointSurvivesTheLostCommitOfTheBackupThatItBuildsOn() {
+        BackupId backupId = history.takeBackup();
+        BackupEntry backup = fixture.getCatalog().read().getBackup(backupId);
+        Random random = new Random(2);
+        SessionId seriesId = SessionId.generate(Instant.EPOCH, random);
+        BackupId pointId = BackupId.generatePoint(seriesId, Instant.EPOCH, random);
+        fixture.append(new PointEvents.SeriesOpened(
+                seriesId, TableSelection.ALL, new Pins(List.of(backupId), List.of(), List.of())));
+        RecoveryPoints points = new RecoveryPoints(store);
+        points.writePoint(
+                seriesId,
+                new BackupEntry(
+                        pointId, backup.parameters(), backup.start(), backup.end(), backup.result(), null, null));
+        fixture.append(new RetentionEvents.HoldChanged(pointId, true));
+        store.delete(copyObjects("catalog/checkpoints/").keySet());
+        long position = backup.end().position();
+        store.delete(List.of(getRecordKey("records", position), getRecordKey("mirrors", position)));
+
+        assertThat(repairRepository().lostPositions()).containsExactly(position);
+
+        CatalogState state = openCatalog(store).confirmState();
+        assertThat(points.listPoints(state)).containsExactly(pointId);
+        assertThat(state.listExpirableSeries()).isEmpty();
+        assertThatThrownBy(() -> runCleanup(openCatalog(store), store)).hasMessageContaining(seriesId.value());
+        assertThat(repairRepository().damagedPoints()).isEmpty();
+    }
+
+    @Test
+    void dryRunDoesNotTakeAnUnknownEncryptionKeyForDamage() {
+        var unused = history.takeBackup();
+        ObjectStore withOutdatedKeys = new ForwardingObjectStore(store) {
+            @Override
+            public Optional<byte[]> find(String key) {
+                if (key.startsWith(ObjectKeys.NODES_PREFIX)) {
+                    throw new EncryptionKeyException("The key file lacks the key of " + key);
+                }
+                return super.find(key);
+            }
+        };
+
+        assertThatThrownBy(() -> new RepositoryRepair(withOutdatedKeys, Clock.systemUTC(), Runnable::run)
+                        .repairRepository("operator", true))
+                .isInstanceOf(EncryptionKeyException.class);
     }
 
     @Test
