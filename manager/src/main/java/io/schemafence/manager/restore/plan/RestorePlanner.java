@@ -67,6 +67,7 @@ public final class RestorePlanner {
                                 targetSchema
                                         .findKeyspace(keyspace.getName())
                                         .orElse(KeyspaceDefinition.getDefaultInstance()))));
+        resolvers.values().forEach(resolver -> checkMembers(resolver.resolveKeyspace()));
         List<SelectedTable> tables = skipUndroppedTables(source, selection.getTables());
         tables.forEach(table -> plan.addTables(resolveTypes(
                 planTable(table),
@@ -126,6 +127,12 @@ public final class RestorePlanner {
                                 existing.getId().equals(table.source().getId())
                                         && !SystemKeyspaces.contains(existing.getKeyspace()))
                         .isPresent();
+    }
+
+    /** Reports a conflicting type before the conflicts of tables that it causes. */
+    private void checkMembers(KeyspaceDefinition saved) {
+        Optional<KeyspaceDefinition> existing = targetSchema.findKeyspace(saved.getName());
+        existing.ifPresent(present -> KeyspaceMembers.checkCompatibility(saved, present, findings));
     }
 
     private static TablePlan resolveTypes(TablePlan table, TypeResolver resolver) {
