@@ -188,9 +188,7 @@ public final class Manager implements AutoCloseable {
                 .getCatalog()
                 .append(
                         actor,
-                        new OwnershipEvents.RepositoryAdopted(
-                                identity,
-                                restoreService.findUnrestoredBackup(identity).orElse(null)));
+                        restoreService.planAdoption(identity));
         retentionService.forgetFormerManagers(adopted);
         return adopted;
     }

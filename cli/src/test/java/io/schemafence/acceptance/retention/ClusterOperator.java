@@ -1,5 +1,6 @@
 package io.schemafence.acceptance.retention;
 
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -47,6 +48,15 @@ record ClusterOperator(TestCluster cluster) {
 
     String takeBackup() {
         return cluster.runJson("backup").path("id").asText();
+    }
+
+    /** Returns the ID of a recovery point that starts after this call. */
+    String awaitNewPoint() {
+        Instant start = Instant.now();
+        return await("a new recovery point").atMost(TIMEOUT)
+                .until(() -> cluster.runJson("list", "--recovery-window").path("recovery_window"),
+                        window -> window.isObject() && Instant.parse(window.path("latest").asText()).isAfter(start))
+                .path("latest_id").asText();
     }
 
     List<JsonNode> listEndedBackups() {

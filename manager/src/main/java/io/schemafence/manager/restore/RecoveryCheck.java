@@ -1,5 +1,20 @@
 package io.schemafence.manager.restore;
 
+import io.schemafence.protocol.format.KeyspaceDefinition;
+import io.schemafence.manager.restore.node.TargetNodes;
+import io.schemafence.protocol.selection.TableSet;
+import io.schemafence.repository.catalog.RecoveryState;
+import io.schemafence.repository.catalog.RecoveryPoints;
+import io.schemafence.repository.catalog.OwnershipEvents;
+import java.util.Comparator;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Lists;
+import com.google.common.base.Suppliers;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
@@ -31,105 +46,135 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Finds out whether a cluster that adopts a repository has restored from it. A read-only restore leaves no record, so the nodes are asked. */
+/** Finds out whether a cluster that adopts a repository has restored from it. A read-only restore leaves no catalog record, so the nodes are asked. */
 final class RecoveryCheck {
     private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryCheck.class);
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(5);
 
     private final RestoreDependencies dependencies;
     private final BackupReader reader;
+    private final CatalogState state;
+    private final BackupHistory history;
+    private final RecoveryPoints points;
+    private final ClusterIdentity adopter;
 
-    RecoveryCheck(RestoreDependencies dependencies, BackupReader reader) {
+    RecoveryCheck(RestoreDependencies dependencies, BackupReader reader, CatalogState state, ClusterIdentity adopter) {
         this.dependencies = dependencies;
         this.reader = reader;
+        this.state = state;
+        this.adopter = adopter;
+        history = new BackupHistory(state);
+        points = new RecoveryPoints(dependencies.store());
     }
 
-    Optional<BackupId> findUnrestoredBackup(CatalogState state, ClusterIdentity adopter) throws InterruptedException {
-        BackupHistory history = new BackupHistory(state.acceptsCluster(adopter) ? CatalogState.EMPTY : state);
-        Optional<BackupEntry> last = state.recovery()
-                .findUnrestoredBackup()
-                .flatMap(state::findBackup)
-                .or(() -> history.findNewestOfCluster(BackupEntry::hasRestorableTables))
-                .or(() -> history.findNewest(BackupEntry::hasRestorableTables))
-                .map(backup -> history.findUnrestoredPredecessor(backup).orElse(backup));
+    OwnershipEvents.RepositoryAdopted planAdoption() throws InterruptedException {
+        List<RecoveryState.Adoption> pending = state.recovery().listPendingAdoptions();
+        if (pending.isEmpty() && state.acceptsCluster(adopter)) {
+            return new OwnershipEvents.RepositoryAdopted(adopter);
+        }
+        List<BackupEntry> backups = pending.isEmpty()
+                ? history.listRecoverySources()
+                : Lists.reverse(pending).stream().flatMap(adoption -> state.findBackup(adoption.backupId()).stream()).toList();
+        Optional<BackupEntry> point = pending.isEmpty()
+                ? points.findNewestPoint(state).filter(this::isOfRestoredCluster)
+                : pending.stream().flatMap(adoption -> Stream.ofNullable(adoption.pointId())).findAny().flatMap(this::findSource);
+        return new OwnershipEvents.RepositoryAdopted(
+                adopter,
+                Lists.transform(Lists.reverse(selectUnrestored(backups, point)), BackupEntry::id),
+                point.map(BackupEntry::id).orElse(null));
+    }
+
+    /** Checks each table against its newest source. A table that only {@code point} has counts for the backup of its name. */
+    private List<BackupEntry> selectUnrestored(List<BackupEntry> newestFirst, Optional<BackupEntry> point)
+            throws InterruptedException {
+        // A point has the position of the last record before it, so the stable sort keeps it ahead of that backup.
+        List<BackupEntry> sources = Stream.concat(point.stream(), newestFirst.stream())
+                .sorted(Comparator.comparingLong(source -> -source.start().position()))
+                .toList();
+        Set<BackupId> unrestoredIds = new HashSet<>();
+        List<TableSet> newerTables = new ArrayList<>();
         try {
-            if (last.isPresent() && hasRestoredRows(state, last.get())) {
-                return Optional.empty();
+            for (BackupEntry source : sources) {
+                for (TableName name : findUnrestoredTables(source, newerTables)) {
+                    newestFirst.stream()
+                            .filter(backup -> backup.restoresTables(TableSet.of(name.toString())))
+                            .findFirst()
+                            .or(() -> newestFirst.stream().findFirst())
+                            .ifPresent(backup -> unrestoredIds.add(backup.id()));
+                }
+                newerTables.add(source.getRestorableTables());
             }
         } catch (AgentException | StoreException e) {
-            LOGGER.warn(
-                    "The former owner's last backup counts as not restored, because the check failed: {}",
-                    e.getMessage());
+            LOGGER.warn("The former owner's last backups count as not restored, because the check failed: {}", e.getMessage());
+            return newestFirst;
         }
-        return last.map(BackupEntry::id);
+        return newestFirst.stream().filter(backup -> unrestoredIds.contains(backup.id())).toList();
     }
 
-    /** Returns whether the cluster has all of the backup's keyspaces, and a row as old as the backup in each table with saved data. */
-    private boolean hasRestoredRows(CatalogState state, BackupEntry backup) throws InterruptedException {
-        RootManifest root =
-                RootManifests.read(dependencies.store(), backup.requireResult().rootManifest());
+    /** Returns the tables of {@code source}, outside {@code newerTables}, whose keyspace or saved data the cluster lacks. */
+    private Set<TableName> findUnrestoredTables(BackupEntry source, List<TableSet> newerTables) throws InterruptedException {
+        RootManifest root = RootManifests.read(dependencies.store(), source.requireResult().rootManifest());
         Map<TableName, TableId> savedIds = indexIds(
                 reader.readNewestSchema(root),
                 name -> !SystemKeyspaces.contains(name.keyspace())
-                        && backup.parameters().selection().matches(name.keyspace(), name.table()));
+                        && source.restoresTables(TableSet.of(name.toString()))
+                        && !TableSet.of(name.toString()).isSubsetOf(newerTables));
         if (savedIds.isEmpty()) {
-            return true;
+            return Set.of();
         }
-        SchemaClient client = new SchemaClient(dependencies.discoverNodes(RETRY_TIMEOUT));
-        Set<String> keyspaces =
-                savedIds.keySet().stream().map(TableName::keyspace).collect(toSet());
-        ClusterSchema schema = client.describeSchema(keyspaces).getSchema();
+        TargetNodes nodes = dependencies.discoverNodes(RETRY_TIMEOUT);
+        SchemaClient client = new SchemaClient(nodes);
+        ClusterSchema schema = client.describeSchema(savedIds.keySet().stream().map(TableName::keyspace).collect(toSet())).getSchema();
         Map<TableName, TableId> liveIds = indexIds(schema, savedIds::containsKey);
-        if (schema.getKeyspacesCount() < keyspaces.size() || liveIds.isEmpty()) {
-            return false;
+        if (liveIds.isEmpty()) {
+            return savedIds.keySet();
         }
-        if (hasCompletedRestore(state, backup, liveIds)) {
-            return true;
+        Epoch epoch = new Epoch(schema.getEpoch());
+        Set<String> presentNames = new HashSet<>();
+        RestoreRecords.readTables(nodes, liveIds.values(), epoch).asMap().forEach((id, names) -> findSource(id)
+                .filter(this::isOfRestoredCluster)
+                .ifPresent(restored -> presentNames.addAll(names)));
+        if (mayHaveFormerDisks() && savedIds.entrySet().containsAll(liveIds.entrySet())) {
+            presentNames.addAll(client.findTablesWrittenBefore(liveIds.values(), epoch, requireNonNull(source.end()).time()));
+            // A cluster that has only changed its addresses may have dropped tables since.
+            Sets.difference(savedIds.keySet(), liveIds.keySet()).forEach(name -> presentNames.add(name.toString()));
         }
-        Set<String> oldTables = client.findTablesWrittenBefore(
-                liveIds.values(),
-                new Epoch(schema.getEpoch()),
-                requireNonNull(backup.end()).time());
-        // A cluster that has only changed its addresses may have dropped tables since its last backup.
-        boolean isSource = savedIds.entrySet().containsAll(liveIds.entrySet());
-        Set<TableId> missingIds = (isSource ? liveIds : savedIds)
-                .keySet().stream()
-                        .filter(name -> !oldTables.contains(name.toString()))
-                        .map(savedIds::get)
-                        .collect(toSet());
-        return !oldTables.isEmpty()
-                && (missingIds.isEmpty()
-                        || root.getNodesList().parallelStream().noneMatch(node -> hasSavedData(node, missingIds)));
+        schema.getTablesList().stream()
+                .filter(table -> !table.getFillingRestoreId().isEmpty())
+                .forEach(table -> presentNames.remove(TableName.of(table).toString()));
+        Set<String> liveKeyspaces = schema.getKeyspacesList().stream().map(KeyspaceDefinition::getName).collect(toSet());
+        Supplier<Set<TableId>> idsWithData = Suppliers.memoize(
+                () -> root.getNodesList().parallelStream().flatMap(this::streamTablesWithData).collect(toSet()));
+        return savedIds.keySet().stream()
+                .filter(name -> !liveKeyspaces.contains(name.keyspace())
+                        || (!presentNames.contains(name.toString()) && idsWithData.get().contains(savedIds.get(name))))
+                .collect(toSet());
     }
 
-    /** Returns whether a completed restore of all tables has created one of {@code liveIds}. Some rows may have expired since. */
-    private static boolean hasCompletedRestore(
-            CatalogState state, BackupEntry backup, Map<TableName, TableId> liveIds) {
-        return state.restores().values().stream()
-                .filter(restore -> restore.isCompleted()
-                        && restore.scope().loadsAllTables()
-                        && (restore.backupId().equals(backup.id())
-                                || state.findSeriesOfPoint(restore.backupId())
-                                        .filter(series ->
-                                                series.pins().backups().contains(backup.id())
-                                                        && series.selection()
-                                                                .equals(backup.parameters()
-                                                                        .selection()))
-                                        .isPresent()))
-                .anyMatch(restore -> liveIds.entrySet().stream()
-                        .anyMatch(table -> table.getValue()
-                                .toBytes()
-                                .equals(RestorePlanner.deriveTargetId(restore.id(), table.getKey()))));
+    /** Table IDs repeat across clusters, so they identify the source only with a fingerprint. A clone's detection erases those. */
+    private boolean mayHaveFormerDisks() {
+        ClusterIdentity owner = state.owner();
+        return owner != null
+                && state.recovery().listPendingAdoptions().isEmpty()
+                && (owner.nodes().isEmpty() || !Collections.disjoint(owner.indexNodes().keySet(), adopter.indexNodes().keySet()));
     }
 
-    private boolean hasSavedData(SavedNode node, Set<TableId> tableIds) {
+    private Optional<BackupEntry> findSource(BackupId id) {
+        return id.isPoint() ? points.findReadablePoint(state, id) : state.findBackup(id);
+    }
+
+    private boolean isOfRestoredCluster(BackupEntry source) {
+        return history.findUnrestoredPredecessor(source).isEmpty();
+    }
+
+    private Stream<TableId> streamTablesWithData(SavedNode node) {
         NodeManifestReader manifest = NodeManifestReader.open(dependencies.store(), node.getManifest());
         return Stream.concat(
                         Stream.of(manifest),
                         manifest.getManifest().getLogRunsList().stream()
                                 .map(run -> NodeManifestReader.forRun(dependencies.store(), run)))
                 .flatMap(part -> part.getTableSizes().entrySet().stream())
-                .anyMatch(size -> size.getValue() > 0 && tableIds.contains(size.getKey()));
+                .filter(size -> size.getValue() > 0).map(Map.Entry::getKey);
     }
 
     private static Map<TableName, TableId> indexIds(ClusterSchema schema, Predicate<TableName> filter) {

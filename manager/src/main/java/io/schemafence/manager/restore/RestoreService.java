@@ -1,5 +1,6 @@
 package io.schemafence.manager.restore;
 
+import io.schemafence.repository.catalog.OwnershipEvents;
 import static java.util.Objects.requireNonNull;
 
 import io.schemafence.manager.cluster.ClusterView;
@@ -103,9 +104,9 @@ public final class RestoreService {
         return getExisting(id);
     }
 
-    /** Returns the former owner's last backup, unless this manager's cluster, {@code adopter}, has restored it. */
-    public Optional<BackupId> findUnrestoredBackup(ClusterIdentity adopter) throws InterruptedException {
-        return new RecoveryCheck(dependencies, reader).findUnrestoredBackup(catalog.read(), adopter);
+    /** Returns the adoption by this manager's cluster, {@code adopter}, with the former owner's data that it has not restored. */
+    public OwnershipEvents.RepositoryAdopted planAdoption(ClusterIdentity adopter) throws InterruptedException {
+        return new RecoveryCheck(dependencies, reader, catalog.read(), adopter).planAdoption();
     }
 
     /** See {@link PendingNodeFiller#fillPendingNodes}. */

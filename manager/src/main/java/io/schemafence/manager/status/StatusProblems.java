@@ -174,14 +174,16 @@ final class StatusProblems {
     }
 
     void checkRecovery(RecoveryState recovery) {
-        recovery.findUnrestoredBackup()
-                .ifPresent(id -> addProblem(
-                        "recovery_pending",
-                        "This cluster has adopted the repository without restoring all of the former cluster's last backup, "
-                                + id,
-                        "Run `schemafence restore " + id
-                                + " --roles` first, with --replace if clients have written to its tables; if it was restored in parts or its data is not needed, run `schemafence release "
-                                + id + "`"));
+        for (RecoveryState.Adoption adoption : recovery.listPendingAdoptions()) {
+            addProblem(
+                    "recovery_pending",
+                    "This cluster has adopted the repository without restoring all tables. " + adoption.describeSources(),
+                    "Run `schemafence restore " + Objects.requireNonNullElse(adoption.pointId(), adoption.backupId())
+                            + " --roles` first, with --replace if clients have written to its tables"
+                            + (adoption.pointId() == null ? "" : ", and restore any table that the point omits from the backup")
+                            + "; if it was restored in parts or its data is not needed, run `schemafence release "
+                            + adoption.backupId() + "`");
+        }
         recovery.lostKeyspaces()
                 .forEach((id, keyspaces) -> addProblem(
                         "data_lost",

@@ -30,7 +30,9 @@ public final class SchemaHandlers {
             MeterCapacity.reserveForTables(request.getTableCount());
             return Empty.getDefaultInstance();
         });
-        methods.register(SchemaMethods.INSPECT_TABLES, TableInspector::inspectTables);
+        RestoredTables restoredTables = new RestoredTables();
+methods.register(SchemaMethods.INSPECT_TABLES, request -> TableInspector.inspectTables(request).toBuilder()
+.putAllRestoredBackupIds(restoredTables.applyRequest(request)).build());
 
         methods.register(SchemaMethods.READ_GRANTS, TableGrants::readGrants);
         methods.register(SchemaMethods.WRITE_GRANTS, grants -> {

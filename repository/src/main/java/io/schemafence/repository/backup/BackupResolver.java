@@ -1,5 +1,6 @@
 package io.schemafence.repository.backup;
 
+import io.schemafence.repository.catalog.RecoveryState;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.protocol.selection.TableSet;
@@ -108,15 +109,20 @@ public final class BackupResolver {
                         addWarning(backup, listNewer(history, Optional.of(backup), TableSet.of(TableSelection.ALL))));
     }
 
-    private static Optional<String> describeUnrestored(BackupHistory history, BackupEntry backup) {
+    static Optional<String> describeUnrestored(BackupHistory history, BackupEntry backup) {
         return history.findUnrestoredPredecessor(backup)
-                .map(last -> "Backup " + backup.id()
-                        + " is of a cluster that had adopted the repository without restoring all tables. The former cluster's last backup is "
-                        + last.id() + ", started at " + last.start().time());
+                .map(last -> (backup.id().isPoint() ? "Recovery point " : "Backup ") + backup.id()
+                        + " is of a cluster that had adopted the repository without restoring all tables. " + last.describeSources());
     }
 
     private static ResolvedBackup resolveId(CatalogState state, String id) {
-        return new ResolvedBackup(state.getBackup(BackupId.parse(id)), List.of());
+        BackupEntry backup = state.getBackup(BackupId.parse(id));
+        Optional<String> warning = describeUnrestored(new BackupHistory(state), backup)
+                .or(() -> state.recovery().listPendingAdoptions().stream()
+                        .filter(adoption -> adoption.pointId() != null)
+                        .map(RecoveryState.Adoption::describeSources)
+                        .findFirst());
+        return new ResolvedBackup(backup, warning.stream().toList());
     }
 
     /** Returns the backups after {@code chosen} that select all requested tables, or are scheduled and select some. */

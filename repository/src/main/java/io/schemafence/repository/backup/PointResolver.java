@@ -47,7 +47,7 @@ public final class PointResolver {
         return Optional.of(
                 name.equals(LATEST_POINT)
                         ? skipDamagedPoints(store, state, current, TableSet.of(selection))
-                        : new ResolvedBackup(current, List.of()));
+                        : new ResolvedBackup(current, BackupResolver.describeUnrestored(new BackupHistory(state), point).stream().toList()));
     }
 
     private static ResolvedBackup skipDamagedPoints(
@@ -57,7 +57,7 @@ public final class PointResolver {
                 .flatMap(damage -> DamageScanner.findNewestUndamagedPoint(store, state, tables))
                 .orElse(newest);
         checkRestoredCluster(state, point);
-        List<String> warnings = new ArrayList<>(describeNewerBackup(state, point));
+        List<String> warnings = new ArrayList<>(describeNewerBackup(state, point, tables));
         if (!point.id().equals(newest.id())) {
             warnings.add(LATEST_POINT + " is " + point.id() + ". The newer recovery points, up to " + newest.id()
                     + ", are damaged");
@@ -73,27 +73,21 @@ public final class PointResolver {
     }
 
     private static void checkRestoredCluster(CatalogState state, BackupEntry point) {
-        BackupHistory history = new BackupHistory(state);
-        // The former owner's points also follow its last backup, but they pin one of its backups.
-        if (history.findUnrestoredPredecessor(point).isPresent()
-                && state.getSeriesOfPoint(point.id()).pins().backups().stream()
-                        .allMatch(id -> history.findUnrestoredPredecessor(state.getBackupIncludingExpired(id))
-                                .isPresent())) {
-            throw new CatalogRefusalException(
-                    Refusal.AMBIGUOUS_LATEST,
-                    "Recovery point " + point.id()
-                            + " is of a cluster that had adopted the repository without restoring all tables; name a point from `schemafence list --recovery-window` by its ID");
+        Optional<String> problem = BackupResolver.describeUnrestored(new BackupHistory(state), point);
+        if (problem.isPresent()) {
+            throw new CatalogRefusalException(Refusal.AMBIGUOUS_LATEST,
+                    problem.get() + "; name a backup, or a point from `schemafence list --recovery-window`, by its ID");
         }
     }
 
-    private static List<String> describeNewerBackup(CatalogState state, BackupEntry point) {
-        return new BackupHistory(state)
-                        .findNewestOfCluster(BackupEntry::isRestorable)
-                        .filter(backup ->
-                                backup.start().position() > point.start().position())
-                        .map(backup ->
-                                "Backup " + backup.id() + " is newer than the newest recovery point, " + point.id())
-                        .stream()
-                        .toList();
+    private static List<String> describeNewerBackup(CatalogState state, BackupEntry point, TableSet tables) {
+        BackupHistory history = new BackupHistory(state);
+        return history.findNewest(backup -> backup.start().position() > point.start().position()
+                        && backup.getRestorableTables().mayOverlap(tables)
+                        && history.findUnrestoredPredecessor(backup).isEmpty())
+                .map(backup -> "Backup " + backup.id() + " is newer than the newest recovery point, " + point.id()
+                        + (backup.restoresTables(tables) ? "" : ", for some of the tables"))
+                .stream()
+                .toList();
     }
 }

@@ -82,13 +82,31 @@ public final class BackupHistory {
         return backups;
     }
 
-    /** Returns the former owner's last backup, if {@code backup} follows it and precedes its restore. */
-    public Optional<BackupEntry> findUnrestoredPredecessor(BackupEntry backup) {
+    /** Returns the newest adoption that {@code backup} follows, and whose restore it precedes. */
+    public Optional<RecoveryState.Adoption> findUnrestoredPredecessor(BackupEntry backup) {
         long position = backup.start().position();
-        return state.recovery()
-                .findUnrestoredBackupAt(position)
-                .flatMap(state::findBackup)
-                .filter(last -> last.start().position() < position);
+        return state.recovery().adoptions().stream()
+                .filter(adoption -> position >= adoption.getFirstPosition(state)
+                        && (adoption.restoredPosition() == null || position < adoption.restoredPosition()))
+                // Without the adoption's position, the former owner's points are known by the backup that they pin.
+                .filter(adoption -> state.findSeriesOfPoint(backup.id())
+                        .filter(series -> series.pins().backups().contains(adoption.backupId()))
+                        .isEmpty())
+                .reduce((older, newer) -> newer);
+    }
+
+    /** Returns each table's newest restorable backup that is not from between an adoption and its restore, newest first. */
+    public List<BackupEntry> listRecoverySources() {
+        return listNewestOfTables(
+                TableSet.ALL_TABLES, backup -> backup.isCommitted() && findUnrestoredPredecessor(backup).isEmpty());
+    }
+
+    /** Returns the lowest start position of the owner's backups while a recovery is pending, and otherwise 0. */
+    public long getPendingAdoptionPosition() {
+        return state.recovery().listPendingAdoptions().stream()
+                .mapToLong(adoption -> adoption.getFirstPosition(state))
+                .max()
+                .orElse(0);
     }
 
     private List<BackupEntry> listNewestOfTables(String glob, Predicate<BackupEntry> filter) {

@@ -1,5 +1,6 @@
 package io.schemafence.repository.catalog;
 
+import java.util.List;
 import io.schemafence.protocol.id.BackupId;
 import org.jspecify.annotations.Nullable;
 
@@ -10,12 +11,17 @@ public final class OwnershipEvents {
     /**
      * Gives the repository to {@code cluster}, fails the running backups and holds the newest restorable one and the recovery points.
      *
-     * @param unrestoredBackupId the former owner's last backup, if {@code cluster} has not restored it
+     * @param unrestoredBackupIds the former owner's newest backup of each table that {@code cluster} has not restored, oldest first
+     * @param pointId the former owner's newest recovery point
      */
     public record RepositoryAdopted(
-            ClusterIdentity cluster, @Nullable BackupId unrestoredBackupId) implements CatalogEvent {
-        public RepositoryAdopted(ClusterIdentity cluster) {
-            this(cluster, null);
+            ClusterIdentity cluster, List<BackupId> unrestoredBackupIds, @Nullable BackupId pointId) implements CatalogEvent {
+        public RepositoryAdopted {
+            unrestoredBackupIds = List.copyOf(unrestoredBackupIds);
+        }
+
+        public RepositoryAdopted(ClusterIdentity cluster, BackupId... unrestoredBackupIds) {
+            this(cluster, List.of(unrestoredBackupIds), null);
         }
     }
 

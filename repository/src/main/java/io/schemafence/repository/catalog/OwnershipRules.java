@@ -16,9 +16,7 @@ final class OwnershipRules {
 
     static void validateAdoption(CatalogState state, OwnershipEvents.RepositoryAdopted event) {
         checkIdentity(event.cluster());
-        if (event.unrestoredBackupId() != null) {
-            state.getBackup(event.unrestoredBackupId());
-        }
+        event.unrestoredBackupIds().forEach(state::checkRetained);
     }
 
     static void applyAdoption(Transition next, OwnershipEvents.RepositoryAdopted event) {

@@ -21,7 +21,7 @@ record RecordVersions(int minReader, int minWriter) {
             return CONTINUOUS;
         }
         boolean holdsBackup =
-                (event instanceof OwnershipEvents.RepositoryAdopted adoption && adoption.unrestoredBackupId() != null)
+                (event instanceof OwnershipEvents.RepositoryAdopted adoption && !adoption.unrestoredBackupIds().isEmpty())
                         || (event instanceof BackupEvents.BackupCommitted commit
                                 && !commit.result().losses().keyspacesByLossId().values().stream()
                                         .allMatch(List::isEmpty));

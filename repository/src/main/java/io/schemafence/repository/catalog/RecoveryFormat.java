@@ -1,5 +1,7 @@
 package io.schemafence.repository.catalog;
 
+import java.util.stream.Stream;
+import com.google.common.collect.Iterables;
 import static io.schemafence.repository.catalog.CommonFormat.BACKUP_ID;
 import static io.schemafence.repository.catalog.StoredType.BOOLEAN;
 import static io.schemafence.repository.catalog.StoredType.LONG;
@@ -18,15 +20,21 @@ final class RecoveryFormat {
 
     private static final StoredType<RecoveryState.Adoption> ADOPTION = StoredType.ofObject(
             (adoption, fields) -> fields.put("backup_id", BACKUP_ID, adoption.backupId())
+                    .put("point_id", BACKUP_ID, adoption.pointId())
+                    .put("adopted_position", LONG, adoption.adoptedPosition())
                     .put("restored_position", LONG, adoption.restoredPosition()),
             fields -> new RecoveryState.Adoption(
-                    fields.get("backup_id", BACKUP_ID), fields.getOrNull("restored_position", LONG)));
+                    fields.get("backup_id", BACKUP_ID), fields.getOrNull("point_id", BACKUP_ID),
+                    fields.getOrNull("adopted_position", LONG), fields.getOrNull("restored_position", LONG)));
 
+    /** Version 0.2.0 reads and writes only {@code adoption}. */
     static final StoredType<RecoveryState> STATE = StoredType.ofObject(
-            (state, fields) -> fields.put("adoption", ADOPTION, state.adoption())
+            (state, fields) -> fields.put("adoption", ADOPTION,
+                            Iterables.getLast(state.listPendingAdoptions(), Iterables.getLast(state.adoptions(), null)))
+                    .put("adoptions", listOf(ADOPTION), state.adoptions().isEmpty() ? null : state.adoptions())
                     .put("lost_keyspaces", mapOf(BACKUP_ID, listOf(TEXT)), state.lostKeyspaces()),
             fields -> new RecoveryState(
-                    fields.getOrNull("adoption", ADOPTION),
+                    fields.getOrDefault("adoptions", listOf(ADOPTION), Stream.ofNullable(fields.getOrNull("adoption", ADOPTION)).toList()),
                     fields.get("lost_keyspaces", mapOf(BACKUP_ID, listOf(TEXT)))));
 
     private RecoveryFormat() {}

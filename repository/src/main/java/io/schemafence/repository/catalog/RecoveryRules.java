@@ -1,5 +1,10 @@
 package io.schemafence.repository.catalog;
 
+import io.schemafence.repository.catalog.RecoveryState.Adoption;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import java.util.ArrayList;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.selection.TableSelection;
@@ -16,43 +21,45 @@ import java.util.stream.Stream;
 final class RecoveryRules {
     private RecoveryRules() {}
 
+    /** A recovery that is pending already keeps its position, or ends if {@code event} does not name its backup. */
     static void applyAdoption(Transition next, OwnershipEvents.RepositoryAdopted event) {
-        BackupId id = event.unrestoredBackupId();
-        if (id == null) {
-            endRecovery(next);
-        } else {
+        endRecoveries(next, adoption -> !event.unrestoredBackupIds().contains(adoption.backupId()));
+        List<BackupId> pendingIds = Lists.transform(next.recovery.listPendingAdoptions(), Adoption::backupId);
+        List<BackupId> idsBeforePoint = Optional.ofNullable(event.pointId())
+                .flatMap(next.before::findSeriesOfPoint)
+                .map(series -> series.pins().backups())
+                .orElse(List.of());
+        List<Adoption> adoptions = new ArrayList<>(next.recovery.adoptions());
+        for (BackupId id : event.unrestoredBackupIds()) {
             next.holds.add(id);
-            next.recovery = next.recovery.withAdoption(new RecoveryState.Adoption(id, null));
+            if (!pendingIds.contains(id)) {
+                adoptions.add(new Adoption(id, idsBeforePoint.contains(id) ? event.pointId() : null, next.header.position(), null));
+            }
         }
+        next.recovery = next.recovery.withAdoptions(adoptions);
     }
 
     /** A restore into another cluster, of the owner's own backup, or of only some tables does not end the recovery. */
     static void applyCompletedRestore(Transition next, RestoreEntry restore) {
-        CatalogState state = next.before;
-        boolean recoversRows = next.recovery
-                .findUnrestoredBackup()
-                .flatMap(state::findBackup)
-                .filter(last -> restore.scope().loadsAllTables()
-                        && state.acceptsCluster(restore.cluster())
-                        && canSubstitute(state, restore.backupId(), last))
-                .isPresent();
-        if (recoversRows) {
-            endRecovery(next);
+        if (restore.scope().loadsAllTables() && next.before.acceptsCluster(restore.cluster())) {
+            endRecoveries(next, adoption -> canSubstitute(next.before, restore.backupId(), adoption));
         }
     }
 
     /** A series pins only backups of the cluster that opened it. */
-    private static boolean canSubstitute(CatalogState state, BackupId restoredId, BackupEntry last) {
+    private static boolean canSubstitute(CatalogState state, BackupId restoredId, Adoption adoption) {
         Optional<PointSeries> series = state.findSeriesOfPoint(restoredId);
         List<BackupId> originIds = series.map(found -> found.pins().backups()).orElse(List.of(restoredId));
         TableSelection selection = series.map(PointSeries::selection)
                 .orElseGet(() ->
                         state.getBackupIncludingExpired(restoredId).parameters().selection());
+        BackupHistory history = new BackupHistory(state);
         return originIds.stream()
-                        .anyMatch(id ->
-                                state.getBackupIncludingExpired(id).start().position()
-                                        <= last.start().position())
-                && TableSet.of(last.parameters().selection()).isSubsetOf(List.of(TableSet.of(selection)));
+                        .map(state::getBackupIncludingExpired)
+                        .anyMatch(origin -> history.findUnrestoredPredecessor(origin).isEmpty())
+                && state.findBackup(adoption.backupId())
+                        .filter(last -> TableSet.of(last.parameters().selection()).isSubsetOf(List.of(TableSet.of(selection))))
+                        .isPresent();
     }
 
     /** Holds the last backups from before each loss that no earlier backup of the keyspace reported. */
@@ -79,7 +86,7 @@ final class RecoveryRules {
                                 .toList());
             }
         }
-        next.recovery = new RecoveryState(next.recovery.adoption(), lostKeyspaces);
+        next.recovery = new RecoveryState(next.recovery.adoptions(), lostKeyspaces);
     }
 
     private static boolean followsLoss(BackupEntry backup, String lossId, String keyspace) {
@@ -89,17 +96,26 @@ final class RecoveryRules {
         return reported != null && (reported.contains(keyspace) || backup.restoresTables(TableSet.of(keyspace + ".*")));
     }
 
+    /** An ended recovery stays, because it identifies the backups from before the restore, even after its own has expired. */
     static void applyRelease(Transition next, BackupId id) {
-        RecoveryState.Adoption adoption = next.recovery.adoption();
         next.recovery = new RecoveryState(
-                adoption != null && adoption.backupId().equals(id) ? null : adoption,
+                next.recovery.adoptions().stream()
+                        .filter(adoption -> !adoption.isPending() || !adoption.backupId().equals(id))
+                        .map(adoption -> setRestoredPosition(next.before, adoption, adoption.restoredPosition()))
+                        .toList(),
                 Maps.filterKeys(next.recovery.lostKeyspaces(), other -> !id.equals(other)));
     }
 
-    private static void endRecovery(Transition next) {
-        next.recovery
-                .findUnrestoredBackup()
-                .ifPresent(id -> next.recovery =
-                        next.recovery.withAdoption(new RecoveryState.Adoption(id, next.header.position())));
+    private static void endRecoveries(Transition next, Predicate<Adoption> filter) {
+        next.recovery = next.recovery.withAdoptions(next.recovery.adoptions().stream()
+                .map(adoption -> adoption.isPending() && filter.test(adoption)
+                        ? setRestoredPosition(next.before, adoption, next.header.position())
+                        : adoption)
+                .toList());
+    }
+
+    /** The result has an {@code adoptedPosition}, so it does not need its backup to be listed. */
+    private static Adoption setRestoredPosition(CatalogState state, Adoption adoption, @Nullable Long position) {
+        return new Adoption(adoption.backupId(), adoption.pointId(), adoption.getFirstPosition(state), position);
     }
 }

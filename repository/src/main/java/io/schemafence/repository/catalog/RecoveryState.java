@@ -7,38 +7,57 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The held backups that may have rows which the cluster lacks. Releasing a backup removes it from here.
+ * The held backups that may have rows which the cluster lacks.
  *
- * @param adoption the newest adoption that preceded the restore of the former owner's data
+ * @param adoptions one for each of a former owner's last backups that had not been restored at an adoption, oldest first
  * @param lostKeyspaces by backup, the keyspaces of which a range later lost every replica
  */
-public record RecoveryState(@Nullable Adoption adoption, Map<BackupId, List<String>> lostKeyspaces) {
-    static final RecoveryState EMPTY = new RecoveryState(null, Map.of());
+public record RecoveryState(List<Adoption> adoptions, Map<BackupId, List<String>> lostKeyspaces) {
+    static final RecoveryState EMPTY = new RecoveryState(List.of(), Map.of());
 
     /**
      * An adoption by a cluster that had not restored {@code backupId}.
      *
+     * @param pointId the former owner's newest recovery point, if it follows the backup
+     * @param adoptedPosition the adoption's record; null in a checkpoint of version 0.2.0
      * @param restoredPosition the record that ended the recovery, or null
      */
-    public record Adoption(BackupId backupId, @Nullable Long restoredPosition) {}
+    public record Adoption(
+            BackupId backupId, @Nullable BackupId pointId, @Nullable Long adoptedPosition, @Nullable Long restoredPosition) {
+        public boolean isPending() {
+            return restoredPosition == null;
+        }
+
+        /** Names the former owner's newest data, for a message. */
+        public String describeSources() {
+            return "The former cluster's last backup is " + backupId
+                    + (pointId == null ? "" : ", and its recovery point " + pointId + " is newer");
+        }
+
+        /** Returns the lowest start position of a backup or point of the adopting cluster. */
+        long getFirstPosition(CatalogState state) {
+            return adoptedPosition != null
+                    ? adoptedPosition
+                    : state.findBackup(backupId).map(backup -> backup.start().position() + 1).orElse(Long.MAX_VALUE);
+        }
+    }
 
     public RecoveryState {
+        adoptions = List.copyOf(adoptions);
         lostKeyspaces = CatalogState.copyInOrder(lostKeyspaces);
     }
 
-    /** Returns the former owner's last backup, if the owner has not restored it. */
+    /** Returns the adoptions whose backups the owner has not restored. */
+    public List<Adoption> listPendingAdoptions() {
+        return adoptions.stream().filter(Adoption::isPending).toList();
+    }
+
+    /** Returns the newest of the former owner's last backups that the owner has not restored. */
     public Optional<BackupId> findUnrestoredBackup() {
-        return findUnrestoredBackupAt(Long.MAX_VALUE);
+        return listPendingAdoptions().stream().map(Adoption::backupId).reduce((older, newer) -> newer);
     }
 
-    /** Returns the former owner's last backup, if the owner had not restored it at catalog {@code position}. */
-    public Optional<BackupId> findUnrestoredBackupAt(long position) {
-        return Optional.ofNullable(adoption)
-                .filter(last -> last.restoredPosition() == null || position < last.restoredPosition())
-                .map(Adoption::backupId);
-    }
-
-    RecoveryState withAdoption(@Nullable Adoption newAdoption) {
-        return new RecoveryState(newAdoption, lostKeyspaces);
+    RecoveryState withAdoptions(List<Adoption> newAdoptions) {
+        return new RecoveryState(newAdoptions, lostKeyspaces);
     }
 }

@@ -10,7 +10,7 @@ public final class WriterAuthorization {
             "If this cluster is the one to back up here, run `schemafence repository adopt`; otherwise give it another prefix";
 
     private static final String UNRELATED_REMEDY =
-            "If this cluster replaces that one and lacks its data, first run `schemafence restore latest --roles`. Then run `schemafence repository adopt`. Give any other cluster another prefix";
+            "If this cluster replaces that one and lacks its data, first run `schemafence restore latest-point --roles`, or `schemafence restore latest --roles` if there is no recovery point. Then run `schemafence repository adopt`. Give any other cluster another prefix";
 
     private WriterAuthorization() {}
 

@@ -61,13 +61,9 @@ public final class Retention {
             policies.forEach(each -> keptIds.addAll(retention.selectKept(each, series)));
         }
         // The backups of a cluster that has not restored yet displace none of the former owner's.
-        long unrestoredPosition = state.recovery()
-                .findUnrestoredBackup()
-                .flatMap(state::findBackup)
-                .map(backup -> backup.start().position())
-                .orElse(0L);
+        long adoptionPosition = retention.history.getPendingAdoptionPosition();
         return state.listBackups().stream()
-                .filter(backup -> backup.start().position() > unrestoredPosition)
+                .filter(backup -> backup.start().position() >= adoptionPosition)
                 .filter(backup -> isSubjectToPolicy(backup) && !keptIds.contains(backup.id()))
                 .map(BackupEntry::id)
                 .toList();

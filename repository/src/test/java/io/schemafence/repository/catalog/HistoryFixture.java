@@ -1,5 +1,10 @@
 package io.schemafence.repository.catalog;
 
+import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.protocol.id.SessionId;
+import io.schemafence.protocol.id.RestoreId;
+import com.google.protobuf.ByteString;
+import java.util.Random;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
@@ -15,7 +20,9 @@ import java.util.Map;
 /** Builds a catalog of backups, one an hour. */
 public final class HistoryFixture {
     private final CatalogFixture fixture = new CatalogFixture();
-    private DataLosses losses = DataLosses.NONE;
+    private final Random random = new Random(1);
+private boolean rolesIncomplete;
+private DataLosses losses = DataLosses.NONE;
     private Instant time = Instant.parse("2027-01-01T00:00:00Z");
     private final Catalog catalog =
             new Catalog(fixture.getStore(), ((InstantSource) () -> time).withZone(ZoneOffset.UTC), Runnable::run);
@@ -26,6 +33,37 @@ public final class HistoryFixture {
 
     public void appendEvent(CatalogEvent event) {
         catalog.append("tester", event);
+    }
+
+    public ObjectStore getStore() {
+        return fixture.getStore();
+    }
+
+    /** Adds a point of all tables, in a new series that pins {@code backupIds}. */
+    public BackupId addPoint(BackupId... backupIds) {
+        SessionId seriesId = SessionId.generate(time, random);
+        appendEvent(new PointEvents.SeriesOpened(seriesId, TableSelection.ALL, new Pins(List.of(backupIds), List.of(), List.of())));
+        BackupId id = BackupId.generatePoint(seriesId, time, random);
+        RecordHeader header = new RecordHeader(getState().position(), time, "tester");
+        BackupParameters parameters = new BackupParameters(TableSelection.ALL, false, Duration.ofSeconds(12), null, new Epoch(7));
+        new RecoveryPoints(getStore()).writePoint(seriesId, new BackupEntry(id, parameters, header, header,
+                createResult(ObjectKeys.createBackupKey(seriesId, "root"), Map.of()), null, null));
+        time = time.plusSeconds(30);
+        return id;
+    }
+
+    /** Records a completed restore of all tables of {@code backupId} into the owner. */
+    public void addRestore(BackupId backupId) {
+        RestoreId id = RestoreId.generate(time, random);
+        RestoreProgress progress = RestoreProgress.createInitial(List.of(), List.of());
+        appendEvent(new RestoreEvents.RestoreStarted(id, backupId, CatalogFixture.CLUSTER, CatalogFixture.MANAGER,
+                ByteString.copyFromUtf8("plan"), new RestoreScope(1, 0, 0, List.of(), true), progress));
+        appendEvent(new RestoreEvents.RestoreEnded(id, CatalogFixture.MANAGER, null, progress, true));
+    }
+
+    /** Sets whether the following backups lack roles. */
+    public void setRolesIncomplete(boolean rolesIncomplete) {
+        this.rolesIncomplete = rolesIncomplete;
     }
 
     /** Sets what the following backups report. */
@@ -46,24 +84,17 @@ public final class HistoryFixture {
         return addBackup(actor, selection, null, Map.of());
     }
 
-    private BackupId addBackup(
+    private BackupResult createResult(String rootKey, Map<String, ReasonCode> unrestorable) {
+ return new BackupResult(BlobReference.newBuilder().setKey(rootKey).build(),
+ unrestorable.isEmpty() ? BackupStatus.RESTORABLE : BackupStatus.INCOMPLETE, new Epoch(7), Coverage.ALL, List.of(), 100, 10, 0,
+ new UnrestorableTables(unrestorable), rolesIncomplete, losses);
+}
+
+private BackupId addBackup(
             String actor, TableSelection selection, ScheduleSlot slot, Map<String, ReasonCode> unrestorable) {
         BackupEvents.BackupStarted start = fixture.createStart(selection, CatalogFixture.CLUSTER, slot);
         catalog.append(actor, start);
-        BackupResult result = new BackupResult(
-                BlobReference.newBuilder()
-                        .setKey(ObjectKeys.createBackupKey(start.id(), "root"))
-                        .build(),
-                unrestorable.isEmpty() ? BackupStatus.RESTORABLE : BackupStatus.INCOMPLETE,
-                new Epoch(7),
-                Coverage.ALL,
-                List.of(),
-                100,
-                10,
-                0,
-                new UnrestorableTables(unrestorable),
-                false,
-                losses);
+BackupResult result = createResult(ObjectKeys.createBackupKey(start.id(), "root"), unrestorable);
         Reason reason = unrestorable.values().stream()
                 .findFirst()
                 .map(code -> new Reason(code, "injected"))

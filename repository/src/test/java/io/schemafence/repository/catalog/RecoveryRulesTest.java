@@ -1,0 +1,78 @@
+package io.schemafence.repository.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.backup.BackupResolver;
+import io.schemafence.repository.backup.ResolvedBackup;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class RecoveryRulesTest {
+    private static final TableSelection SHOP = new TableSelection(List.of("shop.*"), List.of());
+    private static final TableSelection BILLING = new TableSelection(List.of("billing.*"), List.of());
+
+    private final HistoryFixture history = new HistoryFixture();
+
+    @Test
+    void recoveryLastsUntilEachSelectionIsRestored() {
+        BackupId shop = history.addScheduled("shop", SHOP);
+        BackupId billing = history.addScheduled("billing", BILLING);
+        history.appendEvent(new OwnershipEvents.RepositoryAdopted(CatalogFixture.CLUSTER, shop, billing));
+        assertThat(resolveName("latest", BILLING).backup().id()).isEqualTo(billing);
+
+        history.addRestore(billing);
+        history.addRestore(history.addScheduled("shop", SHOP));
+        assertThat(history.getState().recovery().findUnrestoredBackup()).contains(shop);
+        assertThatThrownBy(() -> resolveName("latest", SHOP)).hasMessageContaining(shop.value());
+        assertThat(CatalogFixture.openCatalog(history.getStore()).read()).isEqualTo(history.getState());
+
+        history.addRestore(shop);
+        BackupId recovered = history.addScheduled("shop", SHOP);
+        assertThat(resolveName("latest", SHOP).backup().id()).isEqualTo(recovered);
+    }
+
+    @Test
+    void backupFromBeforeTheRestoreIsRefusedAfterTheFormerOneHasExpired() {
+        BackupId former = history.addHourly(Map.of());
+        history.appendEvent(new OwnershipEvents.RepositoryAdopted(CatalogFixture.CLUSTER, former));
+        BackupId empty = history.addHourly(Map.of());
+        history.addRestore(former);
+        history.appendEvent(new RetentionEvents.HoldChanged(former, false));
+        history.appendEvent(new RetentionEvents.BackupsExpired(List.of(former)));
+
+        assertThatThrownBy(() -> resolveName("latest", SHOP)).hasMessageContainingAll(empty.value(), "without restoring");
+    }
+
+    @Test
+    void refusalsAndWarningsNameTheFormerOwnersPoint() {
+        BackupId former = history.addHourly(Map.of());
+        BackupId point = history.addPoint(former);
+        history.appendEvent(new OwnershipEvents.RepositoryAdopted(CatalogFixture.CLUSTER, List.of(former), point));
+        assertThat(resolveName("latest-point", SHOP).backup().id()).isEqualTo(point);
+        history.addPoint(history.addHourly(Map.of()));
+
+        assertThatThrownBy(() -> resolveName("latest", SHOP)).hasMessageContaining(point.value());
+        assertThatThrownBy(() -> resolveName("latest-point", SHOP)).hasMessageContaining(point.value());
+        assertThat(resolveName(former.value(), SHOP).warnings()).singleElement().asString().contains(point.value());
+
+        history.addRestore(point);
+        assertThat(history.getState().recovery().listPendingAdoptions()).isEmpty();
+    }
+
+    @Test
+    void latestPointNamesANewerBackupOfTheRequestedTables() {
+        history.addPoint(history.addHourly(Map.of()));
+        BackupId newer = history.addHourly(Map.of("billing.*", ReasonCode.INSUFFICIENT_COVERAGE));
+
+        assertThat(resolveName("latest-point", SHOP).warnings()).singleElement().asString().contains(newer.value());
+        assertThat(resolveName("latest-point", BILLING).warnings()).isEmpty();
+    }
+
+    private ResolvedBackup resolveName(String name, TableSelection selection) {
+        return BackupResolver.resolveBackup(history.getStore(), history.getState(), name, selection);
+    }
+}
