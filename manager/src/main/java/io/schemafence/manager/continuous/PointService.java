@@ -1,5 +1,6 @@
 package io.schemafence.manager.continuous;
 
+import io.schemafence.repository.catalog.LossPoints;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import io.schemafence.protocol.id.BackupId;
@@ -87,11 +88,17 @@ public final class PointService {
         if (time.compareTo(dueTime.orElseThrow()) >= 0) {
             Optional<BackupId> id = takePoint();
             dueTime = Optional.of(time.plus(interval.get()));
-            id.ifPresent(newest -> expireSeries(state -> SeriesRotation.selectOutsideWindow(state, newest)));
+            id.ifPresent(newest -> expireSeries(state -> selectOutsideWindow(state, newest)));
         }
         return Comparators.min(
                 pollInterval,
                 Comparators.max(Duration.ZERO, dueTime.orElseThrow().minus(monotonicClock.get())));
+    }
+
+    /** The window stops at a data loss until a backup has recorded it, which protects the points from before it. */
+    private List<SessionId> selectOutsideWindow(CatalogState state, BackupId newestPoint) {
+        List<SessionId> ids = SeriesRotation.selectOutsideWindow(state, newestPoint);
+        return ids.isEmpty() || new LossPoints(store, state).hasUnrecordedLoss(newestPoint) ? List.of() : ids;
     }
 
     /** Returns whether the open series has a point that this manager has neither taken nor seen. */

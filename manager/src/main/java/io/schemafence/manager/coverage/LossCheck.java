@@ -59,14 +59,15 @@ public final class LossCheck {
         return node.getDataGapsList().stream().anyMatch(gap -> gap.getCause() == DataGap.Cause.UNCHECKED);
     }
 
-    /** Returns, by host ID, the user keyspaces in which one of the node's ranges has no other intact replica. */
+    /** Returns, by host ID, the keyspaces of users or of roles in use in which one of the node's ranges has no other intact replica. */
     private static Map<ByteString, List<String>> indexUnprotectedKeyspaces(RootManifest root) {
         Map<String, Map<ByteString, List<TokenRange>>> gapsByKeyspace = indexGaps(root);
+boolean usesRoles = root.getNodesList().stream().anyMatch(SavedNode::getRequiresAuthentication);
         Map<ByteString, List<String>> keyspacesByHost = new HashMap<>();
         for (KeyspaceOwnership ownership : root.getOwnershipList()) {
             Map<Map<ByteString, List<TokenRange>>, Set<ByteString>> hostsByGaps = new HashMap<>();
             for (String keyspace : ownership.getKeyspacesList()) {
-                if (!SystemKeyspaces.contains(keyspace)) {
+                if (!SystemKeyspaces.contains(keyspace) || (usesRoles && keyspace.equals(SystemKeyspaces.AUTH))) {
                     hostsByGaps
                             .computeIfAbsent(
                                     gapsByKeyspace.getOrDefault(keyspace, Map.of()),

@@ -1,5 +1,7 @@
 package io.schemafence.manager.status;
 
+import io.schemafence.repository.cql.SystemKeyspaces;
+import io.schemafence.protocol.id.BackupId;
 import io.schemafence.manager.cluster.ClusterUnavailableException;
 import io.schemafence.manager.continuous.ContinuousStatus;
 import io.schemafence.manager.coverage.GapAlerts;
@@ -173,7 +175,7 @@ final class StatusProblems {
                                 "Check the agent's log and `schemafence rate-limit`, and that the agent and its plugin have this version"));
     }
 
-    void checkRecovery(RecoveryState recovery) {
+    void checkRecovery(RecoveryState recovery, Map<BackupId, BackupId> pointsBeforeLoss) {
         for (RecoveryState.Adoption adoption : recovery.listPendingAdoptions()) {
             addProblem(
                     "recovery_pending",
@@ -189,9 +191,9 @@ final class StatusProblems {
                         "data_lost",
                         "A node has lost data in ranges that have no other intact replica. Backup " + id
                                 + " is held, because it may be the last with those rows of the keyspaces "
-                                + String.join(", ", keyspaces),
-                        "Restore what is missing with `schemafence restore " + id
-                                + " --include 'KEYSPACE.*'` and --rename or --replace, then run `schemafence release "
+                                + String.join(", ", keyspaces) + (pointsBeforeLoss.containsKey(id) ? ". The recovery points that follow it are kept; the last before the loss is " + pointsBeforeLoss.get(id) : ""),
+"Restore what is missing with `schemafence restore " + pointsBeforeLoss.getOrDefault(id, id)
+                                + " --include 'KEYSPACE.*'` and --rename or --replace" + (keyspaces.contains(SystemKeyspaces.AUTH) ? ", or --roles for system_auth" : "") + ", then run `schemafence release "
                                 + id + "`"));
     }
 

@@ -1,5 +1,8 @@
 package io.schemafence.manager.status;
 
+import io.schemafence.repository.catalog.LossPoints;
+import io.schemafence.protocol.id.BackupId;
+import java.util.Map;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import io.schemafence.manager.ManagerSettings;
@@ -99,6 +102,7 @@ public final class StatusService {
         StatusProblems problems = new StatusProblems(now);
         Optional<CatalogState> state = Optional.empty();
         RecoveryWindow window = null;
+Map<BackupId, BackupId> pointsBeforeLoss = Map.of();
         List<ManagerLiveness.ManagerStatus> managers = List.of();
         try {
             state = Optional.of(repository.getCatalog().read());
@@ -111,6 +115,7 @@ public final class StatusService {
             problems.checkMetadataCopies(repositoryMonitor.findDamagedCopies(state.get()));
             window = RecoveryWindow.readListing(repository.getStore(), state.get())
                     .recoveryWindow();
+pointsBeforeLoss = new LossPoints(repository.getStore(), state.get()).findLastPoints();
 
         } catch (StoreException e) {
             problems.addRepositoryFailure(e);
@@ -130,7 +135,7 @@ public final class StatusService {
                 .map(node -> describeNode(node, ownState))
                 .toList();
         CmsStatus cms = describeCms(nodes);
-        problems.checkRecovery(ownState.recovery());
+        problems.checkRecovery(ownState.recovery(), pointsBeforeLoss);
         problems.checkNodes(nodes, cms);
         problems.checkManagers(managers);
         List<SystemStatus.TaskStatus> tasks =

@@ -47,6 +47,15 @@ class LossCheckTest {
         assertThat(findLosses().unchecked()).isTrue();
     }
 
+    @Test
+    void lossOfRolesCountsOnlyWithAuthentication() {
+        root.getOwnershipBuilder(1).setKeyspaces(0, "system_auth");
+        addLoss(0);
+        assertThat(findLosses().keyspacesByLossId().values()).containsExactly(List.of());
+        root.getNodesBuilder(0).setRequiresAuthentication(true);
+        assertThat(findLosses().keyspacesByLossId().values()).containsExactly(List.of("system_auth"));
+    }
+
     private void addLoss(int nodeIndex) {
         root.getNodesBuilder(nodeIndex)
                 .setLossId(nodeIndex + 1L)

@@ -82,7 +82,7 @@ public final class NodeStateReader {
                 .setPluginProtocolVersion(RestoreProtocol.VERSION)
                 .setHostId(self.getHostId())
                 .setAddress(self.getAddress())
-                .setStoragePort(self.getStoragePort())
+                .setStoragePort(self.getStoragePort()).setRequiresAuthentication(DatabaseDescriptor.getAuthenticator().requireAuthentication())
                 .setDatacenter(self.getDatacenter())
                 .setRack(self.getRack())
                 .setCassandraVersion(FBUtilities.getReleaseVersionString())

@@ -1,5 +1,6 @@
 package io.schemafence.repository.catalog;
 
+import java.util.stream.Stream;
 import com.google.common.collect.Maps;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.protocol.selection.TableSet;
@@ -58,11 +59,22 @@ public final class BackupHistory {
 
     /** Returns the newest backup from which all roles and grants can be restored. */
     public Optional<BackupEntry> findNewestWithCompleteRoles() {
-        return findNewest(backup -> backup.hasRestorableTables()
-                && !backup.requireResult().rolesIncomplete()
+        return findNewest(this::hasCompleteRoles);
+    }
+
+    /** Like {@link #listLastBeforeLoss} for roles, which a restorable backup lacks while their only replica is down. */
+    public List<BackupEntry> listLastBeforeRoleLoss() {
+        Predicate<BackupEntry> hasRoles = backup -> hasCompleteRoles(backup) && backup.parameters().selection().matches(SystemKeyspaces.AUTH, "roles");
+        return Stream.of(hasRoles, hasRoles.and(backup -> !backup.requireResult().losses().unchecked()))
+                .flatMap(filter -> findNewest(filter).stream())
+                .toList();
+    }
+
+    private boolean hasCompleteRoles(BackupEntry backup) {
+        return backup.hasRestorableTables() && !backup.requireResult().rolesIncomplete()
                 && findUnrestoredPredecessor(backup).isEmpty()
                 && backup.getUnrestorableTables().getGlobs().stream()
-                        .noneMatch(glob -> glob.startsWith(SystemKeyspaces.AUTH + ".")));
+                        .noneMatch(glob -> glob.startsWith(SystemKeyspaces.AUTH + "."));
     }
 
     /** Returns every backup that can be the newest restorable one of some table. */

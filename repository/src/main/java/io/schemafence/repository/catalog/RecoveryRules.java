@@ -1,5 +1,6 @@
 package io.schemafence.repository.catalog;
 
+import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.repository.catalog.RecoveryState.Adoption;
 import org.jspecify.annotations.Nullable;
 import java.util.function.Predicate;
@@ -68,15 +69,9 @@ final class RecoveryRules {
             return;
         }
         BackupHistory history = new BackupHistory(next.before);
-        Set<String> keyspaces = new TreeSet<>();
-        losses.keyspacesByLossId()
-                .forEach((lossId, names) -> names.stream()
-                        .filter(name -> history.findNewest(backup -> followsLoss(backup, lossId, name))
-                                .isEmpty())
-                        .forEach(keyspaces::add));
         Map<BackupId, List<String>> lostKeyspaces = new TreeMap<>(next.recovery.lostKeyspaces());
-        for (String keyspace : keyspaces) {
-            for (BackupEntry backup : history.listLastBeforeLoss(keyspace + ".*")) {
+        for (String keyspace : findNewlyLostKeyspaces(history, losses)) {
+            for (BackupEntry backup : keyspace.equals(SystemKeyspaces.AUTH) ? history.listLastBeforeRoleLoss() : history.listLastBeforeLoss(keyspace + ".*")) {
                 next.holds.add(backup.id());
                 lostKeyspaces.merge(
                         backup.id(),
@@ -87,6 +82,17 @@ final class RecoveryRules {
             }
         }
         next.recovery = new RecoveryState(next.recovery.adoptions(), lostKeyspaces);
+    }
+
+    /** Returns the keyspaces of {@code losses} for which no listed backup has reported the same loss. */
+    static Set<String> findNewlyLostKeyspaces(BackupHistory history, DataLosses losses) {
+        Set<String> keyspaces = new TreeSet<>();
+        losses.keyspacesByLossId()
+                .forEach((lossId, names) -> names.stream()
+                        .filter(name -> history.findNewest(backup -> followsLoss(backup, lossId, name))
+                                .isEmpty())
+                        .forEach(keyspaces::add));
+        return keyspaces;
     }
 
     private static boolean followsLoss(BackupEntry backup, String lossId, String keyspace) {

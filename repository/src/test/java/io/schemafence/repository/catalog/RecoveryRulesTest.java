@@ -72,6 +72,42 @@ class RecoveryRulesTest {
         assertThat(resolveName("latest-point", BILLING).warnings()).isEmpty();
     }
 
+    @Test
+    void lastPointBeforeALossIsKeptAndNamedUntilItsBackupIsReleased() {
+        BackupId last = history.addHourly(Map.of());
+        history.addPoint(last);
+        BackupId intactPoint = history.addPoint(last);
+        history.setLosses(new DataLosses(Map.of(), true));
+        history.addPoint(last);
+        history.setLosses(new DataLosses(Map.of("loss", List.of("shop")), false));
+        BackupId emptyPoint = history.addPoint(last);
+        assertThat(createLossPoints().hasUnrecordedLoss(emptyPoint)).isTrue();
+
+        history.addHourly(Map.of());
+        assertThat(createLossPoints().hasUnrecordedLoss(emptyPoint)).isFalse();
+        assertThat(history.getState().listExpirableSeries()).isEmpty();
+        assertThat(createLossPoints().findLastPoints()).isEqualTo(Map.of(last, intactPoint));
+
+        history.appendEvent(new RetentionEvents.HoldChanged(last, false));
+        assertThat(history.getState().listExpirableSeries()).hasSize(4);
+    }
+
+    @Test
+    void lossOfRolesHoldsTheLastBackupThatHasAllOfThem() {
+        BackupId last = history.addHourly(Map.of());
+        history.setRolesIncomplete(true);
+        history.addHourly(Map.of());
+        history.setRolesIncomplete(false);
+        history.setLosses(new DataLosses(Map.of("loss", List.of("system_auth")), false));
+        history.addHourly(Map.of());
+
+        assertThat(history.getState().holds()).containsExactly(last);
+    }
+
+    private LossPoints createLossPoints() {
+        return new LossPoints(history.getStore(), history.getState());
+    }
+
     private ResolvedBackup resolveName(String name, TableSelection selection) {
         return BackupResolver.resolveBackup(history.getStore(), history.getState(), name, selection);
     }
