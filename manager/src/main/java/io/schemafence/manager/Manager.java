@@ -31,7 +31,6 @@ import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.Heartbeats;
 import io.schemafence.repository.catalog.ManagerPolicy;
-import io.schemafence.repository.catalog.OwnershipEvents;
 import io.schemafence.repository.cleanup.Cleanup;
 import io.schemafence.repository.repair.RepositoryMonitor;
 import io.schemafence.repository.verify.DamageRecorder;
@@ -184,11 +183,7 @@ public final class Manager implements AutoCloseable {
     /** Gives the repository to this manager's cluster, and returns the catalog's state after that. */
     public CatalogState adoptRepository(String actor) throws InterruptedException {
         ClusterIdentity identity = cluster.discoverNodes().getIdentity();
-        CatalogState adopted = repository
-                .getCatalog()
-                .append(
-                        actor,
-                        restoreService.planAdoption(identity));
+        CatalogState adopted = repository.getCatalog().append(actor, restoreService.planAdoption(identity));
         retentionService.forgetFormerManagers(adopted);
         return adopted;
     }

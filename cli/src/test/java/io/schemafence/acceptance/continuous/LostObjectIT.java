@@ -1,6 +1,5 @@
 package io.schemafence.acceptance.continuous;
 
-import org.junit.jupiter.api.AfterEach;
 import static io.schemafence.acceptance.continuous.ContinuousBackups.assertRestoresTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -22,6 +21,7 @@ import java.time.Instant;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -87,7 +87,7 @@ class LostObjectIT {
 
         assertThat(readStatus(backupId)).isEqualTo("restorable");
         cluster.runJson("verify", backupId, "--read-data");
-        }
+    }
 
     /** Points omit that table. */
     @AfterEach

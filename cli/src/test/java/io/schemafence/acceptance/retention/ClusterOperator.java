@@ -1,6 +1,5 @@
 package io.schemafence.acceptance.retention;
 
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -53,10 +53,14 @@ record ClusterOperator(TestCluster cluster) {
     /** Returns the ID of a recovery point that starts after this call. */
     String awaitNewPoint() {
         Instant start = Instant.now();
-        return await("a new recovery point").atMost(TIMEOUT)
-                .until(() -> cluster.runJson("list", "--recovery-window").path("recovery_window"),
-                        window -> window.isObject() && Instant.parse(window.path("latest").asText()).isAfter(start))
-                .path("latest_id").asText();
+        return await("a new recovery point")
+                .atMost(TIMEOUT)
+                .until(
+                        () -> cluster.runJson("list", "--recovery-window").path("recovery_window"),
+                        window -> window.isObject()
+                                && Instant.parse(window.path("latest").asText()).isAfter(start))
+                .path("latest_id")
+                .asText();
     }
 
     List<JsonNode> listEndedBackups() {

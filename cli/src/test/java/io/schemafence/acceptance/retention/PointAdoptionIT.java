@@ -3,8 +3,8 @@ package io.schemafence.acceptance.retention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemafence.acceptance.AcceptanceFixture;
-import io.schemafence.testkit.cluster.ClusterSettings;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.testkit.cluster.ClusterSettings;
 import java.net.URI;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -36,7 +36,9 @@ class PointAdoptionIT {
             assertThat(operator.readProblems("recovery_pending")).contains("schemafence restore " + newestId);
             operator.takeBackup();
             operator.awaitNewPoint();
-            assertThat(target.runCli("restore", "latest-point", "--rename", "shop=copy").stderr()).contains("without restoring", newestId);
+            assertThat(target.runCli("restore", "latest-point", "--rename", "shop=copy")
+                            .stderr())
+                    .contains("without restoring", newestId);
 
             String[] restore = {"restore", pointId, "--read-only", "--replace", "--skip-safety-backup", "--yes"};
             target.runJson(restore);
@@ -53,7 +55,9 @@ class PointAdoptionIT {
     }
 
     private static CompletableFuture<TestCluster> startCluster(URI repository) {
-        return FIXTURE.startClusterAsync(settings -> settings.nodeCount(1).repository(repository)
-                .putConfig(ClusterSettings.CONTINUOUS_KEY, true).putConfig(ClusterSettings.WINDOW_KEY, "60s"));
+        return FIXTURE.startClusterAsync(settings -> settings.nodeCount(1)
+                .repository(repository)
+                .putConfig(ClusterSettings.CONTINUOUS_KEY, true)
+                .putConfig(ClusterSettings.WINDOW_KEY, "60s"));
     }
 }

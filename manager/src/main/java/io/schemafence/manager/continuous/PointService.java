@@ -1,6 +1,5 @@
 package io.schemafence.manager.continuous;
 
-import io.schemafence.repository.catalog.LossPoints;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import io.schemafence.protocol.id.BackupId;
@@ -8,6 +7,7 @@ import io.schemafence.protocol.id.SessionId;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.LossPoints;
 import io.schemafence.repository.catalog.PointEvents;
 import io.schemafence.repository.catalog.PointSeries;
 import io.schemafence.repository.catalog.RecoveryPoints;

@@ -62,7 +62,7 @@ public final class LossCheck {
     /** Returns, by host ID, the keyspaces of users or of roles in use in which one of the node's ranges has no other intact replica. */
     private static Map<ByteString, List<String>> indexUnprotectedKeyspaces(RootManifest root) {
         Map<String, Map<ByteString, List<TokenRange>>> gapsByKeyspace = indexGaps(root);
-boolean usesRoles = root.getNodesList().stream().anyMatch(SavedNode::getRequiresAuthentication);
+        boolean usesRoles = root.getNodesList().stream().anyMatch(SavedNode::getRequiresAuthentication);
         Map<ByteString, List<String>> keyspacesByHost = new HashMap<>();
         for (KeyspaceOwnership ownership : root.getOwnershipList()) {
             Map<Map<ByteString, List<TokenRange>>, Set<ByteString>> hostsByGaps = new HashMap<>();

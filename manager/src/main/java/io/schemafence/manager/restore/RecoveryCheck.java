@@ -1,47 +1,46 @@
 package io.schemafence.manager.restore;
 
-import io.schemafence.protocol.format.KeyspaceDefinition;
-import io.schemafence.manager.restore.node.TargetNodes;
-import io.schemafence.protocol.selection.TableSet;
-import io.schemafence.repository.catalog.RecoveryState;
-import io.schemafence.repository.catalog.RecoveryPoints;
-import io.schemafence.repository.catalog.OwnershipEvents;
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.HashSet;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Supplier;
-import com.google.common.collect.Sets;
-import com.google.common.collect.Lists;
-import com.google.common.base.Suppliers;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
-import io.schemafence.manager.restore.plan.RestorePlanner;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import io.schemafence.manager.restore.node.TargetNodes;
 import io.schemafence.manager.restore.plan.TableName;
 import io.schemafence.manager.restore.schema.SchemaClient;
 import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.format.ClusterSchema;
+import io.schemafence.protocol.format.KeyspaceDefinition;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.SavedNode;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.selection.TableSet;
 import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupHistory;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ClusterIdentity;
+import io.schemafence.repository.catalog.OwnershipEvents;
+import io.schemafence.repository.catalog.RecoveryPoints;
+import io.schemafence.repository.catalog.RecoveryState;
 import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.repository.manifest.NodeManifestReader;
 import io.schemafence.repository.store.StoreException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,10 +73,15 @@ final class RecoveryCheck {
         }
         List<BackupEntry> backups = pending.isEmpty()
                 ? history.listRecoverySources()
-                : Lists.reverse(pending).stream().flatMap(adoption -> state.findBackup(adoption.backupId()).stream()).toList();
+                : Lists.reverse(pending).stream()
+                        .flatMap(adoption -> state.findBackup(adoption.backupId()).stream())
+                        .toList();
         Optional<BackupEntry> point = pending.isEmpty()
                 ? points.findNewestPoint(state).filter(this::isOfRestoredCluster)
-                : pending.stream().flatMap(adoption -> Stream.ofNullable(adoption.pointId())).findAny().flatMap(this::findSource);
+                : pending.stream()
+                        .flatMap(adoption -> Stream.ofNullable(adoption.pointId()))
+                        .findAny()
+                        .flatMap(this::findSource);
         return new OwnershipEvents.RepositoryAdopted(
                 adopter,
                 Lists.transform(Lists.reverse(selectUnrestored(backups, point)), BackupEntry::id),
@@ -105,15 +109,21 @@ final class RecoveryCheck {
                 newerTables.add(source.getRestorableTables());
             }
         } catch (AgentException | StoreException e) {
-            LOGGER.warn("The former owner's last backups count as not restored, because the check failed: {}", e.getMessage());
+            LOGGER.warn(
+                    "The former owner's last backups count as not restored, because the check failed: {}",
+                    e.getMessage());
             return newestFirst;
         }
-        return newestFirst.stream().filter(backup -> unrestoredIds.contains(backup.id())).toList();
+        return newestFirst.stream()
+                .filter(backup -> unrestoredIds.contains(backup.id()))
+                .toList();
     }
 
     /** Returns the tables of {@code source}, outside {@code newerTables}, whose keyspace or saved data the cluster lacks. */
-    private Set<TableName> findUnrestoredTables(BackupEntry source, List<TableSet> newerTables) throws InterruptedException {
-        RootManifest root = RootManifests.read(dependencies.store(), source.requireResult().rootManifest());
+    private Set<TableName> findUnrestoredTables(BackupEntry source, List<TableSet> newerTables)
+            throws InterruptedException {
+        RootManifest root =
+                RootManifests.read(dependencies.store(), source.requireResult().rootManifest());
         Map<TableName, TableId> savedIds = indexIds(
                 reader.readNewestSchema(root),
                 name -> !SystemKeyspaces.contains(name.keyspace())
@@ -124,30 +134,39 @@ final class RecoveryCheck {
         }
         TargetNodes nodes = dependencies.discoverNodes(RETRY_TIMEOUT);
         SchemaClient client = new SchemaClient(nodes);
-        ClusterSchema schema = client.describeSchema(savedIds.keySet().stream().map(TableName::keyspace).collect(toSet())).getSchema();
+        ClusterSchema schema = client.describeSchema(
+                        savedIds.keySet().stream().map(TableName::keyspace).collect(toSet()))
+                .getSchema();
         Map<TableName, TableId> liveIds = indexIds(schema, savedIds::containsKey);
         if (liveIds.isEmpty()) {
             return savedIds.keySet();
         }
         Epoch epoch = new Epoch(schema.getEpoch());
         Set<String> presentNames = new HashSet<>();
-        RestoreRecords.readTables(nodes, liveIds.values(), epoch).asMap().forEach((id, names) -> findSource(id)
-                .filter(this::isOfRestoredCluster)
-                .ifPresent(restored -> presentNames.addAll(names)));
+        RestoreRecords.readTables(nodes, liveIds.values(), epoch)
+                .asMap()
+                .forEach((id, names) -> findSource(id)
+                        .filter(this::isOfRestoredCluster)
+                        .ifPresent(restored -> presentNames.addAll(names)));
         if (mayHaveFormerDisks() && savedIds.entrySet().containsAll(liveIds.entrySet())) {
-            presentNames.addAll(client.findTablesWrittenBefore(liveIds.values(), epoch, requireNonNull(source.end()).time()));
+            presentNames.addAll(client.findTablesWrittenBefore(
+                    liveIds.values(), epoch, requireNonNull(source.end()).time()));
             // A cluster that has only changed its addresses may have dropped tables since.
             Sets.difference(savedIds.keySet(), liveIds.keySet()).forEach(name -> presentNames.add(name.toString()));
         }
         schema.getTablesList().stream()
                 .filter(table -> !table.getFillingRestoreId().isEmpty())
                 .forEach(table -> presentNames.remove(TableName.of(table).toString()));
-        Set<String> liveKeyspaces = schema.getKeyspacesList().stream().map(KeyspaceDefinition::getName).collect(toSet());
-        Supplier<Set<TableId>> idsWithData = Suppliers.memoize(
-                () -> root.getNodesList().parallelStream().flatMap(this::streamTablesWithData).collect(toSet()));
+        Set<String> liveKeyspaces = schema.getKeyspacesList().stream()
+                .map(KeyspaceDefinition::getName)
+                .collect(toSet());
+        Supplier<Set<TableId>> idsWithData = Suppliers.memoize(() -> root.getNodesList().parallelStream()
+                .flatMap(this::streamTablesWithData)
+                .collect(toSet()));
         return savedIds.keySet().stream()
                 .filter(name -> !liveKeyspaces.contains(name.keyspace())
-                        || (!presentNames.contains(name.toString()) && idsWithData.get().contains(savedIds.get(name))))
+                        || (!presentNames.contains(name.toString())
+                                && idsWithData.get().contains(savedIds.get(name))))
                 .collect(toSet());
     }
 
@@ -156,7 +175,10 @@ final class RecoveryCheck {
         ClusterIdentity owner = state.owner();
         return owner != null
                 && state.recovery().listPendingAdoptions().isEmpty()
-                && (owner.nodes().isEmpty() || !Collections.disjoint(owner.indexNodes().keySet(), adopter.indexNodes().keySet()));
+                && (owner.nodes().isEmpty()
+                        || !Collections.disjoint(
+                                owner.indexNodes().keySet(),
+                                adopter.indexNodes().keySet()));
     }
 
     private Optional<BackupEntry> findSource(BackupId id) {
@@ -174,7 +196,8 @@ final class RecoveryCheck {
                         manifest.getManifest().getLogRunsList().stream()
                                 .map(run -> NodeManifestReader.forRun(dependencies.store(), run)))
                 .flatMap(part -> part.getTableSizes().entrySet().stream())
-                .filter(size -> size.getValue() > 0).map(Map.Entry::getKey);
+                .filter(size -> size.getValue() > 0)
+                .map(Map.Entry::getKey);
     }
 
     private static Map<TableName, TableId> indexIds(ClusterSchema schema, Predicate<TableName> filter) {

@@ -105,7 +105,11 @@ final class RestoreProcedure {
             data.skipImports(schema.getFailedTables().listTables());
             fillReachableReplicas();
             views.getFailedTables().forEach(table -> schema.getFailedTables().addTable(table, views.createFailure()));
-RestoreRecords.recordTables(nodes, plan, log.getEntry().backupId(), Set.copyOf(schema.getFailedTables().listTables()));
+            RestoreRecords.recordTables(
+                    nodes,
+                    plan,
+                    log.getEntry().backupId(),
+                    Set.copyOf(schema.getFailedTables().listTables()));
             if (!schema.getFailedTables().listTables().isEmpty()) {
                 schema.unmarkTables();
                 throw schema.getFailedTables().createFailure();

@@ -1,17 +1,17 @@
 package io.schemafence.manager.restore;
 
-import io.schemafence.protocol.format.TablePlan;
-import io.schemafence.protocol.format.RestorePlan;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.schemafence.manager.eventloop.LoopFutures;
 import io.schemafence.manager.restore.node.TargetNodes;
 import io.schemafence.manager.restore.plan.TableName;
+import io.schemafence.protocol.format.RestorePlan;
+import io.schemafence.protocol.format.TablePlan;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.schema.InspectTablesRequest;
 import io.schemafence.protocol.schema.TableInspection;
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
 import java.util.Collection;
 import java.util.Set;
 
@@ -20,11 +20,16 @@ final class RestoreRecords {
     private RestoreRecords() {}
 
     /** Records the tables that {@code plan} has filled under their saved names, on each reachable node. */
-    static void recordTables(TargetNodes nodes, RestorePlan plan, BackupId backupId, Set<TablePlan> failedTables) throws InterruptedException {
-        InspectTablesRequest.Builder request = InspectTablesRequest.newBuilder().setMinimumEpoch(plan.getEpoch()).setRestoredBackupId(backupId.value());
+    static void recordTables(TargetNodes nodes, RestorePlan plan, BackupId backupId, Set<TablePlan> failedTables)
+            throws InterruptedException {
+        InspectTablesRequest.Builder request = InspectTablesRequest.newBuilder()
+                .setMinimumEpoch(plan.getEpoch())
+                .setRestoredBackupId(backupId.value());
         plan.getTablesList().stream()
-                .filter(table -> !plan.getSchemaOnly() && !failedTables.contains(table)
-                        && TableName.of(table.getTarget()).equals(new TableName(table.getSourceKeyspace(), table.getSourceName())))
+                .filter(table -> !plan.getSchemaOnly()
+                        && !failedTables.contains(table)
+                        && TableName.of(table.getTarget())
+                                .equals(new TableName(table.getSourceKeyspace(), table.getSourceName())))
                 .forEach(table -> request.addTableIds(table.getTarget().getId()));
         if (request.getTableIdsCount() > 0) {
             callNodes(nodes, request.build());
@@ -34,7 +39,8 @@ final class RestoreRecords {
     /** Returns, by backup or point, the qualified names of those of {@code tableIds} that a reachable node has recorded. */
     static SetMultimap<BackupId, String> readTables(TargetNodes nodes, Collection<TableId> tableIds, Epoch epoch)
             throws InterruptedException {
-        InspectTablesRequest.Builder request = InspectTablesRequest.newBuilder().setMinimumEpoch(epoch.value()).setReadRestoredBackupIds(true);
+        InspectTablesRequest.Builder request =
+                InspectTablesRequest.newBuilder().setMinimumEpoch(epoch.value()).setReadRestoredBackupIds(true);
         tableIds.forEach(id -> request.addTableIds(id.toBytes()));
         SetMultimap<BackupId, String> names = HashMultimap.create();
         callNodes(nodes, request.build()).stream()
@@ -47,7 +53,8 @@ final class RestoreRecords {
     private static Collection<TableInspection> callNodes(TargetNodes nodes, InspectTablesRequest request)
             throws InterruptedException {
         return LoopFutures.awaitResult(
-                        nodes.getLoop(), nodes.callAwaitedNodes(endpoint -> nodes.getAgents().inspectTables(endpoint, request)))
+                        nodes.getLoop(),
+                        nodes.callAwaitedNodes(endpoint -> nodes.getAgents().inspectTables(endpoint, request)))
                 .values();
     }
 }

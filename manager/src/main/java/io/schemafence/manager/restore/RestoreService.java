@@ -1,6 +1,5 @@
 package io.schemafence.manager.restore;
 
-import io.schemafence.repository.catalog.OwnershipEvents;
 import static java.util.Objects.requireNonNull;
 
 import io.schemafence.manager.cluster.ClusterView;
@@ -14,7 +13,6 @@ import io.schemafence.manager.restore.fill.PendingNodeFiller;
 import io.schemafence.manager.restore.plan.RestoreOption;
 import io.schemafence.manager.restore.plan.RestoreRequest;
 import io.schemafence.protocol.error.AgentException;
-import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.OperationId;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.schema.DescribeSchemaRequest;
@@ -22,6 +20,7 @@ import io.schemafence.protocol.schema.SchemaDescription;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ClusterIdentity;
+import io.schemafence.repository.catalog.OwnershipEvents;
 import io.schemafence.repository.catalog.RestoreEntry;
 import io.schemafence.repository.verify.DamageRecorder;
 import java.time.Clock;

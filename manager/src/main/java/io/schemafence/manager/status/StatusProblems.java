@@ -1,7 +1,5 @@
 package io.schemafence.manager.status;
 
-import io.schemafence.repository.cql.SystemKeyspaces;
-import io.schemafence.protocol.id.BackupId;
 import io.schemafence.manager.cluster.ClusterUnavailableException;
 import io.schemafence.manager.continuous.ContinuousStatus;
 import io.schemafence.manager.coverage.GapAlerts;
@@ -11,6 +9,7 @@ import io.schemafence.manager.schedule.BackupSchedule;
 import io.schemafence.manager.status.SystemStatus.CmsStatus;
 import io.schemafence.manager.status.SystemStatus.NodeStatus;
 import io.schemafence.manager.status.SystemStatus.Problem;
+import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.OperationId;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.repository.catalog.BackupEntry;
@@ -21,6 +20,7 @@ import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.RecoveryState;
 import io.schemafence.repository.catalog.RestoreEntry;
 import io.schemafence.repository.catalog.WriterAuthorization;
+import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.StoreException;
 import java.time.Duration;
@@ -179,10 +179,13 @@ final class StatusProblems {
         for (RecoveryState.Adoption adoption : recovery.listPendingAdoptions()) {
             addProblem(
                     "recovery_pending",
-                    "This cluster has adopted the repository without restoring all tables. " + adoption.describeSources(),
+                    "This cluster has adopted the repository without restoring all tables. "
+                            + adoption.describeSources(),
                     "Run `schemafence restore " + Objects.requireNonNullElse(adoption.pointId(), adoption.backupId())
                             + " --roles` first, with --replace if clients have written to its tables"
-                            + (adoption.pointId() == null ? "" : ", and restore any table that the point omits from the backup")
+                            + (adoption.pointId() == null
+                                    ? ""
+                                    : ", and restore any table that the point omits from the backup")
                             + "; if it was restored in parts or its data is not needed, run `schemafence release "
                             + adoption.backupId() + "`");
         }
@@ -191,9 +194,15 @@ final class StatusProblems {
                         "data_lost",
                         "A node has lost data in ranges that have no other intact replica. Backup " + id
                                 + " is held, because it may be the last with those rows of the keyspaces "
-                                + String.join(", ", keyspaces) + (pointsBeforeLoss.containsKey(id) ? ". The recovery points that follow it are kept; the last before the loss is " + pointsBeforeLoss.get(id) : ""),
-"Restore what is missing with `schemafence restore " + pointsBeforeLoss.getOrDefault(id, id)
-                                + " --include 'KEYSPACE.*'` and --rename or --replace" + (keyspaces.contains(SystemKeyspaces.AUTH) ? ", or --roles for system_auth" : "") + ", then run `schemafence release "
+                                + String.join(", ", keyspaces)
+                                + (pointsBeforeLoss.containsKey(id)
+                                        ? ". The recovery points that follow it are kept; the last before the loss is "
+                                                + pointsBeforeLoss.get(id)
+                                        : ""),
+                        "Restore what is missing with `schemafence restore " + pointsBeforeLoss.getOrDefault(id, id)
+                                + " --include 'KEYSPACE.*'` and --rename or --replace"
+                                + (keyspaces.contains(SystemKeyspaces.AUTH) ? ", or --roles for system_auth" : "")
+                                + ", then run `schemafence release "
                                 + id + "`"));
     }
 

@@ -1,8 +1,5 @@
 package io.schemafence.manager.status;
 
-import io.schemafence.repository.catalog.LossPoints;
-import io.schemafence.protocol.id.BackupId;
-import java.util.Map;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import io.schemafence.manager.ManagerSettings;
@@ -23,6 +20,7 @@ import io.schemafence.manager.status.SystemStatus.NodeStatus;
 import io.schemafence.manager.status.SystemStatus.Problem;
 import io.schemafence.manager.status.SystemStatus.RepositoryStatus;
 import io.schemafence.manager.status.SystemStatus.ScheduleStatus;
+import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.NodeState;
@@ -33,6 +31,7 @@ import io.schemafence.repository.backup.RecoveryWindow;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.ClusterMatch;
+import io.schemafence.repository.catalog.LossPoints;
 import io.schemafence.repository.catalog.WriterAuthorization;
 import io.schemafence.repository.repair.RepositoryMonitor;
 import io.schemafence.repository.store.StoreException;
@@ -42,6 +41,7 @@ import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -102,7 +102,7 @@ public final class StatusService {
         StatusProblems problems = new StatusProblems(now);
         Optional<CatalogState> state = Optional.empty();
         RecoveryWindow window = null;
-Map<BackupId, BackupId> pointsBeforeLoss = Map.of();
+        Map<BackupId, BackupId> pointsBeforeLoss = Map.of();
         List<ManagerLiveness.ManagerStatus> managers = List.of();
         try {
             state = Optional.of(repository.getCatalog().read());
@@ -115,7 +115,7 @@ Map<BackupId, BackupId> pointsBeforeLoss = Map.of();
             problems.checkMetadataCopies(repositoryMonitor.findDamagedCopies(state.get()));
             window = RecoveryWindow.readListing(repository.getStore(), state.get())
                     .recoveryWindow();
-pointsBeforeLoss = new LossPoints(repository.getStore(), state.get()).findLastPoints();
+            pointsBeforeLoss = new LossPoints(repository.getStore(), state.get()).findLastPoints();
 
         } catch (StoreException e) {
             problems.addRepositoryFailure(e);

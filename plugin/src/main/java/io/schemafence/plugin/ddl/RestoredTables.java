@@ -3,6 +3,7 @@ package io.schemafence.plugin.ddl;
 import io.schemafence.plugin.node.PluginDirectory;
 import io.schemafence.plugin.node.PluginThreads;
 import io.schemafence.plugin.replica.LedgerFiles;
+import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.schema.InspectTablesRequest;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -15,7 +16,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.stream.Collectors;
-import io.schemafence.protocol.id.TableId;
 import org.apache.cassandra.db.SystemKeyspace;
 import org.apache.cassandra.schema.Schema;
 import org.apache.cassandra.schema.TableMetadata;
@@ -39,10 +39,12 @@ final class RestoredTables {
     /** Records the request's {@code restored_backup_id} for its tables, and removes dropped and truncated tables. */
     private static void recordRestore(Path file, InspectTablesRequest request) throws IOException {
         Properties backupIds = readFile(file);
-        backupIds.keySet().retainAll(Schema.instance.distributedKeyspaces().stream()
-                .flatMap(keyspace -> keyspace.tables.stream())
-                .map(RestoredTables::getKey)
-                .collect(Collectors.toSet()));
+        backupIds
+                .keySet()
+                .retainAll(Schema.instance.distributedKeyspaces().stream()
+                        .flatMap(keyspace -> keyspace.tables.stream())
+                        .map(RestoredTables::getKey)
+                        .collect(Collectors.toSet()));
         findTables(request).forEach(table -> backupIds.setProperty(getKey(table), request.getRestoredBackupId()));
         ByteArrayOutputStream content = new ByteArrayOutputStream();
         backupIds.store(content, "Backup IDs by table ID and truncation time");
@@ -80,7 +82,8 @@ final class RestoredTables {
 
     private static List<TableMetadata> findTables(InspectTablesRequest request) {
         return request.getTableIdsList().stream()
-                .map(id -> Schema.instance.getTableMetadata(org.apache.cassandra.schema.TableId.fromUUID(TableId.fromBytes(id).value())))
+                .map(id -> Schema.instance.getTableMetadata(org.apache.cassandra.schema.TableId.fromUUID(
+                        TableId.fromBytes(id).value())))
                 .filter(Objects::nonNull)
                 .toList();
     }

@@ -31,8 +31,11 @@ public final class SchemaHandlers {
             return Empty.getDefaultInstance();
         });
         RestoredTables restoredTables = new RestoredTables();
-methods.register(SchemaMethods.INSPECT_TABLES, request -> TableInspector.inspectTables(request).toBuilder()
-.putAllRestoredBackupIds(restoredTables.applyRequest(request)).build());
+        methods.register(
+                SchemaMethods.INSPECT_TABLES,
+                request -> TableInspector.inspectTables(request).toBuilder()
+                        .putAllRestoredBackupIds(restoredTables.applyRequest(request))
+                        .build());
 
         methods.register(SchemaMethods.READ_GRANTS, TableGrants::readGrants);
         methods.register(SchemaMethods.WRITE_GRANTS, grants -> {

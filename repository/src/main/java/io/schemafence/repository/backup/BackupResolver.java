@@ -1,6 +1,5 @@
 package io.schemafence.repository.backup;
 
-import io.schemafence.repository.catalog.RecoveryState;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.protocol.selection.TableSet;
@@ -9,6 +8,7 @@ import io.schemafence.repository.catalog.BackupHistory;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.RecoveryPoints;
+import io.schemafence.repository.catalog.RecoveryState;
 import io.schemafence.repository.catalog.Refusal;
 import io.schemafence.repository.store.ObjectStore;
 import java.util.List;
@@ -112,7 +112,8 @@ public final class BackupResolver {
     static Optional<String> describeUnrestored(BackupHistory history, BackupEntry backup) {
         return history.findUnrestoredPredecessor(backup)
                 .map(last -> (backup.id().isPoint() ? "Recovery point " : "Backup ") + backup.id()
-                        + " is of a cluster that had adopted the repository without restoring all tables. " + last.describeSources());
+                        + " is of a cluster that had adopted the repository without restoring all tables. "
+                        + last.describeSources());
     }
 
     private static ResolvedBackup resolveId(CatalogState state, String id) {

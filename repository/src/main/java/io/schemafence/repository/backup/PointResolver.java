@@ -47,7 +47,10 @@ public final class PointResolver {
         return Optional.of(
                 name.equals(LATEST_POINT)
                         ? skipDamagedPoints(store, state, current, TableSet.of(selection))
-                        : new ResolvedBackup(current, BackupResolver.describeUnrestored(new BackupHistory(state), point).stream().toList()));
+                        : new ResolvedBackup(
+                                current,
+                                BackupResolver.describeUnrestored(new BackupHistory(state), point).stream()
+                                        .toList()));
     }
 
     private static ResolvedBackup skipDamagedPoints(
@@ -75,14 +78,16 @@ public final class PointResolver {
     private static void checkRestoredCluster(CatalogState state, BackupEntry point) {
         Optional<String> problem = BackupResolver.describeUnrestored(new BackupHistory(state), point);
         if (problem.isPresent()) {
-            throw new CatalogRefusalException(Refusal.AMBIGUOUS_LATEST,
+            throw new CatalogRefusalException(
+                    Refusal.AMBIGUOUS_LATEST,
                     problem.get() + "; name a backup, or a point from `schemafence list --recovery-window`, by its ID");
         }
     }
 
     private static List<String> describeNewerBackup(CatalogState state, BackupEntry point, TableSet tables) {
         BackupHistory history = new BackupHistory(state);
-        return history.findNewest(backup -> backup.start().position() > point.start().position()
+        return history
+                .findNewest(backup -> backup.start().position() > point.start().position()
                         && backup.getRestorableTables().mayOverlap(tables)
                         && history.findUnrestoredPredecessor(backup).isEmpty())
                 .map(backup -> "Backup " + backup.id() + " is newer than the newest recovery point, " + point.id()

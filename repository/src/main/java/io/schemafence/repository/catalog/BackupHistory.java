@@ -1,6 +1,5 @@
 package io.schemafence.repository.catalog;
 
-import java.util.stream.Stream;
 import com.google.common.collect.Maps;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.protocol.selection.TableSet;
@@ -14,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Finds the newest backups of tables in one catalog state. It ignores running backups and safety backups. */
 public final class BackupHistory {
@@ -64,14 +64,18 @@ public final class BackupHistory {
 
     /** Like {@link #listLastBeforeLoss} for roles, which a restorable backup lacks while their only replica is down. */
     public List<BackupEntry> listLastBeforeRoleLoss() {
-        Predicate<BackupEntry> hasRoles = backup -> hasCompleteRoles(backup) && backup.parameters().selection().matches(SystemKeyspaces.AUTH, "roles");
-        return Stream.of(hasRoles, hasRoles.and(backup -> !backup.requireResult().losses().unchecked()))
+        Predicate<BackupEntry> hasRoles = backup ->
+                hasCompleteRoles(backup) && backup.parameters().selection().matches(SystemKeyspaces.AUTH, "roles");
+        return Stream.of(
+                        hasRoles,
+                        hasRoles.and(backup -> !backup.requireResult().losses().unchecked()))
                 .flatMap(filter -> findNewest(filter).stream())
                 .toList();
     }
 
     private boolean hasCompleteRoles(BackupEntry backup) {
-        return backup.hasRestorableTables() && !backup.requireResult().rolesIncomplete()
+        return backup.hasRestorableTables()
+                && !backup.requireResult().rolesIncomplete()
                 && findUnrestoredPredecessor(backup).isEmpty()
                 && backup.getUnrestorableTables().getGlobs().stream()
                         .noneMatch(glob -> glob.startsWith(SystemKeyspaces.AUTH + "."));
@@ -110,7 +114,9 @@ public final class BackupHistory {
     /** Returns each table's newest restorable backup that is not from between an adoption and its restore, newest first. */
     public List<BackupEntry> listRecoverySources() {
         return listNewestOfTables(
-                TableSet.ALL_TABLES, backup -> backup.isCommitted() && findUnrestoredPredecessor(backup).isEmpty());
+                TableSet.ALL_TABLES,
+                backup -> backup.isCommitted()
+                        && findUnrestoredPredecessor(backup).isEmpty());
     }
 
     /** Returns the lowest start position of the owner's backups while a recovery is pending, and otherwise 0. */

@@ -146,7 +146,10 @@ public record CatalogState(
     /** Returns the series that are not held, not read by a running restore, and do not follow the last backup before a data loss. */
     public List<PointSeries> listExpirableSeries() {
         return pointSeries.stream()
-                .filter(series -> !series.held() && Collections.disjoint(series.pins().backups(), recovery.lostKeyspaces().keySet())
+                .filter(series -> !series.held()
+                        && Collections.disjoint(
+                                series.pins().backups(),
+                                recovery.lostKeyspaces().keySet())
                         && restores.values().stream()
                                 .noneMatch(restore -> restore.isRunning()
                                         && restore.backupId().isPointOf(series.id())))

@@ -1,8 +1,8 @@
 package io.schemafence.repository.catalog;
 
-import io.schemafence.repository.cql.SystemKeyspaces;
 import com.google.common.collect.Lists;
 import io.schemafence.protocol.id.BackupId;
+import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.repository.store.ObjectStore;
 import java.util.Collections;
 import java.util.HashMap;
@@ -24,16 +24,20 @@ public final class LossPoints {
     /** Returns whether {@code pointId} reports a loss that no backup has, so that nothing protects the earlier points yet. */
     public boolean hasUnrecordedLoss(BackupId pointId) {
         return points.findReadablePoint(state, pointId)
-                .map(point -> !RecoveryRules.findNewlyLostKeyspaces(new BackupHistory(state), point.requireResult().losses()).isEmpty())
+                .map(point -> !RecoveryRules.findNewlyLostKeyspaces(
+                                new BackupHistory(state), point.requireResult().losses())
+                        .isEmpty())
                 .orElse(true);
     }
 
     /** Returns, by backup of {@link RecoveryState#lostKeyspaces}, the last point between that backup and the loss. */
     public Map<BackupId, BackupId> findLastPoints() {
         Map<BackupId, BackupId> pointIds = new HashMap<>();
-        state.recovery().lostKeyspaces().forEach((id, keyspaces) -> state.findBackup(id)
-                .flatMap(backup -> findLastPoint(backup, keyspaces))
-                .ifPresent(point -> pointIds.put(id, point.id())));
+        state.recovery()
+                .lostKeyspaces()
+                .forEach((id, keyspaces) -> state.findBackup(id)
+                        .flatMap(backup -> findLastPoint(backup, keyspaces))
+                        .ifPresent(point -> pointIds.put(id, point.id())));
         return pointIds;
     }
 
@@ -56,14 +60,17 @@ public final class LossPoints {
         return Lists.reverse(ids.subList(0, lowIndex)).stream()
                 .flatMap(id -> readIfBeforeLoss(id, backup, keyspaces).stream())
                 .filter(point -> !point.requireResult().losses().unchecked()
-                        && !(keyspaces.contains(SystemKeyspaces.AUTH) && point.requireResult().rolesIncomplete()))
+                        && !(keyspaces.contains(SystemKeyspaces.AUTH)
+                                && point.requireResult().rolesIncomplete()))
                 .findFirst();
     }
 
     private Optional<BackupEntry> readIfBeforeLoss(BackupId pointId, BackupEntry backup, List<String> keyspaces) {
-        Set<String> earlierLossIds = backup.requireResult().losses().keyspacesByLossId().keySet();
+        Set<String> earlierLossIds =
+                backup.requireResult().losses().keyspacesByLossId().keySet();
         return points.findReadablePoint(state, pointId)
                 .filter(point -> point.requireResult().losses().keyspacesByLossId().entrySet().stream()
-                        .allMatch(loss -> earlierLossIds.contains(loss.getKey()) || Collections.disjoint(loss.getValue(), keyspaces)));
+                        .allMatch(loss -> earlierLossIds.contains(loss.getKey())
+                                || Collections.disjoint(loss.getValue(), keyspaces)));
     }
 }

@@ -1,7 +1,7 @@
 package io.schemafence.repository.catalog;
 
-import java.util.List;
 import io.schemafence.protocol.id.BackupId;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The events that decide which cluster owns the repository. {@link OwnershipRules} gives their meaning, and {@link OwnershipFormat} their stored form. */
@@ -15,7 +15,9 @@ public final class OwnershipEvents {
      * @param pointId the former owner's newest recovery point
      */
     public record RepositoryAdopted(
-            ClusterIdentity cluster, List<BackupId> unrestoredBackupIds, @Nullable BackupId pointId) implements CatalogEvent {
+            ClusterIdentity cluster,
+            List<BackupId> unrestoredBackupIds,
+            @Nullable BackupId pointId) implements CatalogEvent {
         public RepositoryAdopted {
             unrestoredBackupIds = List.copyOf(unrestoredBackupIds);
         }

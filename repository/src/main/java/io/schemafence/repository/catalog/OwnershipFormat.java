@@ -1,12 +1,12 @@
 package io.schemafence.repository.catalog;
 
-import java.util.stream.Stream;
-import com.google.common.collect.Iterables;
 import static io.schemafence.repository.catalog.StoredType.TEXT;
 import static io.schemafence.repository.catalog.StoredType.listOf;
 
+import com.google.common.collect.Iterables;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The stored form of cluster identities and of the events about ownership. */
 final class OwnershipFormat {
@@ -41,14 +41,24 @@ final class OwnershipFormat {
                     OwnershipEvents.RepositoryAdopted.class,
                     StoredType.ofObject(
                             (event, fields) -> fields.put("cluster", CLUSTER, event.cluster())
-                                    .put("unrestored_backup_id", CommonFormat.BACKUP_ID, Iterables.getLast(event.unrestoredBackupIds(), null))
-.put("unrestored_backup_ids", listOf(CommonFormat.BACKUP_ID), event.unrestoredBackupIds().size() > 1 ? event.unrestoredBackupIds() : null)
-.put("point_id", CommonFormat.BACKUP_ID, event.pointId()),
+                                    .put(
+                                            "unrestored_backup_id",
+                                            CommonFormat.BACKUP_ID,
+                                            Iterables.getLast(event.unrestoredBackupIds(), null))
+                                    .put(
+                                            "unrestored_backup_ids",
+                                            listOf(CommonFormat.BACKUP_ID),
+                                            event.unrestoredBackupIds().size() > 1 ? event.unrestoredBackupIds() : null)
+                                    .put("point_id", CommonFormat.BACKUP_ID, event.pointId()),
                             fields -> new OwnershipEvents.RepositoryAdopted(
                                     fields.get("cluster", CLUSTER),
-                                    fields.getOrDefault("unrestored_backup_ids", listOf(CommonFormat.BACKUP_ID),
-Stream.ofNullable(fields.getOrNull("unrestored_backup_id", CommonFormat.BACKUP_ID)).toList()),
-fields.getOrNull("point_id", CommonFormat.BACKUP_ID))),
+                                    fields.getOrDefault(
+                                            "unrestored_backup_ids",
+                                            listOf(CommonFormat.BACKUP_ID),
+                                            Stream.ofNullable(fields.getOrNull(
+                                                            "unrestored_backup_id", CommonFormat.BACKUP_ID))
+                                                    .toList()),
+                                    fields.getOrNull("point_id", CommonFormat.BACKUP_ID))),
                     OwnershipRules::validateAdoption,
                     OwnershipRules::applyAdoption),
             new EventType<>(

@@ -20,11 +20,11 @@ record RecordVersions(int minReader, int minWriter) {
                         && published.policy().log() != null)) {
             return CONTINUOUS;
         }
-        boolean holdsBackup =
-                (event instanceof OwnershipEvents.RepositoryAdopted adoption && !adoption.unrestoredBackupIds().isEmpty())
-                        || (event instanceof BackupEvents.BackupCommitted commit
-                                && !commit.result().losses().keyspacesByLossId().values().stream()
-                                        .allMatch(List::isEmpty));
+        boolean holdsBackup = (event instanceof OwnershipEvents.RepositoryAdopted adoption
+                        && !adoption.unrestoredBackupIds().isEmpty())
+                || (event instanceof BackupEvents.BackupCommitted commit
+                        && !commit.result().losses().keyspacesByLossId().values().stream()
+                                .allMatch(List::isEmpty));
         return holdsBackup ? RECOVERY_HOLD : DEFAULT;
     }
 

@@ -1,13 +1,14 @@
 package io.schemafence.repository.catalog;
 
-import java.util.stream.Stream;
-import com.google.common.collect.Iterables;
 import static io.schemafence.repository.catalog.CommonFormat.BACKUP_ID;
 import static io.schemafence.repository.catalog.StoredType.BOOLEAN;
 import static io.schemafence.repository.catalog.StoredType.LONG;
 import static io.schemafence.repository.catalog.StoredType.TEXT;
 import static io.schemafence.repository.catalog.StoredType.listOf;
 import static io.schemafence.repository.catalog.StoredType.mapOf;
+
+import com.google.common.collect.Iterables;
+import java.util.stream.Stream;
 
 /** The stored form of data losses and of {@link RecoveryState}. */
 final class RecoveryFormat {
@@ -29,12 +30,18 @@ final class RecoveryFormat {
 
     /** Version 0.2.0 reads and writes only {@code adoption}. */
     static final StoredType<RecoveryState> STATE = StoredType.ofObject(
-            (state, fields) -> fields.put("adoption", ADOPTION,
+            (state, fields) -> fields.put(
+                            "adoption",
+                            ADOPTION,
                             Iterables.getLast(state.listPendingAdoptions(), Iterables.getLast(state.adoptions(), null)))
                     .put("adoptions", listOf(ADOPTION), state.adoptions().isEmpty() ? null : state.adoptions())
                     .put("lost_keyspaces", mapOf(BACKUP_ID, listOf(TEXT)), state.lostKeyspaces()),
             fields -> new RecoveryState(
-                    fields.getOrDefault("adoptions", listOf(ADOPTION), Stream.ofNullable(fields.getOrNull("adoption", ADOPTION)).toList()),
+                    fields.getOrDefault(
+                            "adoptions",
+                            listOf(ADOPTION),
+                            Stream.ofNullable(fields.getOrNull("adoption", ADOPTION))
+                                    .toList()),
                     fields.get("lost_keyspaces", mapOf(BACKUP_ID, listOf(TEXT)))));
 
     private RecoveryFormat() {}

@@ -1,22 +1,22 @@
 package io.schemafence.repository.catalog;
 
-import io.schemafence.repository.cql.SystemKeyspaces;
-import io.schemafence.repository.catalog.RecoveryState.Adoption;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import java.util.ArrayList;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.protocol.selection.TableSet;
+import io.schemafence.repository.catalog.RecoveryState.Adoption;
+import io.schemafence.repository.cql.SystemKeyspaces;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Applies what records mean for the {@link RecoveryState}. */
 final class RecoveryRules {
@@ -34,7 +34,8 @@ final class RecoveryRules {
         for (BackupId id : event.unrestoredBackupIds()) {
             next.holds.add(id);
             if (!pendingIds.contains(id)) {
-                adoptions.add(new Adoption(id, idsBeforePoint.contains(id) ? event.pointId() : null, next.header.position(), null));
+                adoptions.add(new Adoption(
+                        id, idsBeforePoint.contains(id) ? event.pointId() : null, next.header.position(), null));
             }
         }
         next.recovery = next.recovery.withAdoptions(adoptions);
@@ -57,9 +58,11 @@ final class RecoveryRules {
         BackupHistory history = new BackupHistory(state);
         return originIds.stream()
                         .map(state::getBackupIncludingExpired)
-                        .anyMatch(origin -> history.findUnrestoredPredecessor(origin).isEmpty())
+                        .anyMatch(origin ->
+                                history.findUnrestoredPredecessor(origin).isEmpty())
                 && state.findBackup(adoption.backupId())
-                        .filter(last -> TableSet.of(last.parameters().selection()).isSubsetOf(List.of(TableSet.of(selection))))
+                        .filter(last ->
+                                TableSet.of(last.parameters().selection()).isSubsetOf(List.of(TableSet.of(selection))))
                         .isPresent();
     }
 
@@ -71,7 +74,9 @@ final class RecoveryRules {
         BackupHistory history = new BackupHistory(next.before);
         Map<BackupId, List<String>> lostKeyspaces = new TreeMap<>(next.recovery.lostKeyspaces());
         for (String keyspace : findNewlyLostKeyspaces(history, losses)) {
-            for (BackupEntry backup : keyspace.equals(SystemKeyspaces.AUTH) ? history.listLastBeforeRoleLoss() : history.listLastBeforeLoss(keyspace + ".*")) {
+            for (BackupEntry backup : keyspace.equals(SystemKeyspaces.AUTH)
+                    ? history.listLastBeforeRoleLoss()
+                    : history.listLastBeforeLoss(keyspace + ".*")) {
                 next.holds.add(backup.id());
                 lostKeyspaces.merge(
                         backup.id(),
@@ -106,7 +111,8 @@ final class RecoveryRules {
     static void applyRelease(Transition next, BackupId id) {
         next.recovery = new RecoveryState(
                 next.recovery.adoptions().stream()
-                        .filter(adoption -> !adoption.isPending() || !adoption.backupId().equals(id))
+                        .filter(adoption ->
+                                !adoption.isPending() || !adoption.backupId().equals(id))
                         .map(adoption -> setRestoredPosition(next.before, adoption, adoption.restoredPosition()))
                         .toList(),
                 Maps.filterKeys(next.recovery.lostKeyspaces(), other -> !id.equals(other)));

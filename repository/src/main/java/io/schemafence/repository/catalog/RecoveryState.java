@@ -23,7 +23,10 @@ public record RecoveryState(List<Adoption> adoptions, Map<BackupId, List<String>
      * @param restoredPosition the record that ended the recovery, or null
      */
     public record Adoption(
-            BackupId backupId, @Nullable BackupId pointId, @Nullable Long adoptedPosition, @Nullable Long restoredPosition) {
+            BackupId backupId,
+            @Nullable BackupId pointId,
+            @Nullable Long adoptedPosition,
+            @Nullable Long restoredPosition) {
         public boolean isPending() {
             return restoredPosition == null;
         }
@@ -38,7 +41,9 @@ public record RecoveryState(List<Adoption> adoptions, Map<BackupId, List<String>
         long getFirstPosition(CatalogState state) {
             return adoptedPosition != null
                     ? adoptedPosition
-                    : state.findBackup(backupId).map(backup -> backup.start().position() + 1).orElse(Long.MAX_VALUE);
+                    : state.findBackup(backupId)
+                            .map(backup -> backup.start().position() + 1)
+                            .orElse(Long.MAX_VALUE);
         }
     }
 

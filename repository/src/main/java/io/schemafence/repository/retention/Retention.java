@@ -58,7 +58,7 @@ public final class Retention {
         retention.history.listNewestOfEachTable().forEach(backup -> keptIds.add(backup.id()));
         retention.history.listLastBeforeLoss(TableSet.ALL_TABLES).forEach(backup -> keptIds.add(backup.id()));
         retention.history.listLastBeforeRoleLoss().forEach(backup -> keptIds.add(backup.id()));
-for (List<BackupEntry> series : retention.seriesBySelection.values()) {
+        for (List<BackupEntry> series : retention.seriesBySelection.values()) {
             policies.forEach(each -> keptIds.addAll(retention.selectKept(each, series)));
         }
         // The backups of a cluster that has not restored yet displace none of the former owner's.

@@ -1,28 +1,28 @@
 package io.schemafence.repository.catalog;
 
-import io.schemafence.repository.store.ObjectStore;
-import io.schemafence.protocol.id.SessionId;
-import io.schemafence.protocol.id.RestoreId;
 import com.google.protobuf.ByteString;
-import java.util.Random;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
+import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.protocol.id.SessionId;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.repository.store.ObjectStore;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 
 /** Builds a catalog of backups, one an hour. */
 public final class HistoryFixture {
     private final CatalogFixture fixture = new CatalogFixture();
     private final Random random = new Random(1);
-private boolean rolesIncomplete;
-private DataLosses losses = DataLosses.NONE;
+    private boolean rolesIncomplete;
+    private DataLosses losses = DataLosses.NONE;
     private Instant time = Instant.parse("2027-01-01T00:00:00Z");
     private final Catalog catalog =
             new Catalog(fixture.getStore(), ((InstantSource) () -> time).withZone(ZoneOffset.UTC), Runnable::run);
@@ -42,12 +42,23 @@ private DataLosses losses = DataLosses.NONE;
     /** Adds a point of all tables, in a new series that pins {@code backupIds}. */
     public BackupId addPoint(BackupId... backupIds) {
         SessionId seriesId = SessionId.generate(time, random);
-        appendEvent(new PointEvents.SeriesOpened(seriesId, TableSelection.ALL, new Pins(List.of(backupIds), List.of(), List.of())));
+        appendEvent(new PointEvents.SeriesOpened(
+                seriesId, TableSelection.ALL, new Pins(List.of(backupIds), List.of(), List.of())));
         BackupId id = BackupId.generatePoint(seriesId, time, random);
         RecordHeader header = new RecordHeader(getState().position(), time, "tester");
-        BackupParameters parameters = new BackupParameters(TableSelection.ALL, false, Duration.ofSeconds(12), null, new Epoch(7));
-        new RecoveryPoints(getStore()).writePoint(seriesId, new BackupEntry(id, parameters, header, header,
-                createResult(ObjectKeys.createBackupKey(seriesId, "root"), Map.of()), null, null));
+        BackupParameters parameters =
+                new BackupParameters(TableSelection.ALL, false, Duration.ofSeconds(12), null, new Epoch(7));
+        new RecoveryPoints(getStore())
+                .writePoint(
+                        seriesId,
+                        new BackupEntry(
+                                id,
+                                parameters,
+                                header,
+                                header,
+                                createResult(ObjectKeys.createBackupKey(seriesId, "root"), Map.of()),
+                                null,
+                                null));
         time = time.plusSeconds(30);
         return id;
     }
@@ -56,8 +67,14 @@ private DataLosses losses = DataLosses.NONE;
     public void addRestore(BackupId backupId) {
         RestoreId id = RestoreId.generate(time, random);
         RestoreProgress progress = RestoreProgress.createInitial(List.of(), List.of());
-        appendEvent(new RestoreEvents.RestoreStarted(id, backupId, CatalogFixture.CLUSTER, CatalogFixture.MANAGER,
-                ByteString.copyFromUtf8("plan"), new RestoreScope(1, 0, 0, List.of(), true), progress));
+        appendEvent(new RestoreEvents.RestoreStarted(
+                id,
+                backupId,
+                CatalogFixture.CLUSTER,
+                CatalogFixture.MANAGER,
+                ByteString.copyFromUtf8("plan"),
+                new RestoreScope(1, 0, 0, List.of(), true),
+                progress));
         appendEvent(new RestoreEvents.RestoreEnded(id, CatalogFixture.MANAGER, null, progress, true));
     }
 
@@ -85,16 +102,25 @@ private DataLosses losses = DataLosses.NONE;
     }
 
     private BackupResult createResult(String rootKey, Map<String, ReasonCode> unrestorable) {
- return new BackupResult(BlobReference.newBuilder().setKey(rootKey).build(),
- unrestorable.isEmpty() ? BackupStatus.RESTORABLE : BackupStatus.INCOMPLETE, new Epoch(7), Coverage.ALL, List.of(), 100, 10, 0,
- new UnrestorableTables(unrestorable), rolesIncomplete, losses);
-}
+        return new BackupResult(
+                BlobReference.newBuilder().setKey(rootKey).build(),
+                unrestorable.isEmpty() ? BackupStatus.RESTORABLE : BackupStatus.INCOMPLETE,
+                new Epoch(7),
+                Coverage.ALL,
+                List.of(),
+                100,
+                10,
+                0,
+                new UnrestorableTables(unrestorable),
+                rolesIncomplete,
+                losses);
+    }
 
-private BackupId addBackup(
+    private BackupId addBackup(
             String actor, TableSelection selection, ScheduleSlot slot, Map<String, ReasonCode> unrestorable) {
         BackupEvents.BackupStarted start = fixture.createStart(selection, CatalogFixture.CLUSTER, slot);
         catalog.append(actor, start);
-BackupResult result = createResult(ObjectKeys.createBackupKey(start.id(), "root"), unrestorable);
+        BackupResult result = createResult(ObjectKeys.createBackupKey(start.id(), "root"), unrestorable);
         Reason reason = unrestorable.values().stream()
                 .findFirst()
                 .map(code -> new Reason(code, "injected"))

@@ -44,7 +44,8 @@ class RecoveryRulesTest {
         history.appendEvent(new RetentionEvents.HoldChanged(former, false));
         history.appendEvent(new RetentionEvents.BackupsExpired(List.of(former)));
 
-        assertThatThrownBy(() -> resolveName("latest", SHOP)).hasMessageContainingAll(empty.value(), "without restoring");
+        assertThatThrownBy(() -> resolveName("latest", SHOP))
+                .hasMessageContainingAll(empty.value(), "without restoring");
     }
 
     @Test
@@ -57,7 +58,10 @@ class RecoveryRulesTest {
 
         assertThatThrownBy(() -> resolveName("latest", SHOP)).hasMessageContaining(point.value());
         assertThatThrownBy(() -> resolveName("latest-point", SHOP)).hasMessageContaining(point.value());
-        assertThat(resolveName(former.value(), SHOP).warnings()).singleElement().asString().contains(point.value());
+        assertThat(resolveName(former.value(), SHOP).warnings())
+                .singleElement()
+                .asString()
+                .contains(point.value());
 
         history.addRestore(point);
         assertThat(history.getState().recovery().listPendingAdoptions()).isEmpty();
@@ -68,7 +72,10 @@ class RecoveryRulesTest {
         history.addPoint(history.addHourly(Map.of()));
         BackupId newer = history.addHourly(Map.of("billing.*", ReasonCode.INSUFFICIENT_COVERAGE));
 
-        assertThat(resolveName("latest-point", SHOP).warnings()).singleElement().asString().contains(newer.value());
+        assertThat(resolveName("latest-point", SHOP).warnings())
+                .singleElement()
+                .asString()
+                .contains(newer.value());
         assertThat(resolveName("latest-point", BILLING).warnings()).isEmpty();
     }
 
