@@ -136,6 +136,7 @@ final class RootManifestAssembler {
                     .setManifest(node.reference())
                     .setRunId(state.getDataGaps().getRunId())
                     .setLossId(state.getDataGaps().getLossId())
+                    .setRequiresAuthentication(state.getRequiresAuthentication())
                     .addAllDataGaps(SavedReplica.findGaps(
                             state, fenced.metadata().response().getPlacementHistory()))
                     .addAllDataGaps(pendingFills.findGaps(node.getHostId()))
