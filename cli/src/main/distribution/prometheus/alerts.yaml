@@ -112,6 +112,15 @@ groups:
           summary: "No recovery point is younger than two minutes"
           description: "A disaster would cost more writes. 'schemafence status' has the last error of the task recovery-points."
 
+      # No "for" clause: the next backup clears this problem, and the points stay lost.
+      - alert: SchemafenceRecoveryPointsLost
+        expr: max by (job) (schemafence_problems{code="points_lost"}) > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: "Recovery points have disappeared from the repository"
+          description: "Find what rolled the repository back or deleted them, run 'schemafence repository repair', and take a backup."
+
       - alert: SchemafenceLogGaps
         expr: max by (job, host_id, address) (increase(schemafence_log_gaps[6h])) > 3
         for: 5m

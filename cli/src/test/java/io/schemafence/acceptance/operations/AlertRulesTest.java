@@ -14,8 +14,17 @@ import org.junit.jupiter.api.Test;
 class AlertRulesTest {
     @Test
     void logAlertsFireAndResolveAtTheirThresholds() {
+        assertRuleTestsPass("log-alerts.yaml");
+    }
+
+    @Test
+    void lostPointsAlertUntilTheProblemClears() {
+        assertRuleTestsPass("problem-alerts.yaml");
+    }
+
+    private static void assertRuleTestsPass(String fileName) {
         CommandResult result = CommandResult.runCommand(
-                List.of("promtool", "test", "rules", "src/test/prometheus/log-alerts.yaml"), Map.of(), Polling.TIMEOUT);
+                List.of("promtool", "test", "rules", "src/test/prometheus/" + fileName), Map.of(), Polling.TIMEOUT);
 
         assertThat(result.exitCode())
                 .as("%s%s", result.stdout(), result.stderr())

@@ -1,0 +1,16 @@
+# Input of `promtool test rules`.
+rule_files: [../../main/distribution/prometheus/alerts.yaml]
+evaluation_interval: 1m
+tests:
+  - name: points_lost alerts at its first sample, and another problem code does not
+    interval: 1m
+    input_series:
+      - series: schemafence_problems{job="lost", instance="m1", code="points_lost"}
+        values: _x5 1 1 stale
+      - series: schemafence_problems{job="other", instance="m1", code="node_down"}
+        values: 1x10
+    promql_expr_test:
+      - expr: &lost count by (job) (ALERTS{alertname="SchemafenceRecoveryPointsLost", alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{job="lost"}', value: 1}]
+      - {expr: *lost, eval_time: 8m}
