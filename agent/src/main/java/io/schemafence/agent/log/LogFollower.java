@@ -93,10 +93,10 @@ final class LogFollower {
         readLock.lockInterruptibly();
         try {
             Optional<ConfigureLogRequest> configuration = context.sessions().findConfiguration();
+            releaseSpool();
             if (configuration.isEmpty()) {
                 return false;
             }
-            releaseSpool();
             if (configuration.get().getSessionId().isEmpty()) {
                 stopPluginLog();
                 return false;

@@ -89,6 +89,10 @@ final class LogFixture implements AutoCloseable {
         shipper.configureLog(configuration.build());
     }
 
+    void restartAgentWithoutManager() {
+        shipper = createShipper();
+    }
+
     String getSessionId() {
         return configuration.getSessionId();
     }

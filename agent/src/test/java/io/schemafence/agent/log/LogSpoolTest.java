@@ -113,6 +113,21 @@ class LogSpoolTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    void deletesTheSpoolWithoutAManagerOnlyIfTheDiskIsLow(boolean isDiskLow) throws Exception {
+        writeLog(Duration.ofMinutes(10));
+        List<Path> files = listFiles();
+        assertThat(files).isNotEmpty();
+        fixture.minFreeBytes = isDiskLow ? Long.MAX_VALUE : 0;
+
+        fixture.restartAgentWithoutManager();
+        fixture.readLog();
+        fixture.readLog();
+
+        assertThat(listFiles()).isEqualTo(isDiskLow ? List.of() : files);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
     void holdsPlaintextOnlyForAnUnencryptedRepository(boolean isEncrypted, @TempDir Path directory) throws Exception {
         Path keyFile = directory.resolve("key");
         var unused = Keysets.createKeyFile(keyFile);
