@@ -222,6 +222,7 @@ public final class Manager implements AutoCloseable {
             return CONNECTION_CHECK_INTERVAL;
         });
         backgroundTasks.startTask("pending-nodes", MAX_POLL_RETRY_DELAY, restoreService::fillPendingNodes);
+        backgroundTasks.startTask("write_blocks", MAX_POLL_RETRY_DELAY, restoreService::pollWriteBlocks);
         startLogTasks();
         Catalog catalog = repository.getCatalog();
         RepositoryMaintenance maintenance = new RepositoryMaintenance(

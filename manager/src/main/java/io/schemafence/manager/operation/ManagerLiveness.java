@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +41,7 @@ public final class ManagerLiveness {
 
     private final Heartbeats heartbeats;
     private final String managerId;
+    private final AtomicLong heartbeatCount = new AtomicLong();
     private final Set<String> predecessors = ConcurrentHashMap.newKeySet();
     private volatile Map<String, Observation> observations = Map.of();
     private volatile @Nullable String registeredSender;
@@ -95,6 +97,7 @@ public final class ManagerLiveness {
         callsSinceHeartbeat++;
         if (holdsLease || callsSinceHeartbeat >= IDLE_CALL_INTERVAL) {
             heartbeats.sendHeartbeat(sender);
+            heartbeatCount.incrementAndGet();
             callsSinceHeartbeat = 0;
             registeredSender = sender;
         }
@@ -136,6 +139,10 @@ public final class ManagerLiveness {
             }
         });
         observations = current;
+    }
+
+    long getHeartbeatCount() {
+        return heartbeatCount.get();
     }
 
     boolean isPredecessor(String otherManagerId) {

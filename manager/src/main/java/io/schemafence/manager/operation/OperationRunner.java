@@ -59,6 +59,11 @@ public final class OperationRunner implements AutoCloseable {
         return liveness.getManagerId();
     }
 
+    /** Returns how many of this manager's heartbeats the store has accepted. */
+    public long getHeartbeatCount() {
+        return liveness.getHeartbeatCount();
+    }
+
     public void addResumer(OperationResumer resumer) {
         resumers.add(resumer);
     }

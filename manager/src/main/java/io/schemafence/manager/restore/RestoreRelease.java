@@ -25,17 +25,23 @@ final class RestoreRelease {
         RestorePlan plan = restore.decodePlan();
         SchemaClient schema = new SchemaClient(nodes);
         deleteStagedFiles(nodes, restore.id());
-        List<TableName> replaced = TablePlans.filterByAction(plan, TablePlan.Action.REPLACE).stream()
-                .map(table -> TableName.of(table.getTarget()))
-                .toList();
-        if (plan.getSafetyBackup() && !replaced.isEmpty()) {
-            WriteBlocks.unblockWrites(nodes.getLoop(), schema, restore.id(), replaced);
-        }
+        removeWriteBlock(nodes, restore);
         if (ResumptionCodec.decodeGrants(restore).hasGuard()) {
             storeFillRecord(
                     nodes, new RestoreGrants(plan, nodes, schema).finishGrants(restore, schema.readLatestEpoch()));
         }
         remarkTables(nodes, schema, restore, plan);
+    }
+
+    /** Sends no request to the store. */
+    static void removeWriteBlock(TargetNodes nodes, RestoreEntry restore) throws InterruptedException {
+        RestorePlan plan = restore.decodePlan();
+        List<TableName> replaced = TablePlans.filterByAction(plan, TablePlan.Action.REPLACE).stream()
+                .map(table -> TableName.of(table.getTarget()))
+                .toList();
+        if (plan.getSafetyBackup() && !replaced.isEmpty()) {
+            WriteBlocks.unblockWrites(nodes.getLoop(), new SchemaClient(nodes), restore.id(), replaced);
+        }
     }
 
     /** Marks the tables that may lack rows. An existing table is known to have had the mark only from the import on. */

@@ -41,6 +41,7 @@ public final class RestoreService {
     private final OperationRunner runner;
     private final RestoreLifecycle lifecycle;
     private final PendingNodeFiller filler;
+    private final WriteBlockWatchdog watchdog;
 
     public RestoreService(RestoreDependencies dependencies, OperationRunner runner, Clock clock) {
         this.dependencies = dependencies;
@@ -50,6 +51,7 @@ public final class RestoreService {
         lifecycle = new RestoreLifecycle(dependencies, runner.getManagerId(), clock);
         filler = new PendingNodeFiller(
                 dependencies.cluster(), dependencies.agents(), dependencies.taskQueues(), lifecycle);
+        watchdog = new WriteBlockWatchdog(dependencies, runner);
         runner.addResumer(this::prepareTakeover);
     }
 
@@ -99,13 +101,18 @@ public final class RestoreService {
 
     /** Stops a running restore. What it has created stays, marked as incomplete. */
     public RestoreView cancelRestore(RestoreId id, String actor) {
-        lifecycle.cancelRestore(id, actor);
+        watchdog.watchCancellation(id, () -> lifecycle.cancelRestore(id, actor));
         return getExisting(id);
     }
 
     /** Returns the adoption by this manager's cluster, {@code adopter}, with the former owner's data that it has not restored. */
     public OwnershipEvents.RepositoryAdopted planAdoption(ClusterIdentity adopter) throws InterruptedException {
         return new RecoveryCheck(dependencies, reader, catalog.read(), adopter).planAdoption();
+    }
+
+    /** See {@link WriteBlockWatchdog#pollWriteBlocks}. */
+    public Duration pollWriteBlocks() throws InterruptedException {
+        return watchdog.pollWriteBlocks();
     }
 
     /** See {@link PendingNodeFiller#fillPendingNodes}. */
