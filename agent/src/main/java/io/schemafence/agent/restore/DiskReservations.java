@@ -2,6 +2,7 @@ package io.schemafence.agent.restore;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemafence.protocol.plugin.RestoreSpaceGuard;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileStore;
@@ -22,7 +23,7 @@ final class DiskReservations {
         }
         FileStore disk = requireNonNull(fileStores.get(dataDirectory));
         while (reservedBytes.getOrDefault(disk, 0L)
-                > Math.max(0, StagingArea.getAvailableBytes(dataDirectory) - byteCount)) {
+                > Math.max(0, RestoreSpaceGuard.getAvailableBytes(dataDirectory) - byteCount)) {
             wait();
         }
         addBytes(disk, byteCount);

@@ -14,6 +14,7 @@ import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.plugin.RestoreSpaceGuard;
 import io.schemafence.protocol.plugin.StagingTarget;
 import io.schemafence.protocol.plugin.StagingTargetRequest;
 import io.schemafence.repository.backup.RootManifests;
@@ -98,7 +99,7 @@ record NodePlan(SourceNodes sources, List<PlannedTable> tables, StagingTarget ta
         double freeBytes = Double.POSITIVE_INFINITY;
         for (Path directory : directories) {
             double share = requireNonNull(diskWeights.get(Files.getFileStore(directory))) / totalWeight;
-            freeBytes = Math.min(freeBytes, (double) StagingArea.getAvailableBytes(directory) / share);
+            freeBytes = Math.min(freeBytes, (double) RestoreSpaceGuard.getAvailableBytes(directory) / share);
         }
         return (long) freeBytes;
     }

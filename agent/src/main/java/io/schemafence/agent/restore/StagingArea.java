@@ -10,6 +10,7 @@ import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.BuildResult;
+import io.schemafence.protocol.plugin.RestoreSpaceGuard;
 import io.schemafence.protocol.plugin.SstableComponents;
 import io.schemafence.protocol.plugin.StagingRecord;
 import java.io.BufferedInputStream;
@@ -39,11 +40,6 @@ import java.util.concurrent.atomic.AtomicInteger;
  * second download, and importing the same rows twice changes nothing. Thread-safe.
  */
 final class StagingArea implements Closeable {
-    private static final long FREE_SPACE_FLOOR = 256L << 20;
-
-    /** On a disk under 5 GiB, the floor is this fraction of it. */
-    private static final int FREE_SPACE_DIVISOR = 20;
-
     /** Parallel to the data directories. */
     private final List<Path> attemptDirectories = new ArrayList<>();
 
@@ -73,12 +69,6 @@ final class StagingArea implements Closeable {
         }
     }
 
-    /** Returns the bytes that a restore may write to the directory's file system. */
-    static long getAvailableBytes(Path directory) {
-        long floor = Math.min(FREE_SPACE_FLOOR, directory.toFile().getTotalSpace() / FREE_SPACE_DIVISOR);
-        return Math.max(0, directory.toFile().getUsableSpace() - floor);
-    }
-
     Optional<Import> findImport(TableId sourceId) {
         return Optional.ofNullable(resumedImports.get(sourceId));
     }
@@ -90,13 +80,13 @@ final class StagingArea implements Closeable {
 
     /** Returns a directory for temporary files, on the disk with the most free space. */
     Path selectSpillDirectory() {
-        return Collections.max(attemptDirectories, Comparator.comparingLong(StagingArea::getAvailableBytes));
+        return Collections.max(attemptDirectories, Comparator.comparingLong(RestoreSpaceGuard::getAvailableBytes));
     }
 
     /** Creates an empty directory within a data directory, or fails before that disk is full. */
     Path createTaskDirectory(int directoryIndex, long expectedBytes) throws IOException {
         Path directory = attemptDirectories.get(directoryIndex);
-        long availableBytes = getAvailableBytes(directory);
+        long availableBytes = RestoreSpaceGuard.getAvailableBytes(directory);
         if (expectedBytes >= availableBytes) {
             throw new IOException("The next SSTables need " + expectedBytes + " bytes in " + directory + ", which has "
                     + availableBytes + " beyond those that must stay free");

@@ -34,6 +34,7 @@ final class TrialMerge implements SstableDestination {
     private final NodePlan plan;
     private final Path directory;
     private final Map<TableId, Double> expectedBytes = new ConcurrentHashMap<>();
+    private final Map<TableId, Double> plannedBytes = new ConcurrentHashMap<>();
     private final Map<TableId, Double> writtenBytes = new ConcurrentHashMap<>();
 
     /** Prepares a trial that writes to {@code directory}, and deletes it afterwards. */
@@ -86,6 +87,7 @@ final class TrialMerge implements SstableDestination {
                     * source.computeFraction(task.inputs().get(index).ranges());
             actualInput += (double) source.size() * (task.copy() ? 1 : result.getReadFractions(index));
         }
+        plannedBytes.merge(table.id(), (double) task.expectedBytes(), Double::sum);
         expectedBytes.merge(table.id(), (double) task.expectedBytes() * actualInput / plannedInput, Double::sum);
         SstableComponents.listFiles(result.toBuilder().clearDictionary().build())
                 .values()
@@ -104,7 +106,12 @@ final class TrialMerge implements SstableDestination {
     /** Returns the ratio for one table, or 1 if it has not been measured. */
     double getSizeRatio(TableId tableId) {
         double expected = expectedBytes.getOrDefault(tableId, 0.0);
-        return expected > 0 ? writtenBytes.getOrDefault(tableId, 0.0) / expected : 1;
+        double written = writtenBytes.getOrDefault(tableId, 0.0);
+        if (expected > 0 && written > expected) {
+            // In a nearly empty slice the growth is the fixed size of an SSTable, which does not scale with the input.
+            return 1 + (written - expected) / Math.max(expected, plannedBytes.getOrDefault(tableId, 0.0));
+        }
+        return expected > 0 ? written / expected : 1;
     }
 
     /** Returns the table's first tokens, which a memtable image yields without a long scan; nothing if it is only copied. */

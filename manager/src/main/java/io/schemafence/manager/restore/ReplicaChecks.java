@@ -7,6 +7,7 @@ import io.schemafence.manager.restore.data.DataLoader;
 import io.schemafence.manager.restore.data.LoadRequests;
 import io.schemafence.manager.restore.node.TargetNodes;
 import io.schemafence.manager.restore.plan.Findings;
+import io.schemafence.manager.restore.plan.SourceSelection;
 import io.schemafence.manager.restore.plan.TableName;
 import io.schemafence.manager.restore.ring.Ring;
 import io.schemafence.protocol.agent.ExpiredRows;
@@ -33,13 +34,15 @@ final class ReplicaChecks {
     }
 
     /** Returns what each reachable node would load. A dry run takes longer for a closer estimate. */
-    List<RestorePreview.Node> checkReplicas(RestoreId id, RestorePlan plan, boolean dryRun)
+    List<RestorePreview.Node> checkReplicas(RestoreId id, RestorePlan plan, SourceSelection selection, boolean dryRun)
             throws InterruptedException {
         LoadRequests requests = new LoadRequests(id, plan);
         nodes.watchKeyspaces(requests.listKeyspaces(), new Epoch(plan.getEpoch()));
         Ring ring = nodes.getRing();
         Map<HostId, RestoreEstimate> estimates = LoopFutures.awaitResult(
-                nodes.getLoop(), new DataLoader(nodes, requests, () -> 0).estimateSizes(dryRun));
+                nodes.getLoop(),
+                new DataLoader(nodes, new LoadRequests(id, addViewsAsTables(plan, selection)), () -> 0)
+                        .estimateSizes(dryRun));
         nodes.describeMissingQuorum().ifPresent(findings::addProblem);
         for (HostId hostId : Sets.difference(ring.getReplicas(), estimates.keySet())) {
             findings.addWarning("Node " + ring.getMember(hostId).getAddress()
@@ -52,6 +55,19 @@ final class ReplicaChecks {
         return estimates.entrySet().stream()
                 .map(estimate -> checkFreeSpace(ring.getMember(estimate.getKey()), estimate.getValue()))
                 .toList();
+    }
+
+    /** A view is rebuilt from its base table, and then takes about as much space as a restore of its saved files would. */
+    private static RestorePlan addViewsAsTables(RestorePlan plan, SourceSelection selection) {
+        RestorePlan.Builder extended = plan.toBuilder();
+        selection
+                .getTables()
+                .forEach(table -> table.views()
+                        .forEach(view -> extended.addTablesBuilder()
+                                .setSourceId(view.getId())
+                                .setSourceKeyspace(table.source().getKeyspace())
+                                .setTarget(view)));
+        return extended.build();
     }
 
     private RestorePreview.Node checkFreeSpace(ClusterMember node, RestoreEstimate estimate) {

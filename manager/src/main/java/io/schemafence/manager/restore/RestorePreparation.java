@@ -127,7 +127,7 @@ final class RestorePreparation {
             reader.checkHeaders(root, selection.getSourceTables(), findings);
         }
         List<RestorePreview.Node> replicas = findings.getProblems().isEmpty()
-                ? new ReplicaChecks(nodes, findings).checkReplicas(id, plan, dryRun)
+                ? new ReplicaChecks(nodes, findings).checkReplicas(id, plan, selection, dryRun)
                 : List.of();
         checkTablesAreEmpty(filterByAction(plan, Action.FILL), epoch);
         checkSafetyBackupIsPossible(plan, view.getIdentity());

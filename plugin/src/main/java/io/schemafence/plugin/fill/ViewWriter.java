@@ -1,12 +1,16 @@
 package io.schemafence.plugin.fill;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.fill.WriteViewRowsRequest;
 import io.schemafence.protocol.fill.WriteViewRowsResponse;
+import io.schemafence.protocol.plugin.RestoreSpaceGuard;
 import java.io.IOError;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -14,6 +18,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Future;
+import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.DecoratedKey;
 import org.apache.cassandra.db.DeletionTime;
@@ -21,6 +26,7 @@ import org.apache.cassandra.db.Mutation;
 import org.apache.cassandra.db.ReadExecutionController;
 import org.apache.cassandra.db.SinglePartitionReadCommand;
 import org.apache.cassandra.db.lifecycle.SSTableSet;
+import org.apache.cassandra.db.memtable.Memtable;
 import org.apache.cassandra.db.partitions.PartitionUpdate;
 import org.apache.cassandra.db.rows.Rows;
 import org.apache.cassandra.db.rows.UnfilteredRowIterator;
@@ -110,6 +116,7 @@ final class ViewWriter {
         requireNotStopped(store);
         store.forceBlockingFlush(ColumnFamilyStore.FlushReason.VIEW_BUILD_STARTED);
         DataPlacement placement = getPlacement(store.getKeyspaceName());
+        RestoreSpaceGuard guard = createSpaceGuard(store);
         try (ColumnFamilyStore.RefViewFragment sstables = store.selectAndReference(
                         org.apache.cassandra.db.lifecycle.View.selectFunction(SSTableSet.CANONICAL));
                 ReducingKeyIterator keys = new ReducingKeyIterator(sstables.refs)) {
@@ -119,7 +126,7 @@ final class ViewWriter {
                 if (placement.reads.forToken(key.getToken()).get().containsSelf()) {
                     store.viewManager
                             .updatedViews(PartitionUpdate.emptyUpdate(store.metadata(), key), metadata)
-                            .forEach(view -> writePartition(store, view, key));
+                            .forEach(view -> writePartition(store, view, key, guard));
                 }
             }
         }
@@ -130,6 +137,27 @@ final class ViewWriter {
                 .forEach(ViewBuilds::markBuilt);
     }
 
+    /** Reserves the views' memtables, which may be flushed to any one directory, and half of their SSTables for compaction. */
+    private static RestoreSpaceGuard createSpaceGuard(ColumnFamilyStore store) {
+        List<Path> directories = Arrays.stream(DatabaseDescriptor.getNonLocalSystemKeyspacesDataFileLocations())
+                .map(Path::of)
+                .toList();
+        List<ColumnFamilyStore> views = store.keyspace.getColumnFamilyStores().stream()
+                .filter(table -> table.metadata().isView())
+                .toList();
+        return new RestoreSpaceGuard(
+                directories,
+                () -> views.stream()
+                                .flatMap(view -> Streams.stream(
+                                        view.getTracker().getView().getAllMemtables()))
+                                .mapToLong(Memtable::getLiveDataSize)
+                                .sum()
+                        + Streams.stream(store.viewManager.allViewsCfs())
+                                        .mapToLong(view -> view.metric.liveDiskSpaceUsed.getCount())
+                                        .sum()
+                                / (2L * directories.size()));
+    }
+
     private void requireNotStopped(ColumnFamilyStore store) {
         if (stopped || !store.isValid() || StorageService.instance.isShutdown()) {
             throw new CancellationException(
@@ -138,7 +166,7 @@ final class ViewWriter {
     }
 
     /** Reads below {@code executeLocally}, which applies {@code tombstone_failure_threshold} and the other limits of a query. */
-    private void writePartition(ColumnFamilyStore store, View view, DecoratedKey key) {
+    private void writePartition(ColumnFamilyStore store, View view, DecoratedKey key, RestoreSpaceGuard guard) {
         long nowSeconds = FBUtilities.nowInSeconds();
         SinglePartitionReadCommand read =
                 SinglePartitionReadCommand.fullPartitionRead(store.metadata(), nowSeconds, key);
@@ -151,7 +179,10 @@ final class ViewWriter {
                             List.of(view), ViewMutations.skipOversizedKeyValues(view, rows), noRows, nowSeconds, true)
                     .forEachRemaining(mutations -> mutations.stream()
                             .flatMap(mutation -> mutation.getPartitionUpdates().stream())
-                            .forEach(update -> ViewMutations.splitUpdate(update, part -> sendMutation(key, part))));
+                            .forEach(update -> {
+                                guard.checkWrite(update.dataSize());
+                                ViewMutations.splitUpdate(update, part -> sendMutation(key, part));
+                            }));
         }
     }
 

@@ -1,6 +1,7 @@
 package io.schemafence.plugin.worker;
 
 import com.google.common.io.Closer;
+import io.schemafence.protocol.plugin.RestoreSpaceGuard;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -63,6 +64,7 @@ final class SegmentedFile implements Closeable {
 
     private void startSegment() throws IOException {
         segmentOutput.close();
+        RestoreSpaceGuard.requireSpace(directory, SEGMENT_BYTES);
         segmentOutput = Files.newOutputStream(getSegmentPath(createdCount++), StandardOpenOption.CREATE_NEW);
     }
 

@@ -32,6 +32,7 @@ final class SstableSeries implements PartitionMerge.PartitionConsumer, AutoClose
     private final UnaryOperator<UnfilteredRowIterator> encodingAdapter;
     private final Map<Descriptor, Set<Component>> sstables = new LinkedHashMap<>();
     private @Nullable SSTableWriter writer;
+    private @Nullable FreeSpaceCheck spaceCheck;
     private long writtenKeyCount;
     private long writtenBytes;
 
@@ -64,10 +65,14 @@ final class SstableSeries implements PartitionMerge.PartitionConsumer, AutoClose
         if (writer == null) {
             writer = createWriter();
         }
+        if (spaceCheck == null) {
+            spaceCheck = new FreeSpaceCheck(writer.descriptor.directory.toPath());
+        }
+        UnfilteredRowIterator rows = spaceCheck.wrapPartition(partition);
         writer.append(encodingAdapter.apply(
                 writer.descriptor.version.hasUIntDeletionTime()
-                        ? partition
-                        : Transformation.apply(partition, new ExpirationCheck())));
+                        ? rows
+                        : Transformation.apply(rows, new ExpirationCheck())));
         writtenKeyCount++;
     }
 

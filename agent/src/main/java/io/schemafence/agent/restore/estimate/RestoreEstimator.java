@@ -10,6 +10,7 @@ import io.schemafence.agent.restore.plan.TableWork;
 import io.schemafence.agent.restore.worker.SstableWorker;
 import io.schemafence.protocol.agent.ExpiredRows;
 import io.schemafence.protocol.agent.RestoreEstimate;
+import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.repository.pack.PackReader;
 import io.schemafence.repository.store.ObjectStore;
@@ -56,11 +57,16 @@ public final class RestoreEstimator {
                 double weight = requireNonNull(weights.get(table.table().id()));
                 Iterable<BuildTask> tasks = TableWork.planTable(table.table(), table.entries(), COUNTER_SALT)
                         .tasks();
+                TableDefinition definition = table.table().parseDefinition();
+                double indexRatio = definition.getIndexesCount() == 0 ? 0 : sources.computeIndexRatio(table.table());
                 restoredBytes += weight
+                        * (1 + indexRatio)
                         * (double) Streams.stream(tasks)
                                 .mapToLong(BuildTask::expectedBytes)
                                 .sum();
-                downloadBytes += weight * (double) DownloadEstimate.estimateBytes(tasks);
+                if (!definition.hasView()) {
+                    downloadBytes += weight * (double) DownloadEstimate.estimateBytes(tasks);
+                }
                 for (BuildTask task : tasks) {
                     long requiredBytes = task.computeRequiredBytes();
                     if (requiredBytes > task.expectedBytes()) {

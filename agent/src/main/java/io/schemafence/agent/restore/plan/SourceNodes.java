@@ -46,6 +46,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.DoubleAdder;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
@@ -228,6 +229,22 @@ public final class SourceNodes implements Closeable {
             result.failures().addAll(nodeResult.failures());
         }
         return List.copyOf(results.values());
+    }
+
+    /** Returns the saved bytes of the table's secondary indexes for each byte of its own files. A damaged manifest adds nothing. */
+    public double computeIndexRatio(PlannedTable table) {
+        LongAdder indexBytes = new LongAdder();
+        LongAdder tableBytes = new LongAdder();
+        Consumer<DataEntry> counter = entry -> entry.getFilesList().forEach(file -> {
+            boolean isIndexFile =
+                    !entry.getIndexName().isEmpty() || file.getName().startsWith(entry.getName() + "-SAI");
+            (isIndexFile ? indexBytes : tableBytes).add(file.getSize());
+        });
+        visitNodes(List.of(table), (hostId, nodeTables) -> {
+            var unused =
+                    DamagedObjects.catchDamage(() -> openManifest(hostId).forEachEntry(table.id()::equals, counter));
+        });
+        return tableBytes.sum() == 0 ? 0 : indexBytes.doubleValue() / tableBytes.doubleValue();
     }
 
     @Override

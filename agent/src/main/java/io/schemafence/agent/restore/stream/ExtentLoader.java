@@ -3,6 +3,7 @@ package io.schemafence.agent.restore.stream;
 import com.google.common.collect.Multimaps;
 import io.schemafence.agent.rate.Throttle;
 import io.schemafence.protocol.format.Extent;
+import io.schemafence.protocol.plugin.RestoreSpaceGuard;
 import io.schemafence.repository.pack.Extents;
 import io.schemafence.repository.pack.PackReader;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
@@ -85,6 +87,7 @@ public final class ExtentLoader {
 
     private void writeExtent(Extent extent, FileRegion region) {
         awaitPermit(extent);
+        new RestoreSpaceGuard(List.of(region.getPath()), () -> 0).checkWrite(Extents.getContentLength(extent));
         packs.copyExtent(extent, region);
         downloadedBytes.add(Extents.getContentLength(extent));
     }

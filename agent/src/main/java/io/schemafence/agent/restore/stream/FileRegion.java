@@ -44,6 +44,10 @@ final class FileRegion extends ByteSink {
         return new FileRegion(path, 0, false);
     }
 
+    Path getPath() {
+        return path;
+    }
+
     @Override
     public OutputStream openStream() throws IOException {
         if (direct) {

@@ -36,7 +36,7 @@ public final class SourceSelection {
     private final Set<String> usedRenames = new HashSet<>();
 
     /** A table with its views. {@code target} and {@code views} have the target's names and the source's IDs. */
-    record SelectedTable(TableDefinition source, TableDefinition target, List<TableDefinition> views) {}
+    public record SelectedTable(TableDefinition source, TableDefinition target, List<TableDefinition> views) {}
 
     public SourceSelection(RestoreSource source, RestoreRequest request, Findings findings) {
         this.request = request;
@@ -82,7 +82,7 @@ public final class SourceSelection {
         return List.copyOf(keyspacesByTargetName.values());
     }
 
-    List<SelectedTable> getTables() {
+    public List<SelectedTable> getTables() {
         return List.copyOf(tables);
     }
 
