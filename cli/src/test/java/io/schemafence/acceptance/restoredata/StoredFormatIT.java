@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.time.Instant;
+import io.schemafence.testkit.process.Polling;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -22,8 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Restores the committed repositories, which every later version must read. Never change them. For a new format, run
  * {@code StoredFormatIT#writeFixture} with {@code -Dschemafence.fixture=NAME}, and add the name below.
  *
- * <p>Commit 883ab03 wrote {@code format-2-released}. Its {@code catalog/reserve}, 1 MiB of random bytes, is omitted, as
- * in later fixtures.
+ * <p>Commit 883ab03 wrote {@code format-2-released}, and b8f35dc wrote {@code format-3-point-log}. From the former on,
+ * {@code catalog/reserve}, 1 MiB of random bytes, is omitted.
  */
 class StoredFormatIT {
     @RegisterExtension
@@ -36,6 +38,9 @@ class StoredFormatIT {
     /** Ends the name of a fixture whose second backup has bases and log. */
     private static final String LOG_SUFFIX = "-log";
 
+    /** Ends the name of a fixture that also has a recovery point after its second backup. */
+    private static final String POINT_SUFFIX = "-point" + LOG_SUFFIX;
+
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -44,7 +49,8 @@ class StoredFormatIT {
                 "format-2",
                 "format-2-encrypted",
                 "format-2-released",
-                "format-3-log"
+                "format-3-log",
+                "format-3-point-log"
             })
     void restoresARepositoryOfAnEarlierVersion(String name) throws IOException {
         Path fixture = FIXTURE.createDirectory();
@@ -72,6 +78,12 @@ class StoredFormatIT {
                         .containsExactlyInAnyOrder(
                                 "{'id': 1, 'note': 'in base', 'tags': [1, 2], 'time': 10}",
                                 "{'id': 3, 'note': 'in log', 'tags': null, 'time': 20}");
+            }
+            if (name.endsWith(POINT_SUFFIX)) {
+                target.runJson("verify", "latest-point", "--read-data");
+                target.runJson("restore", "latest-point", "--read-only", "--include", "fixture.events", "--rename", "fixture.events=fixture.point");
+                assertThat(readJson(target, "SELECT JSON id, note FROM fixture.point"))
+                        .containsExactlyInAnyOrder("{'id': 1, 'note': 'in base'}", "{'id': 4, 'note': 'in point'}");
             }
         }
     }
@@ -128,6 +140,12 @@ class StoredFormatIT {
             String backupId = ContinuousBackups.takeBackup(source);
             if (continuous) {
                 ContinuousBackups.assertUsedLog(source, backupId, "fixture.events");
+            }
+            if (destination.toString().endsWith(POINT_SUFFIX)) {
+                source.executeCql("DELETE FROM fixture.events USING TIMESTAMP 30 WHERE id = 3");
+                source.executeCql("INSERT INTO fixture.events (id, note) VALUES (4, 'in point') USING TIMESTAMP 30");
+                Instant writeTime = Instant.now();
+                Polling.waitUntil("a point follows the writes", () -> source.runJson("list", "--recovery-window").path("points").valueStream().anyMatch(point -> Instant.parse(point.path("time").asText()).isAfter(writeTime)));
             }
         }
         MoreFiles.deleteRecursively(
