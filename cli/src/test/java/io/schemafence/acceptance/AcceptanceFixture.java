@@ -10,12 +10,12 @@ import io.schemafence.testkit.s3.S3Server;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Deque;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.TestWatcher;
 
@@ -25,13 +25,22 @@ import org.junit.jupiter.api.extension.TestWatcher;
  *
  * <p>Declare it as a static field with {@code @RegisterExtension}. Nodes use the batch commit log without sync calls,
  * so a killed node loses no acknowledged write, and request timeouts that suit a loaded machine.
+ *
+ * <p>Clusters have the settings that {@code init} writes: continuous backup with recovery points. {@link SnapshotMode}
+ * turns both off for one class, and {@code SCHEMAFENCE_TEST_CONTINUOUS=false} for all.
  */
-public final class AcceptanceFixture implements AfterAllCallback, TestWatcher {
+public final class AcceptanceFixture implements BeforeAllCallback, AfterAllCallback, TestWatcher {
     private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
     private final AtomicInteger directoryCount = new AtomicInteger();
     private Path rootDirectory;
     private boolean anyTestPassed;
     private boolean anyTestFailed;
+    private boolean continuousByDefault = !"false".equals(System.getenv("SCHEMAFENCE_TEST_CONTINUOUS"));
+
+    /** Returns whether a cluster has continuous backup unless its test chooses a mode. */
+    public boolean isContinuousByDefault() {
+        return continuousByDefault;
+    }
 
     /** Starts a cluster on a free subnet. Closing it early frees its memory and keeps its repository directory. */
     public TestCluster startCluster(Consumer<ClusterSettings.Builder> customizer) {
@@ -47,20 +56,16 @@ public final class AcceptanceFixture implements AfterAllCallback, TestWatcher {
                 .thenApply(ignored -> cluster);
     }
 
-    /** Configures a cluster on a free subnet without starting it. It takes no recovery points unless {@code customizer} sets a window. */
+    /** Configures a cluster on a free subnet without starting it. */
     public TestCluster createCluster(Consumer<ClusterSettings.Builder> customizer) {
         ClusterSettings.Builder settings = ClusterSettings.builder()
                 .subnet(reserveSubnet())
+                .continuousByDefault(continuousByDefault)
                 .configureNodes(node -> node.skipSyncCalls()
                         .putYaml("write_request_timeout", "10s")
                         .putYaml("counter_write_request_timeout", "10s")
                         .putYaml("read_request_timeout", "10s"));
         customizer.accept(settings);
-        Map<String, Object> config = settings.build().config();
-        // Released versions reject the section, so only a continuous cluster gets the key.
-        if (config.containsKey(ClusterSettings.CONTINUOUS_KEY) && !config.containsKey(ClusterSettings.WINDOW_KEY)) {
-            settings.putConfig(ClusterSettings.WINDOW_KEY, 0);
-        }
         return registerResource(new TestCluster(createDirectory(), settings));
     }
 
@@ -92,6 +97,13 @@ public final class AcceptanceFixture implements AfterAllCallback, TestWatcher {
     public <T extends AutoCloseable> T registerResource(T resource) {
         resources.push(resource);
         return resource;
+    }
+
+    @Override
+    public void beforeAll(ExtensionContext context) {
+        if (context.getRequiredTestClass().isAnnotationPresent(SnapshotMode.class)) {
+            continuousByDefault = false;
+        }
     }
 
     @Override

@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
 import org.awaitility.core.ConditionTimeoutException;
 
 /**
- * Makes a test that knows nothing of continuous backup use it under {@code SCHEMAFENCE_TEST_CONTINUOUS}. The setting
+ * Makes a test that knows nothing of continuous backup use it. The setting
  * alone would not: the log starts after the first backup, and rows that precede a table's base are never replayed.
  */
 final class ImplicitLog {

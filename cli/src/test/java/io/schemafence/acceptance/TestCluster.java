@@ -69,7 +69,7 @@ public final class TestCluster extends LocalCluster {
         }
     }
 
-    /** Returns whether only {@code SCHEMAFENCE_TEST_CONTINUOUS} has turned the log on. Otherwise the next four methods do nothing. */
+    /** Returns whether only the fixture's default has turned the log on. Otherwise the next four methods do nothing. */
     public boolean hasImplicitLog() {
         return settings.isImplicitlyContinuous();
     }

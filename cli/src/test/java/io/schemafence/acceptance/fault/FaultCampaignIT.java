@@ -28,7 +28,7 @@ class FaultCampaignIT {
 
     @Test
     void keepsEveryPromiseUnderFaults() throws IOException {
-        checkCampaign(FIXTURE, ClusterSettings.isContinuousByDefault());
+        checkCampaign(FIXTURE, false);
     }
 
     static void checkCampaign(AcceptanceFixture fixture, boolean isContinuous) throws IOException {

@@ -45,7 +45,7 @@ class RestoreCampaignIT {
             Duration.ofSeconds(Long.getLong("campaign.fault.seconds", 8)),
             Integer.getInteger("campaign.writes.per.second", 100));
 
-    private static final boolean IS_CONTINUOUS = ClusterSettings.isContinuousByDefault();
+    private static final boolean IS_CONTINUOUS = FIXTURE.isContinuousByDefault();
 
     private static TestCluster cluster;
     private static RestoreCampaign campaign;

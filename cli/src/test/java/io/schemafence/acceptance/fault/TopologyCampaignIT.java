@@ -36,7 +36,7 @@ class TopologyCampaignIT {
     @Test
     void everyRestorableBackupHoldsEveryRow() {
         source = FIXTURE.startCluster(settings -> {
-            LogUsage.configureCluster(settings, ClusterSettings.isContinuousByDefault());
+            LogUsage.configureCluster(settings, FIXTURE.isContinuousByDefault());
             // Cassandra moves only nodes that have one token, and can fail a decommission while it transfers hints.
             settings.rackCount(1)
                     .configureNodes(node -> node.putYaml("num_tokens", 1)
@@ -75,7 +75,7 @@ class TopologyCampaignIT {
         assertThat(log.getCounts().get("restores checked")).isGreaterThan(changes.size());
         LogUsage logUsage = new LogUsage(source);
         logUsage.addRestorableBackups();
-        logUsage.assertUsage(ClusterSettings.isContinuousByDefault());
+        logUsage.assertUsage(FIXTURE.isContinuousByDefault());
     }
 
     private void runNodetool(int number, String... arguments) {

@@ -98,7 +98,6 @@ class InstallIT {
                         address,
                         "--encrypt")
                 .parseJson();
-        new ConfigFile(configFile).putValues(Map.of("continuous.window", 0));
         for (CassandraNode node : cluster.getNodes()) {
             Path directory = FIXTURE.createDirectory();
             files.path("agent_files").forEach(file -> copyFile(file.asText(), directory));

@@ -181,7 +181,6 @@ class SchemaHistoryIT {
         List<SchemaHistory> histories = createHistories(source, FIRST_SEED + HISTORY_COUNT, CONTINUOUS_COUNT);
         histories.forEach(history -> history.advanceHistory(1, false));
         source.getManager(1).putConfig(ClusterSettings.CONTINUOUS_KEY, true);
-        source.getManager(1).putConfig(ClusterSettings.WINDOW_KEY, 0);
         source.getManager(1).kill();
         source.start();
         ContinuousBackups.awaitBases(source);

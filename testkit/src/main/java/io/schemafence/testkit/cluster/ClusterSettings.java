@@ -52,13 +52,7 @@ public record ClusterSettings(
     }
 
     public static Builder builder() {
-        Builder builder = new Builder().continuous(isContinuousByDefault());
-        builder.implicitlyContinuous = isContinuousByDefault();
-        return builder;
-    }
-
-    public static boolean isContinuousByDefault() {
-        return Boolean.parseBoolean(System.getenv("SCHEMAFENCE_TEST_CONTINUOUS"));
+        return new Builder();
     }
 
     ClusterSettings withNode(NodeSettings node) {
@@ -139,7 +133,7 @@ public record ClusterSettings(
             return putConfig("repository.s3.endpoint", endpoint.toString());
         }
 
-        /** The default is off, unless {@code SCHEMAFENCE_TEST_CONTINUOUS} is {@code true}. */
+        /** The default is off. */
         public Builder continuous(boolean enabled) {
             // Released versions reject the key, so off is its absence.
             config.compute(CONTINUOUS_KEY, (key, value) -> enabled ? true : null);
@@ -147,7 +141,14 @@ public record ClusterSettings(
             return this;
         }
 
-        /** Returns whether only {@code SCHEMAFENCE_TEST_CONTINUOUS} has turned continuous backup on. */
+        /** Sets the mode of a test that does not call {@link #continuous}. */
+        public Builder continuousByDefault(boolean enabled) {
+            continuous(enabled);
+            implicitlyContinuous = enabled;
+            return this;
+        }
+
+        /** Returns whether only {@link #continuousByDefault} has turned continuous backup on. */
         public boolean isImplicitlyContinuous() {
             return implicitlyContinuous;
         }

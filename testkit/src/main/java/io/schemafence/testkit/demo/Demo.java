@@ -166,7 +166,6 @@ public final class Demo implements AutoCloseable {
                         .subnet(reservation.getSubnet())
                         .nodeCount(NODE_COUNT)
                         .continuous(true)
-                        .putConfig(ClusterSettings.WINDOW_KEY, 0)
                         .repository(directory.resolve("repository").toUri())
                         .configureNodes(NodeSettings.Builder::skipSyncCalls)
                         .build());
