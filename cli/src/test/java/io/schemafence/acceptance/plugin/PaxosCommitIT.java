@@ -91,6 +91,22 @@ class PaxosCommitIT {
         assertThat(backup.get("table_problems").findValuesAsText("table")).containsOnly("blocked.items");
     }
 
+    @Test
+    void backupDoesNotCommitProposalsFromBeforeATruncation() {
+        cluster.executeDdl(RestoredKeys.describeKeyspace("truncated", 3));
+        insertWithoutCommit(1, "truncated.items");
+        cluster.executeCql("TRUNCATE truncated.items");
+        // A recovery point's repair may be in flight. It ends before this backup does.
+        cluster.runCli("backup", "--include", "truncated.*");
+        cluster.clearMessageFilters();
+
+        String copy = RestoredKeys.restoreKeyspace(
+                cluster, cluster.runJson("backup", "--include", "truncated.*"), "truncated");
+
+        assertThat(RestoredKeys.readKeys(cluster, "truncated.items")).isEmpty();
+        assertThat(RestoredKeys.readKeys(cluster, copy + ".items")).isEmpty();
+    }
+
     /** Only the coordinator commits, if it is a replica. */
     private static void insertWithoutCommit(int coordinator, String table) {
         cluster.clearMessageFilters();

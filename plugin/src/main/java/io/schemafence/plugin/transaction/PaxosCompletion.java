@@ -126,6 +126,12 @@ final class PaxosCompletion implements TableCompletion {
     }
 
     private boolean pollProposal(Proposal proposal) {
+        if (isTruncated(proposal.ballot())) {
+            if (repair != null) {
+                repair.cancelUnexceptionally();
+            }
+            return true;
+        }
         if (repair != null && !repair.isComplete() && stepTimeout.pollExpiry(repair.state(), System.nanoTime())) {
             repair.cancelUnexceptionally();
             repair = null;
@@ -159,6 +165,11 @@ final class PaxosCompletion implements TableCompletion {
         if (repair != null) {
             repair.cancelUnexceptionally();
         }
+    }
+
+    /** Cassandra's own check compares microseconds with milliseconds, so a repair would bring truncated rows back. */
+    private boolean isTruncated(Ballot ballot) {
+        return TimeUnit.MICROSECONDS.toMillis(ballot.unixMicros()) < SystemKeyspace.getTruncatedAt(table.id);
     }
 
     /** An earlier repair would contend with the client's request, and could make it time out. */
