@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -19,6 +20,9 @@ import java.util.stream.Stream;
  */
 public final class HedgingObjectStore extends ForwardingObjectStore {
     private static final int LARGE_READ_BYTES = 1 << 20;
+    private static final int SLOW_LINK_BYTES_PER_SECOND = 1 << 20;
+    private static final int MIN_TRANSFER_BYTES = 64 << 10;
+    private static final Duration SMALL_WRITE_DELAY = Duration.ofMillis(300);
     /** An S3 request fails if its response takes longer. */
     private static final Duration MAX_DRAIN_TIME = Duration.ofSeconds(30);
 
@@ -35,6 +39,9 @@ public final class HedgingObjectStore extends ForwardingObjectStore {
     /** The estimated time at which the bytes of all large writes have left the socket buffers. */
     private final AtomicLong drainedNanos;
 
+    private final AtomicLong slowWriteEndNanos;
+    private final AtomicLong activeWriteCount = new AtomicLong();
+
     public HedgingObjectStore(ObjectStore delegate) {
         this(delegate, Ticker.systemTicker());
     }
@@ -43,11 +50,12 @@ public final class HedgingObjectStore extends ForwardingObjectStore {
         super(delegate);
         this.ticker = ticker;
         smallReads = new RequestHedger(executor, ticker, Duration.ofMillis(200), 8);
-        smallWrites = new RequestHedger(executor, ticker, Duration.ofMillis(300), 4);
+        smallWrites = new RequestHedger(executor, ticker, SMALL_WRITE_DELAY, 4);
         listings = new RequestHedger(executor, ticker, Duration.ofSeconds(1), 2);
         largeReads = new RequestHedger(executor, ticker, Duration.ofSeconds(2), 1);
         largeWrites = new RequestHedger(executor, ticker, Duration.ofSeconds(2), 1);
         drainedNanos = new AtomicLong(ticker.read());
+        slowWriteEndNanos = new AtomicLong(ticker.read());
     }
 
     @Override
@@ -60,11 +68,37 @@ public final class HedgingObjectStore extends ForwardingObjectStore {
     /** Hedges a large write only after a time in which none has sent a byte. A second copy of a slow write only adds load. */
     @Override
     public String hedgeWrite(String firstKey, long byteCount, Supplier<String> write) {
-        if (byteCount < UploadLimiter.LARGE_WRITE_BYTES) {
-            return smallWrites.executeWrite(firstKey, write::get);
+        activeWriteCount.incrementAndGet();
+        try {
+            if (byteCount < UploadLimiter.LARGE_WRITE_BYTES) {
+                return hedgeSmallWrite(firstKey, byteCount, write);
+            }
+            recordSend(ticker.read());
+            return largeWrites.executeWrite(firstKey, write::get, drainedNanos::get);
+        } finally {
+            activeWriteCount.decrementAndGet();
         }
-        recordSend(ticker.read());
-        return largeWrites.executeWrite(firstKey, write::get, drainedNanos::get);
+    }
+
+    /**
+     * A small write fits in the socket buffers, so its progress is invisible. Its delay starts after the time that it
+     * would need on a slow link that it shares with all active writes, and starts again when a slow small write ends.
+     */
+    private String hedgeSmallWrite(String firstKey, long byteCount, Supplier<String> write) {
+        long startNanos = ticker.read();
+        long transferNanos =
+                TimeUnit.SECONDS.toNanos(Math.max(byteCount, MIN_TRANSFER_BYTES)) / SLOW_LINK_BYTES_PER_SECOND;
+        return smallWrites.executeWrite(
+                firstKey,
+                () -> {
+                    long attemptStartNanos = ticker.read();
+                    String key = write.get();
+                    if (ticker.read() - attemptStartNanos > SMALL_WRITE_DELAY.toNanos()) {
+                        slowWriteEndNanos.set(ticker.read());
+                    }
+                    return key;
+                },
+                () -> Math.max(startNanos, slowWriteEndNanos.get()) + activeWriteCount.get() * transferNanos);
     }
 
     /** Socket buffers can hold half of a pack, so they may need as long to drain as the write has taken since {@code startNanos}. */
