@@ -3,17 +3,21 @@ package io.schemafence.acceptance;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
 import io.schemafence.acceptance.continuous.ContinuousBackups;
 import io.schemafence.acceptance.continuous.LogReplay;
 import io.schemafence.repository.Repository;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.ClusterMatch;
+import io.schemafence.repository.catalog.PointEvents;
+import io.schemafence.repository.catalog.PointSeries;
 import io.schemafence.repository.catalog.SessionEvents;
 import io.schemafence.repository.store.StoreException;
 import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.ManagedProcess;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.awaitility.core.ConditionTimeoutException;
@@ -66,7 +70,7 @@ final class ImplicitLog {
         takeAndRemoveBackup();
     }
 
-    /** Closes the open sessions, as the managers would after an hour. The caller's cleanup then examines their objects. */
+    /** Closes the open sessions and expires their points, as the managers would after the window. */
     void closeSessions() {
         try (Repository repository = ContinuousBackups.openRepository(cluster)) {
             Catalog catalog = repository.getCatalog();
@@ -76,6 +80,11 @@ final class ImplicitLog {
                     .open()
                     .keySet()
                     .forEach(id -> catalog.append("test", new SessionEvents.SessionClosed(id)));
+            catalog.appendIfPresent(
+                    "test",
+                    state -> Optional.of(Lists.transform(state.listExpirableSeries(), PointSeries::id))
+                            .filter(ids -> !ids.isEmpty())
+                            .map(PointEvents.SeriesExpired::new));
         }
     }
 

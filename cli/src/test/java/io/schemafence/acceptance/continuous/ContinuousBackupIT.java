@@ -302,12 +302,14 @@ class ContinuousBackupIT {
         assertUsedLog(cluster, id, ORDERS);
         List<String> expectedRows = readRows(cluster, ORDERS);
         Repository repository = FIXTURE.registerResource(ContinuousBackups.openRepository(cluster));
-        SessionId session =
-                Iterables.getOnlyElement(repository.getCatalog().read().getProtectedSessions());
+        SessionId session = Iterables.getOnlyElement(
+                repository.getCatalog().read().sessions().open().keySet());
         Predicate<String> isRunOfSession = key -> key.contains(session + "/log-");
         changeRows();
         cluster.getManagers().forEach(ServiceProcess::stop);
         cluster.getManager(1).putConfig("continuous.base_age", "10s");
+        // Recovery points keep their sessions for the whole window.
+        cluster.getManager(1).putConfig("continuous.window", 0);
         cluster.getManager(1).start();
         // A session closes once a backup references what the agent still needs of it.
         await().atMost(TIMEOUT).pollInterval(Duration.ofSeconds(3)).until(() -> {

@@ -9,7 +9,6 @@ import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.acceptance.continuous.ContinuousBackups;
 import io.schemafence.testkit.cluster.CassandraNode;
-import io.schemafence.testkit.cluster.ClusterSettings;
 import io.schemafence.testkit.fault.CampaignSettings;
 import io.schemafence.testkit.fault.FaultInjector;
 import io.schemafence.testkit.fault.RestoreAuditor;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.cluster.CassandraNode;
-import io.schemafence.testkit.cluster.ClusterSettings;
 import io.schemafence.testkit.cluster.NodeSettings;
 import io.schemafence.testkit.fault.CampaignLog;
 import io.schemafence.testkit.fault.TopologyCampaign;

@@ -8,12 +8,12 @@ import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.acceptance.continuous.ContinuousBackups;
 import io.schemafence.repository.encryption.Keysets;
+import io.schemafence.testkit.process.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.time.Instant;
-import io.schemafence.testkit.process.Polling;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -81,7 +81,14 @@ class StoredFormatIT {
             }
             if (name.endsWith(POINT_SUFFIX)) {
                 target.runJson("verify", "latest-point", "--read-data");
-                target.runJson("restore", "latest-point", "--read-only", "--include", "fixture.events", "--rename", "fixture.events=fixture.point");
+                target.runJson(
+                        "restore",
+                        "latest-point",
+                        "--read-only",
+                        "--include",
+                        "fixture.events",
+                        "--rename",
+                        "fixture.events=fixture.point");
                 assertThat(readJson(target, "SELECT JSON id, note FROM fixture.point"))
                         .containsExactlyInAnyOrder("{'id': 1, 'note': 'in base'}", "{'id': 4, 'note': 'in point'}");
             }
@@ -145,7 +152,14 @@ class StoredFormatIT {
                 source.executeCql("DELETE FROM fixture.events USING TIMESTAMP 30 WHERE id = 3");
                 source.executeCql("INSERT INTO fixture.events (id, note) VALUES (4, 'in point') USING TIMESTAMP 30");
                 Instant writeTime = Instant.now();
-                Polling.waitUntil("a point follows the writes", () -> source.runJson("list", "--recovery-window").path("points").valueStream().anyMatch(point -> Instant.parse(point.path("time").asText()).isAfter(writeTime)));
+                Polling.waitUntil(
+                        "a point follows the writes",
+                        () -> source.runJson("list", "--recovery-window")
+                                .path("points")
+                                .valueStream()
+                                .anyMatch(point -> Instant.parse(
+                                                point.path("time").asText())
+                                        .isAfter(writeTime)));
             }
         }
         MoreFiles.deleteRecursively(

@@ -1,0 +1,6 @@
+package io.schemafence.acceptance.repository;
+
+import io.schemafence.acceptance.SnapshotMode;
+
+@SnapshotMode
+class SnapshotCleanupIT extends CleanupIT {}

@@ -1,0 +1,6 @@
+package io.schemafence.acceptance.restoredata;
+
+import io.schemafence.acceptance.SnapshotMode;
+
+@SnapshotMode
+class SnapshotTableLayoutIT extends TableLayoutIT {}

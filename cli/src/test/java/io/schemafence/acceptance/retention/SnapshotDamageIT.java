@@ -1,0 +1,6 @@
+package io.schemafence.acceptance.retention;
+
+import io.schemafence.acceptance.SnapshotMode;
+
+@SnapshotMode
+class SnapshotDamageIT extends DamageIT {}
