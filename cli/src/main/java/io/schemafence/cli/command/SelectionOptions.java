@@ -24,7 +24,7 @@ public final class SelectionOptions {
     List<String> excludes = new ArrayList<>();
 
     public TableSelection toSelection() {
-        return new TableSelection(includes, excludes);
+        return new TableSelection(includes, excludes).checkExcludeSyntax();
     }
 
     /** Returns a request body with the validated globs. */

@@ -2,6 +2,7 @@ package io.schemafence.cli.config;
 
 import io.schemafence.manager.api.ApiSettings;
 import io.schemafence.protocol.input.InvalidInputException;
+import io.schemafence.protocol.selection.TableSelection;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
@@ -65,7 +66,7 @@ final class Scalars {
 
     /** Refuses characters that no table name has, since such a glob would silently match nothing. */
     static String parseGlob(String text) {
-        if (!text.matches("[\\w.*?]+")) {
+        if (!TableSelection.hasGlobSyntax(text)) {
             throw new InvalidInputException(
                     "'" + text + "' is not a glob such as shop.*; write several as [first, second]");
         }

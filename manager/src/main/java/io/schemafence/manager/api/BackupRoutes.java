@@ -111,7 +111,8 @@ final class BackupRoutes {
     private Object startBackup(ApiRequest request) throws IOException, InterruptedException {
         StartBody body = request.parseBody(StartBody.class);
         TableSelection selection = new TableSelection(
-                requireNonNullElse(body.includes(), List.of()), requireNonNullElse(body.excludes(), List.of()));
+                        requireNonNullElse(body.includes(), List.of()), requireNonNullElse(body.excludes(), List.of()))
+                .checkExcludeSyntax();
         if (body.dryRun()) {
             return backups.planBackup(selection);
         }

@@ -39,7 +39,7 @@ record CapturedMetadata(ClusterSchema schema, CaptureSchemaResponse response, Ma
     /** Returns the tables that a backup of {@code selection} holds. Roles and grants are always among them. */
     Stream<TableDefinition> streamTables(TableSelection selection) {
         return schema.getTablesList().stream()
-                .filter(table -> selection.matches(table.getKeyspace(), table.getName())
+                .filter(table -> selection.matchesDefinition(table)
                         || table.getKeyspace().equals(SystemKeyspaces.AUTH));
     }
 
@@ -52,21 +52,27 @@ record CapturedMetadata(ClusterSchema schema, CaptureSchemaResponse response, Ma
         checkAnyTableMatches(selection);
     }
 
-    /** Throws {@link IllegalArgumentException} if {@code selection} matches no table. */
+    /** Throws {@link IllegalArgumentException} if {@code selection} matches no table, or an exclude glob has the wrong case. */
     void checkAnyTableMatches(TableSelection selection) {
-        if (!selection.isWholeCluster()
-                && schema.getTablesList().stream()
-                        .noneMatch(table -> selection.matches(table.getKeyspace(), table.getName()))) {
+        if (!selection.isWholeCluster() && schema.getTablesList().stream().noneMatch(selection::matchesDefinition)) {
             throw new InvalidInputException("The include globs " + selection.includes() + " and the exclude globs "
                     + selection.excludes() + " leave no table");
+        }
+        List<String> wrongCaseGlobs =
+                selection.excludes().isEmpty() ? List.of() : selection.findExcludesWithWrongCase(listQualifiedNames());
+        if (!wrongCaseGlobs.isEmpty()) {
+            throw new InvalidInputException("No table matches the exclude glob " + String.join(", ", wrongCaseGlobs)
+                    + ". Write it in lower case, as Cassandra stores unquoted names");
         }
     }
 
     List<String> findUnmatchedIncludes(TableSelection selection) {
-        return selection.includes().isEmpty()
-                ? List.of()
-                : selection.findUnmatchedIncludes(schema.getTablesList().stream()
-                        .map(table -> table.getKeyspace() + "." + table.getName())
-                        .toList());
+        return selection.includes().isEmpty() ? List.of() : selection.findUnmatchedIncludes(listQualifiedNames());
+    }
+
+    private List<String> listQualifiedNames() {
+        return schema.getTablesList().stream()
+                .map(table -> table.getKeyspace() + "." + table.getName())
+                .toList();
     }
 }

@@ -122,8 +122,7 @@ public final class PointLifecycle {
     private boolean omitsAllTables(RootManifest root, TableSelection selection) {
         Set<TableId> omittedIds = RootManifests.getOmittedTableIds(root);
         return dependencies.schemas().read(root.getSchema()).getTablesList().stream()
-                .filter(table -> !SystemKeyspaces.contains(table.getKeyspace())
-                        && selection.matches(table.getKeyspace(), table.getName()))
+                .filter(table -> !SystemKeyspaces.contains(table.getKeyspace()) && selection.matchesDefinition(table))
                 .allMatch(table -> omittedIds.contains(TableId.fromBytes(table.getId())));
     }
 

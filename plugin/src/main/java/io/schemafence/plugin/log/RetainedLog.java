@@ -72,7 +72,10 @@ final class RetainedLog implements ChangeListener, AutoCloseable {
                 links,
                 new MutationSplitter(
                         this::findTable,
-                        table -> !SchemaConstants.isSystemKeyspace(table.keyspace) && isSelected(table)));
+                        // A view never has a base, and may hold the rows of an excluded table.
+                        table -> !SchemaConstants.isSystemKeyspace(table.keyspace)
+                                && !table.isView()
+                                && isSelected(table)));
     }
 
     /** Starts a log at the commit log's end. */

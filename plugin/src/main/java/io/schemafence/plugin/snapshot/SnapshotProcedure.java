@@ -117,7 +117,19 @@ final class SnapshotProcedure implements AutoCloseable {
     }
 
     static List<TableMetadata> selectTables(ClusterMetadata metadata, TableSelection selection) {
-        return filterTables(metadata, table -> selection.matches(table.keyspace, table.name));
+        return filterTables(
+                metadata,
+                table -> selection.matches(table.keyspace, table.name)
+                        && (!table.isView() || selection.matches(table.keyspace, getBaseTableName(metadata, table))));
+    }
+
+    private static String getBaseTableName(ClusterMetadata metadata, TableMetadata view) {
+        return metadata.schema
+                .getKeyspaceMetadata(view.keyspace)
+                .views
+                .get(view.name)
+                .orElseThrow()
+                .baseTableName;
     }
 
     /** Returns the tables of system_auth, and the other replicated tables that {@code filter} accepts. */

@@ -1,8 +1,10 @@
 package io.schemafence.protocol.selection;
 
+import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.input.InvalidInputException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 
 /**
@@ -32,8 +34,43 @@ public record TableSelection(List<String> includes, List<String> excludes) {
         if (isWholeCluster()) {
             return true;
         }
-        String name = keyspace + "." + table;
+        return matchesName(keyspace + "." + table);
+    }
+
+    private boolean matchesName(String name) {
         return (includes.isEmpty() || matchesAnyGlob(includes, name)) && !matchesAnyGlob(excludes, name);
+    }
+
+    /** A view holds the rows of its base table, so it is selected only together with that table. */
+    public boolean matchesDefinition(TableDefinition table) {
+        return matches(table.getKeyspace(), table.getName())
+                && (!table.hasView()
+                        || matches(table.getKeyspace(), table.getView().getBaseTableName()));
+    }
+
+    /** Refuses an exclude glob with a character that no name has. Only for new requests: stored selections may have one. */
+    public TableSelection checkExcludeSyntax() {
+        for (String glob : excludes) {
+            if (!hasGlobSyntax(glob)) {
+                throw new InvalidInputException(
+                        "exclude glob '" + glob
+                                + "' cannot match any keyspace.table name: write it without white space, quotes or other punctuation");
+            }
+        }
+        return this;
+    }
+
+    public static boolean hasGlobSyntax(String text) {
+        return text.matches("[\\w.*?]+");
+    }
+
+    /** Returns the exclude globs that match some of {@code qualifiedNames} only in lower case, in which CQL stores unquoted names. */
+    public List<String> findExcludesWithWrongCase(Collection<String> qualifiedNames) {
+        return excludes.stream()
+                .filter(glob -> qualifiedNames.stream().noneMatch(name -> Globs.matchesGlob(glob, name)))
+                .filter(glob -> qualifiedNames.stream()
+                        .anyMatch(name -> Globs.matchesGlob(glob.toLowerCase(Locale.ROOT), name) && matchesName(name)))
+                .toList();
     }
 
     /** Returns false only if no table of {@code keyspace} can be selected or can match an exclude glob. */

@@ -1,0 +1,56 @@
+package io.schemafence.manager.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.schemafence.protocol.format.ClusterSchema;
+import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.plugin.CaptureSchemaResponse;
+import io.schemafence.protocol.selection.TableSelection;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CapturedMetadataTest {
+    private final CapturedMetadata metadata = createMetadata();
+
+    @Test
+    void selectsViewOnlyWithItsBaseTable() {
+        assertThat(metadata.streamTables(excludeTables("shop.cards")))
+                .extracting(TableDefinition::getName)
+                .containsExactly("orders", "Orders");
+        assertThat(metadata.streamTables(excludeTables("shop.?rders")))
+                .extracting(TableDefinition::getName)
+                .containsExactly("cards", "by_owner");
+    }
+
+    @Test
+    void refusesExcludeGlobThatMatchesOnlyInLowerCase() {
+        assertThatThrownBy(() -> metadata.checkAnyTableMatches(excludeTables("Shop.Cards")))
+                .hasMessageContaining("Shop.Cards");
+    }
+
+    @Test
+    void acceptsExcludeGlobOfQuotedAbsentOrExcludedTable() {
+        assertThatCode(() ->
+                        metadata.checkSelection(excludeTables("shop.Orders", "Absent.*", "Shop.Cards", "shop.cards")))
+                .doesNotThrowAnyException();
+    }
+
+    private static TableSelection excludeTables(String... globs) {
+        return new TableSelection(List.of(), List.of(globs));
+    }
+
+    private static CapturedMetadata createMetadata() {
+        ClusterSchema.Builder schema = ClusterSchema.newBuilder();
+        for (String name : List.of("orders", "Orders", "cards")) {
+            schema.addTablesBuilder().setKeyspace("shop").setName(name);
+        }
+        schema.addTablesBuilder()
+                .setKeyspace("shop")
+                .setName("by_owner")
+                .getViewBuilder()
+                .setBaseTableName("cards");
+        return new CapturedMetadata(schema.build(), CaptureSchemaResponse.getDefaultInstance());
+    }
+}
