@@ -31,6 +31,7 @@ import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.pack.PackReader;
 import io.schemafence.repository.schema.SchemaStore;
+import io.schemafence.repository.store.DurableDirectories;
 import io.schemafence.repository.store.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -157,7 +158,7 @@ public final class BackupDownloader {
                     TokenRanges.WHOLE_RING,
                     List.of(new TargetDisk(0, TokenRanges.WHOLE_RING))));
         }
-        Path path = Files.createDirectory(output.resolve(hostId.toString()));
+        Path path = Files.createDirectory(output.resolve(hostId.toString()), DurableDirectories.MODE);
         NodeDirectory directory = new NodeDirectory(path);
         // Like cp, a download leaves syncing to the operating system.
         BuildSstableRequest options = BuildSstableRequest.newBuilder()
@@ -233,13 +234,13 @@ public final class BackupDownloader {
         return warnings;
     }
 
-    private static Path createEmptyDirectory(Path directory) throws IOException {
+    static Path createEmptyDirectory(Path directory) throws IOException {
         if (Files.exists(directory)
                 && (!Files.isDirectory(directory)
                         || !MoreFiles.listFiles(directory).isEmpty())) {
             throw new InvalidInputException(
                     "The output directory " + directory + " exists and is not an empty directory");
         }
-        return Files.createDirectories(directory).toRealPath();
+        return Files.createDirectories(directory, DurableDirectories.MODE).toRealPath();
     }
 }

@@ -14,7 +14,8 @@ import java.util.Set;
 
 /** Creates directories under a root such that they survive a power loss. */
 public final class DurableDirectories {
-    private static final FileAttribute<?> MODE =
+    /** The mode, before the umask, of a directory that holds backup data. */
+    public static final FileAttribute<?> MODE =
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwxrwx---"));
 
     private final Path root;
