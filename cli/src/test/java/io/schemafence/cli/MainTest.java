@@ -36,6 +36,7 @@ class MainTest {
             schedule                                 | 2 | invalid_usage         | subcommand
             cancel ../x                              | 2 | invalid_usage         | is not a backup ID
             backup --include shop                    | 2 | invalid_request       | KEYSPACE.*
+            backup --exclude 'shop.cards'            | 2 | invalid_request       | quotes
             rate-limit fast                          | 2 | invalid_request       | is not a rate
             restore latest --rename a=b.c            | 2 | invalid_request       | a=b.c
             restore latest --rename a=b --rename a=c | 2 | invalid_request       | names a twice
@@ -113,6 +114,15 @@ class MainTest {
         String key = Files.readString(settings.repository().encryptionKeyFile());
         assertThat(runCli(arguments).exitCode()).isEqualTo(1);
         assertThat(settings.repository().encryptionKeyFile()).hasContent(key);
+    }
+
+    @Test
+    void revocationWithoutManagerUrlsIsIncomplete() throws IOException {
+        Path configFile = initializeDirectory(directory, "node.invalid");
+        Files.writeString(configFile, Files.readString(configFile).replaceAll("(?m)^client:.*\\n( .*\\n)*", ""));
+        CommandResult result = runCli("token", "revoke", "admin", "--json", "--config", configFile);
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.parseJson().path("reason").asText()).contains("was removed", "client.managers is not set");
     }
 
     @Test

@@ -41,6 +41,13 @@ final class RevokeTokenCommand extends Subcommand {
         // This comes last, because the token may be the one that authorizes the calls above.
         Path tokensFile = getConfiguration().getTokensFile();
         removed |= Files.isWritable(tokensFile) && new TokenFile(tokensFile).revokeToken(name);
+        if (getConfiguration().getManagerUrls().isEmpty()) {
+            throw new ApiException(
+                    503,
+                    "revocation_incomplete",
+                    "Token " + name + (removed ? " was" : " was not") + " removed from " + tokensFile
+                            + ", and other managers may still accept it, because client.managers is not set. Set it and repeat the command");
+        }
         if (!failures.isEmpty()) {
             throw new ApiException(
                     503,

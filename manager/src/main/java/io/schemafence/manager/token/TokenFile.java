@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -99,20 +101,23 @@ public final class TokenFile {
      * <p>Holds a lock, so that a concurrent creation cannot undo a revocation, and keeps the file's owner and mode.
      */
     private synchronized boolean updateTokens(Predicate<List<StoredToken>> update) throws IOException {
-        try (FileChannel lockFile =
-                        FileChannel.open(Path.of(file + ".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        if (Files.notExists(file)) {
+            FileChannel.open(
+                            file,
+                            Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE),
+                            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-r--r--")))
+                    .close();
+        }
+        Path realFile = file.toRealPath();
+        try (FileChannel lockFile = openLockFile(realFile);
                 FileLock ignored = lockFile.lock()) {
-            if (Files.notExists(file)) {
-                Files.createFile(
-                        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-r--r--")));
-            }
             List<StoredToken> tokens = readTokens();
             if (!update.test(tokens)) {
                 return false;
             }
             Path newFile = Files.copy(
-                    file,
-                    Path.of(file + ".new"),
+                    realFile,
+                    Path.of(realFile + ".new"),
                     StandardCopyOption.COPY_ATTRIBUTES,
                     StandardCopyOption.REPLACE_EXISTING);
             Files.write(
@@ -120,9 +125,22 @@ public final class TokenFile {
                     tokens.stream().map(StoredToken::toLine).toList(),
                     StandardOpenOption.TRUNCATE_EXISTING,
                     StandardOpenOption.SYNC);
-            Files.move(newFile, file, StandardCopyOption.ATOMIC_MOVE);
+            Files.move(newFile, realFile, StandardCopyOption.ATOMIC_MOVE);
             return true;
         }
+    }
+
+    /** Gives the lock file the owner of {@code realFile}, so that the manager can still open it after a change by root. */
+    private static FileChannel openLockFile(Path realFile) throws IOException {
+        Path lockFile = Path.of(realFile + ".lock");
+        FileChannel channel = FileChannel.open(
+                lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS);
+        try {
+            Files.setAttribute(lockFile, "posix:owner", Files.getOwner(realFile), LinkOption.NOFOLLOW_LINKS);
+        } catch (IOException ignored) {
+            // Only root may change an owner. The lock works for this process regardless.
+        }
+        return channel;
     }
 
     private static String hashSecret(String secret) {

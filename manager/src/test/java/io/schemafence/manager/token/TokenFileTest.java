@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,5 +57,27 @@ class TokenFileTest {
         assertThatThrownBy(new TokenFile(file)::listTokens)
                 .hasMessageContaining("line 3")
                 .hasMessageNotContaining("sf_secret");
+    }
+
+    @Test
+    void updatesTargetOfSymbolicLink() throws IOException {
+        Path target = directory.resolve("target");
+        new TokenFile(target).createToken("alice", Role.READ_ONLY);
+        Path link = Files.createSymbolicLink(directory.resolve("tokens"), target);
+        new TokenFile(link).createToken("bob", Role.READ_ONLY);
+        new TokenFile(link).revokeToken("alice");
+        assertThat(link).isSymbolicLink();
+        assertThat(new TokenFile(target).listTokens()).containsExactly(new TokenIdentity("bob", Role.READ_ONLY));
+    }
+
+    /** Needs root. */
+    @Test
+    @Tag("external")
+    void givesLockFileTheOwnerOfTokensFile() throws IOException {
+        Path file = Files.createFile(directory.resolve("tokens"));
+        Files.setAttribute(file, "unix:uid", 12_345);
+        new TokenFile(file).createToken("alice", Role.READ_ONLY);
+        assertThat(Files.getAttribute(directory.resolve("tokens.lock"), "unix:uid"))
+                .isEqualTo(12_345);
     }
 }

@@ -98,11 +98,12 @@ public final class Keysets {
     private static KeysetHandle replaceFile(Path file, KeysetHandle.Builder builder) {
         try {
             KeysetHandle keyset = builder.build();
-            Path temporaryFile = file.resolveSibling(".keyset-" + ObjectKeys.createToken());
-            Files.copy(file, temporaryFile, StandardCopyOption.COPY_ATTRIBUTES);
+            Path realFile = file.toRealPath();
+            Path temporaryFile = realFile.resolveSibling(".keyset-" + ObjectKeys.createToken());
+            Files.copy(realFile, temporaryFile, StandardCopyOption.COPY_ATTRIBUTES);
             writeKeyset(temporaryFile, keyset);
-            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-            syncParent(file);
+            Files.move(temporaryFile, realFile, StandardCopyOption.ATOMIC_MOVE);
+            syncParent(realFile);
             return keyset;
         } catch (IOException | GeneralSecurityException e) {
             throw new StoreException(StoreErrorKind.LOCAL_IO, "Cannot update the encryption key file " + file, e);

@@ -142,4 +142,13 @@ class EncryptionTest {
     private static int selectOffset(Random random) {
         return Math.max(0, random.nextInt(4) * SEGMENT_SIZE + random.nextInt(-2, 3) * (random.nextBoolean() ? 1 : 30));
     }
+
+    @Test
+    void addsKeyToTargetOfSymbolicLink() throws IOException {
+        Path link = Files.createSymbolicLink(keyFile.resolveSibling("link.json"), keyFile);
+        long keyId = Keysets.addKey(link);
+        assertThat(link).isSymbolicLink();
+        assertThat(Keysets.listKeyIds(Keysets.parseKeyset(keyFile, Keysets.readText(keyFile))))
+                .contains(keyId);
+    }
 }
