@@ -122,6 +122,8 @@ public final class NodeStaging implements Closeable {
     Grants readSavedGrants(ReadSavedGrantsRequest request) throws IOException, InterruptedException {
         try (NodePlan plan = resolvePlan(request.getPlan())) {
             return new SavedGrantReader(plan).readGrants(resources, request.getKeyspacesList());
+        } catch (RuntimeException e) {
+            throw SavedGrantReader.classifyFailure(e);
         }
     }
 

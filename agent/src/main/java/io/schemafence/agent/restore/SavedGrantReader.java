@@ -1,9 +1,12 @@
 package io.schemafence.agent.restore;
 
+import com.google.common.base.Throwables;
 import io.schemafence.agent.restore.plan.BuildTask;
 import io.schemafence.agent.restore.plan.PlannedTable;
 import io.schemafence.agent.restore.plan.SkippedReplicas;
 import io.schemafence.agent.restore.plan.UnreadableReplicaException;
+import io.schemafence.agent.restore.stream.DamagedObjects;
+import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.plugin.BuildResult;
@@ -14,6 +17,7 @@ import io.schemafence.protocol.plugin.MergeInput;
 import io.schemafence.protocol.plugin.SstableComponents;
 import io.schemafence.protocol.plugin.StagedSstable;
 import io.schemafence.protocol.schema.Grants;
+import io.schemafence.repository.store.StoreException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,6 +59,19 @@ final class SavedGrantReader implements SstableDestination {
         } finally {
             StagingDirectories.deleteFiles(directory, path -> false);
         }
+    }
+
+    /** The manager takes {@code REFUSED} for damage and restores without grants, so any other refusal by the store is {@code FAILED}. */
+    static RuntimeException classifyFailure(RuntimeException failure) {
+        boolean isStoreRefusal = Throwables.getCausalChain(failure).stream()
+                .anyMatch(cause ->
+                        cause instanceof StoreException e && !e.getKind().isRetryable());
+        return isStoreRefusal && !DamagedObjects.isUnreadable(failure)
+                ? new AgentException(
+                        AgentException.Kind.FAILED,
+                        "Cannot read the saved roles and grants: " + failure.getMessage(),
+                        failure)
+                : failure;
     }
 
     @Override

@@ -91,7 +91,8 @@ final class SavedGrants {
         return schema.callCoordinator(endpoint -> nodes.getAgents().readSavedGrants(endpoint, request))
                 .exceptionallyCompose(failure -> {
                     if (!(failure.getCause() instanceof AgentException e)
-                            || e.getKind().isOutage()) {
+                            || e.getKind().isOutage()
+                            || e.getKind() == AgentException.Kind.FAILED) {
                         return CompletableFuture.failedFuture(failure);
                     }
                     findings.addWarning(warningPrefix + e.getMessage());

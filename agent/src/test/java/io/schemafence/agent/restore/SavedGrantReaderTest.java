@@ -1,0 +1,25 @@
+package io.schemafence.agent.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemafence.agent.backup.CallErrors;
+import io.schemafence.protocol.error.AgentException.Kind;
+import io.schemafence.repository.store.ObjectNotFoundException;
+import io.schemafence.repository.store.StoreErrorKind;
+import io.schemafence.repository.store.StoreException;
+import org.junit.jupiter.api.Test;
+
+class SavedGrantReaderTest {
+    @Test
+    void reportsOnlyDamageAsRefused() {
+        assertThat(getReportedKind(new StoreException(StoreErrorKind.DENIED, "HTTP 403")))
+                .isEqualTo(Kind.FAILED);
+        assertThat(getReportedKind(new StoreException(StoreErrorKind.TRANSIENT, "HTTP 500")))
+                .isEqualTo(Kind.STORE_UNAVAILABLE);
+        assertThat(getReportedKind(new ObjectNotFoundException("pack"))).isEqualTo(Kind.REFUSED);
+    }
+
+    private static Kind getReportedKind(RuntimeException failure) {
+        return CallErrors.classifyFailure(SavedGrantReader.classifyFailure(failure));
+    }
+}

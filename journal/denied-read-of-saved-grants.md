@@ -1,0 +1,12 @@
+# One denied read gave a restore without grants
+
+Found by an independent tester of the clients. After one HTTP 403, a restore of an intact backup was `completed` with a
+warning and no grant.
+
+Cause: `SavedGrants.readOnce` took every error but an outage for damage.
+
+Fix: the agent reports a refusal by the store that is no damage as `FAILED`, and the manager repeats the call until its
+retry timeout, then fails the restore. A lasting denial therefore takes that timeout to be reported. Still open: an
+unknown encryption key or an internal error counts as damage, with a warning.
+
+Test: `SavedGrantReaderTest`, for the agent's part.
