@@ -2,7 +2,6 @@ package io.schemafence.cli.config;
 
 import io.schemafence.manager.api.ApiSettings;
 import io.schemafence.protocol.input.InvalidInputException;
-import io.schemafence.protocol.selection.TableSelection;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
@@ -66,7 +65,7 @@ final class Scalars {
 
     /** Refuses characters that no table name has, since such a glob would silently match nothing. */
     static String parseGlob(String text) {
-        if (!TableSelection.hasGlobSyntax(text)) {
+        if (!text.matches("[\\w.*?]+")) {
             throw new InvalidInputException(
                     "'" + text + "' is not a glob such as shop.*; write several as [first, second]");
         }

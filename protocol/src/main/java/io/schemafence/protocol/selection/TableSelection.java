@@ -48,20 +48,16 @@ public record TableSelection(List<String> includes, List<String> excludes) {
                         || matches(table.getKeyspace(), table.getView().getBaseTableName()));
     }
 
-    /** Refuses an exclude glob with a character that no name has. Only for new requests: stored selections may have one. */
+    /** Refuses an exclude glob with outer white space, a quote or a comma. Stored selections may have one. */
     public TableSelection checkExcludeSyntax() {
         for (String glob : excludes) {
-            if (!hasGlobSyntax(glob)) {
+            if (glob.matches("(?s)\\s.*|.*\\s|.*['\",].*")) {
                 throw new InvalidInputException(
                         "exclude glob '" + glob
-                                + "' cannot match any keyspace.table name: write it without white space, quotes or other punctuation");
+                                + "' cannot match any keyspace.table name: write it without white space, quotation marks or commas");
             }
         }
         return this;
-    }
-
-    public static boolean hasGlobSyntax(String text) {
-        return text.matches("[\\w.*?]+");
     }
 
     /** Returns the exclude globs that match some of {@code qualifiedNames} only in lower case, in which CQL stores unquoted names. */
