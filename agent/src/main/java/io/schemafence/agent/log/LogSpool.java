@@ -6,6 +6,7 @@ import io.schemafence.protocol.log.LogRecords;
 import io.schemafence.protocol.log.ReadLogResponse;
 import io.schemafence.protocol.log.TableRecords;
 import io.schemafence.protocol.plugin.FreeSpace;
+import io.schemafence.repository.encryption.EncryptingObjectStore;
 import io.schemafence.repository.pack.Blobs;
 import io.schemafence.repository.store.FileObjectStore;
 import io.schemafence.repository.store.ObjectStore;
@@ -38,6 +39,8 @@ final class LogSpool {
     private final ObjectStore files;
     private final OptionalLong minFreeBytes;
     private long byteCount;
+    /** The log whose records need an encryption that {@link #files} lacks, or empty. */
+    private String refusedLogId = "";
 
     private record Range(String key, String logId, long end, long byteCount) {}
 
@@ -61,9 +64,9 @@ final class LogSpool {
                 : ranges.getLast().end();
     }
 
-    /** Returns whether the spool has taken less than half of the free space above the minimum. */
+    /** Returns whether the spool accepts the log, and has taken less than half of the free space above the minimum. */
     boolean hasSpace() {
-        return byteCount < measureSpareBytes();
+        return refusedLogId.isEmpty() && byteCount < measureSpareBytes();
     }
 
     /** Returns whether other files have left less free space than the minimum, so that the spool must be deleted. */
@@ -71,7 +74,14 @@ final class LogSpool {
         return !ranges.isEmpty() && measureSpareBytes() < 0;
     }
 
+    /** Without a key, omits a range of an encrypted commit log. {@link #getEnd} then stays, so the node retains its segments. */
     void appendRange(ReadLogResponse response) {
+        if (response.getCommitLogEncrypted() && !(files instanceof EncryptingObjectStore)) {
+            LOG.warn(
+                    "The log is not spooled, because Cassandra encrypts its commit log and the repository has no key file");
+            refusedLogId = response.getLogId();
+            return;
+        }
         String key = "%016x-%s".formatted(response.getEnd(), response.getLogId());
         try (ZstdCompressCtx compressor = new ZstdCompressCtx()) {
             byte[] frame =
@@ -107,6 +117,9 @@ final class LogSpool {
 
     /** Deletes every range but those of log {@code logId} that end after {@code position}. */
     void retainRanges(String logId, long position) {
+        if (!refusedLogId.equals(logId)) {
+            refusedLogId = "";
+        }
         for (Iterator<Range> iterator = ranges.iterator(); iterator.hasNext(); ) {
             Range range = iterator.next();
             if (!range.logId().equals(logId) || range.end() <= position) {

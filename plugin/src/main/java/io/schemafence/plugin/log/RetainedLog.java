@@ -18,6 +18,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.net.MessagingService;
 import org.apache.cassandra.schema.Schema;
 import org.apache.cassandra.schema.SchemaConstants;
@@ -220,6 +221,8 @@ final class RetainedLog implements ChangeListener, AutoCloseable {
                     .setStart(after)
                     .setEnd(end)
                     .setHasMore(end < logEnd)
+                    .setCommitLogEncrypted(
+                            DatabaseDescriptor.getEncryptionContext().isEnabled())
                     .setMessagingVersion(MessagingService.current_version)
                     .addAllTables(batch.buildTables())
                     .addAllMarks(marks.listMarks(after, end));
