@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** Converts records and checkpoints to and from their stored form: JSON, in an envelope with its SHA-256. */
 public final class CatalogCodec {
     /** The newest format that this version reads and writes. docs/format.md says when a change must raise it. */
-    public static final int FORMAT_VERSION = 3;
+    public static final int FORMAT_VERSION = 4;
 
     /** The format that this version writes until a record needs a newer one. */
     static final int MIN_WRITTEN_VERSION = 2;

@@ -7,8 +7,8 @@ record RecordVersions(int minReader, int minWriter) {
     private static final RecordVersions DEFAULT =
             new RecordVersions(CatalogCodec.MIN_WRITTEN_VERSION, CatalogCodec.MIN_WRITTEN_VERSION);
 
-    /** Format 2 does not know that the record holds a backup. */
-    private static final RecordVersions RECOVERY_HOLD = new RecordVersions(2, 3);
+    /** Earlier formats do not know all backups and recovery points that the record holds. */
+    private static final RecordVersions RECOVERY_HOLD = new RecordVersions(2, 4);
 
     /** Format 2 cannot read a backup with log. */
     static final RecordVersions CONTINUOUS = new RecordVersions(3, 3);
@@ -21,7 +21,7 @@ record RecordVersions(int minReader, int minWriter) {
             return CONTINUOUS;
         }
         boolean holdsBackup = (event instanceof OwnershipEvents.RepositoryAdopted adoption
-                        && !adoption.unrestoredBackupIds().isEmpty())
+                        && (!adoption.unrestoredBackupIds().isEmpty() || adoption.pointId() != null))
                 || (event instanceof BackupEvents.BackupCommitted commit
                         && !commit.result().losses().keyspacesByLossId().values().stream()
                                 .allMatch(List::isEmpty));

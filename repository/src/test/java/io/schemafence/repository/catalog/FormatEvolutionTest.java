@@ -36,7 +36,7 @@ class FormatEvolutionTest {
     @Test
     void raisedWriterVersionStopsWritersAndDeletersButNoReader() {
         BackupId id = fixture.takeBackup(TableSelection.ALL);
-        storeNextRecord(2, 4, "{'type':'future_pin'}");
+        storeNextRecord(2, 5, "{'type':'future_pin'}");
 
         assertThat(CatalogFixture.openCatalog(store).read().backups()).containsOnlyKeys(id);
         assertThat(CatalogCodec.toJson(catalog.readRecord(3).event())
@@ -52,9 +52,9 @@ class FormatEvolutionTest {
 
     @Test
     void raisedReaderVersionStopsReaders() {
-        storeNextRecord(4, 4, PAUSE_JSON);
+        storeNextRecord(5, 5, PAUSE_JSON);
 
-        assertThatThrownBy(catalog::read).hasMessageContainingAll("min_reader_version is 4", "needs a newer version");
+        assertThatThrownBy(catalog::read).hasMessageContainingAll("min_reader_version is 5", "needs a newer version");
     }
 
     @Test
@@ -88,7 +88,7 @@ class FormatEvolutionTest {
         CatalogState state = fixture.append(new OwnershipEvents.RepositoryAdopted(CatalogFixture.CLUSTER, id));
 
         for (byte[] stored : List.of(store.get(RecordLog.getKey(state.position())), CatalogCodec.encodeState(state))) {
-            assertThat(stored).asString().contains("\"min_reader_version\":2", "\"min_writer_version\":3");
+            assertThat(stored).asString().contains("\"min_reader_version\":2", "\"min_writer_version\":4");
         }
     }
 
