@@ -11,7 +11,7 @@ public final class RunPacer {
     /** {@link UploadLimiter} takes a much slower request for a sign of an overloaded store. */
     static final double MIN_BYTES_PER_SECOND = 4 << 20;
 
-    /** A small write is hedged after 300 ms even if it makes progress. A run has three of them at once. */
+    /** A slow small write is hedged even if it makes progress. A run has three of them at once. */
     private static final double MIN_SMALL_WRITE_BYTES_PER_SECOND = 12 << 20;
 
     /** Under the operator's cap, each read of a restore or a backup waits for this much of a run, not for all of it. */

@@ -141,6 +141,8 @@ class LostObjectIT {
 
         assertThat(result.exitCode()).isOne();
         assertThat(readStatus(pointId)).isEqualTo("damaged");
+        // An unfinished table would make later backups incomplete.
+        cluster.executeDdl("DROP KEYSPACE IF EXISTS failed");
     }
 
     /** Stops the points first, so that none of them notices the loss. */

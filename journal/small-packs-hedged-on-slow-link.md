@@ -1,0 +1,15 @@
+# Packs of the log were hedged on a slow link
+
+Found by `SaturatedStoreIT.slowNodeIsSavedInOneAttemptWithoutHedgingAPack`, once it ran with continuous backup. That test shows the fix.
+
+**How it showed.** At 2 MiB/s, a pack of the log was sent a second time after 376 ms.
+
+**Cause.** A cut's packs are just under the size of a large write, so that they wait for no other upload. Small writes were hedged after a
+multiple of their usual latency, whatever their size and however many shared the link. They fit in the socket buffers, so their progress cannot be observed.
+
+**Fix.** The delay of a small write starts after the time that it would need for its share of a link of 1 MiB/s. It starts again when
+another slow small write ends, because the last of many packs would otherwise have the delay of a single one.
+
+**Rejected without a trial.** No hedges for the log: a stalled request would then last 30 s, and the manager leaves a node out after 20 s.
+
+**Cost.** By calculation, a stalled pack of 1 MiB is hedged about 1 s later, and a tiny write 63 ms later for each active write.
