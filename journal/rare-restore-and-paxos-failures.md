@@ -1,0 +1,15 @@
+# Three failures that were seen once (open)
+
+**Found by** the fault campaigns.
+
+**Trigger.** A node is killed in the drop of `--replace`; `--replace` is cancelled during a view's build; a Paxos repair hangs
+(each seen once).
+
+**Effect.** The write block's trigger stays; the build stays stopped; `incomplete`.
+
+**Cause.** Unknown. [The restore campaign](restore-campaign.md), [views](restore-views.md) and [transactions](transactions.md)
+describe the runs.
+
+**Not fixed,** and no fix was tried. Workaround: drop the trigger; create the view again; back up again.
+
+**Test.** None yet.

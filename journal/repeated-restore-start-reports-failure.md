@@ -1,0 +1,14 @@
+# A repeated start of a restore reports a failure (open)
+
+**Found by** an independent tester of clients and connectors.
+
+**Trigger.** A restore's start is repeated on another manager, during planning or with `read_only`.
+
+**Effect.** It answers `failed`, although the restore runs or completed.
+
+**Cause,** from reading the code. `RestoreService.startRestore` looks for the ID only before planning, and a read-only restore has
+no catalog record. The test covers the second case.
+
+**Not fixed,** and no fix was tried. Workaround: ask the first manager.
+
+**Test.** None yet.

@@ -1,0 +1,13 @@
+# `status` is clean while a node is never saved (open)
+
+**Found by** an independent tester of the interfaces.
+
+**Trigger.** An agent answers, but its uploads always fail.
+
+**Effect.** Every backup lacks the node, and `status` is clean.
+
+**Cause,** from reading the code. `StatusProblems` checks whether nodes answer, and not what the newest backup and point hold.
+
+**Not fixed,** and no fix was tried. Workaround: watch `missing_nodes`.
+
+**Test.** None yet.
