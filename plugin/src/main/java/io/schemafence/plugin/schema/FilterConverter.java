@@ -1,5 +1,6 @@
 package io.schemafence.plugin.schema;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -7,6 +8,7 @@ import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.cassandra.cql3.CQL3Type;
 import org.apache.cassandra.cql3.ColumnIdentifier;
 import org.apache.cassandra.cql3.ColumnSpecification;
 import org.apache.cassandra.cql3.ColumnsExpression;
@@ -34,6 +36,7 @@ import org.apache.cassandra.schema.ColumnMetadata;
 import org.apache.cassandra.schema.KeyspaceMetadata;
 import org.apache.cassandra.schema.SchemaConstants;
 import org.apache.cassandra.schema.ViewMetadata;
+import org.apache.cassandra.utils.ByteBufferUtil;
 import org.apache.cassandra.utils.FBUtilities;
 import org.jspecify.annotations.Nullable;
 
@@ -155,13 +158,28 @@ final class FilterConverter {
         return isUserFunction || readTerms(term, "terms").stream().anyMatch(this::needsCurrentSchema);
     }
 
-    /** Returns empty if the function fails or was dropped. The backup's validation of the view then reports that. */
+    /** Returns empty if the function fails or was dropped, or the value has no exact text. The backup's validation of the view then reports that. */
     private Optional<String> evaluateTerm(Term.Raw term, AbstractType<?> type) {
         ColumnSpecification receiver =
                 new ColumnSpecification(keyspace.name, view.baseTableName, new ColumnIdentifier("filter", true), type);
         try {
-            return Optional.of(type.asCQL3Type()
-                    .toCQLLiteral(term.prepare(keyspace.name, receiver).bindAndGet(QueryOptions.DEFAULT)));
+            ByteBuffer value = term.prepare(keyspace.name, receiver).bindAndGet(QueryOptions.DEFAULT);
+            CQL3Type cqlType = type.asCQL3Type();
+            return findExactLiteral(value, cqlType)
+                    .or(() -> Optional.ofNullable(value)
+                            .filter(unused -> cqlType instanceof CQL3Type.Native)
+                            .map(bytes ->
+                                    "system.blob_as_" + cqlType + "(0x" + ByteBufferUtil.bytesToHex(bytes) + ")"));
+        } catch (CassandraException e) {
+            return Optional.empty();
+        }
+    }
+
+    /** Returns empty if Cassandra's literal denotes other bytes, as for an empty value or a timestamp before year 1. */
+    private Optional<String> findExactLiteral(ByteBuffer value, CQL3Type type) {
+        try {
+            return Optional.of(type.toCQLLiteral(value))
+                    .filter(literal -> Objects.equals(value, type.fromCQLLiteral(keyspace.name, literal)));
         } catch (CassandraException e) {
             return Optional.empty();
         }
