@@ -14,4 +14,5 @@ which CI never did, and c37734f had turned points off in them and in the demo af
 | Another case of `SaturatedStoreIT` | [A bug](small-packs-hedged-on-slow-link.md) | Fixed |
 | Three cases of `FullRepositoryIT` | Two show that a full store cannot be freed of its window, a known issue. In the third, a backup succeeded on the filled file system; the cause was not established | The class keeps its earlier settings until that issue is fixed |
 
-**Left.** The campaigns' clusters now take points, but `ContinuousCampaignIT` restores them only with `campaign.window.seconds`.
+**Left.** `ContinuousCampaignIT` takes and restores points only with `campaign.window.seconds`. At first it inherited the window of 24 h, and an
+independent reader noticed that its cleanups then had almost nothing to delete.

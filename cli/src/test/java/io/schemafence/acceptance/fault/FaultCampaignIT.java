@@ -48,7 +48,7 @@ class FaultCampaignIT {
                 settings.configureNodes(FaultCampaignIT::useTrieFormats);
             }
             LogUsage.configureCluster(settings, isContinuous);
-            if (!window.isZero()) {
+            if (isContinuous) {
                 settings.putConfig(ClusterSettings.WINDOW_KEY, window.toSeconds() + "s");
             }
             store.ifPresent(server -> server.configureCluster(settings, "campaign"));

@@ -227,6 +227,7 @@ class DiskLossIT {
         assertThat(checks.getKeyspaces(backup, 2, "files_lost"))
                 .contains("lost_all", "lost_one", "lost_log", "compacted", "flushed_later")
                 .doesNotContain("intact");
+        assertThat(checks.getKeyspaces(backup, 2, "disk_rolled_back")).doesNotContain("intact");
         assertThat(backup.path("uncounted_replicas").toString()).contains("reused_id");
         assertThat(node.readLog())
                 .contains("table reused_id.numbers has lost one or more of the SSTables with the IDs 2 (");

@@ -80,6 +80,7 @@ class UnobservedRewriteIT {
 
         JsonNode backup = checks.callWithoutAgent(
                 3, () -> cluster.runCli("backup", "--json").parseJson());
+        assertThat(checks.getCauses(backup, 1)).isEmpty();
         assertThat(checks.getCauses(backup, 2)).containsOnly("files_lost", "crashed");
         assertThat(checks.getKeyspaces(backup, 2, "files_lost")).containsExactly("lost");
     }

@@ -1,6 +1,7 @@
 package io.schemafence.testkit.fault;
 
 import com.datastax.oss.driver.api.core.CqlSession;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.testkit.checker.CommandRecord;
 import io.schemafence.testkit.checker.Violation;
 import io.schemafence.testkit.cluster.LocalCluster;
@@ -228,10 +229,32 @@ public final class FaultCampaign {
 
     /** The campaign runs no repair, so after a node's crash a backup cannot do without another node. */
     private boolean isExplainedByCrash(Round round, CommandRecord backup) {
-        return backup.output().path("reason_code").asText().equals("insufficient_coverage")
-                && round.faults().stream()
-                        .filter(fault -> fault.kind().getComponent() != Fault.Component.MANAGER)
-                        .anyMatch(fault -> killedNodeNumbers.stream().anyMatch(number -> number != fault.number()));
+        if (!backup.output().path("reason_code").asText().equals("insufficient_coverage")) {
+            return false;
+        }
+        JsonNode details = operator.pollUntilEnded(
+                        "show", backup.output().path("id").asText())
+                .output();
+        List<String> faultedAddresses = listAddresses(round.faults().stream()
+                .filter(fault -> fault.kind().getComponent() != Fault.Component.MANAGER)
+                .map(Fault::number));
+        List<String> killedAddresses = listAddresses(killedNodeNumbers.stream());
+        List<JsonNode> otherGaps = details.path("uncounted_replicas")
+                .valueStream()
+                .filter(gap -> !faultedAddresses.contains(gap.path("address").asText()))
+                .toList();
+        boolean isExplained = faultedAddresses.containsAll(
+                        details.path("missing_nodes").findValuesAsText("address"))
+                && !otherGaps.isEmpty()
+                && otherGaps.stream()
+                        .allMatch(gap -> gap.path("cause").asText().equals("crashed")
+                                && killedAddresses.contains(gap.path("address").asText()));
+        log.addCount("backups incomplete after an earlier crash", isExplained ? 1 : 0);
+        return isExplained;
+    }
+
+    private List<String> listAddresses(Stream<Integer> nodeNumbers) {
+        return nodeNumbers.map(number -> source.getNode(number).getAddress()).toList();
     }
 
     private List<Runnable> injectFaults(Round round) {
