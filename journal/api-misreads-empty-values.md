@@ -11,4 +11,5 @@ route's handler.
 
 **Not fixed,** and no fix was tried. Workaround: send explicit values, and `GET`.
 
-**Test.** None yet.
+**Test.** [api_misreads_empty_values.py](../cli/src/test/known-issues/api_misreads_empty_values.py), which `KnownIssuesIT` expects
+to fail.

@@ -10,4 +10,5 @@
 
 **Not fixed,** and no fix was tried. Workaround: check the agents first.
 
-**Test.** None yet.
+**Test.** [cms_quorum_reported_lost_without_agents.py](../cli/src/test/known-issues/cms_quorum_reported_lost_without_agents.py),
+which `KnownIssuesIT` expects to fail.

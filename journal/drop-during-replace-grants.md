@@ -9,4 +9,5 @@ which exists later.
 No fix was tried. The removal of the guard should revoke on each resource whose planned table ID was created and no
 longer exists. Until then, check `LIST ALL PERMISSIONS` on the new table.
 
-Test: none yet.
+**Test of the open bug.** [drop_during_replace_keeps_grants.py](../cli/src/test/known-issues/drop_during_replace_keeps_grants.py),
+which `KnownIssuesIT` expects to fail.

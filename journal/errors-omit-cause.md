@@ -12,4 +12,4 @@ mention `--read-only`.
 
 **Not fixed,** and no fix was tried. Workaround: see `list --table` and [Repair](docs/repair.md).
 
-**Test.** None yet.
+**Test.** [errors_omit_cause.py](../cli/src/test/known-issues/errors_omit_cause.py), which `KnownIssuesIT` expects to fail.

@@ -10,4 +10,5 @@
 
 **Not fixed,** and no fix was tried. Workaround: run `backup`.
 
-**Test.** None yet.
+**Test.** [large_update_ends_every_log.py](../cli/src/test/known-issues/large_update_ends_every_log.py), which `KnownIssuesIT`
+expects to fail.

@@ -11,4 +11,5 @@ should carry an ID in its record, so that a duplicate is refused.
 
 **Not fixed,** and no fix was tried. Workaround: check `audit` some minutes after a slow command.
 
-**Test.** None yet.
+**Test.** [late_request_reverts_hold.py](../cli/src/test/known-issues/late_request_reverts_hold.py), which `KnownIssuesIT` expects
+to fail.

@@ -12,4 +12,5 @@ backup or point.
 
 **Not fixed,** and no fix was tried. Workaround: back up after a crash, within `gc_grace_seconds`.
 
-**Test.** None yet.
+**Test.** [paxos_repair_resurrects_purged_rows.py](../cli/src/test/known-issues/paxos_repair_resurrects_purged_rows.py), which
+`KnownIssuesIT` expects to fail.

@@ -11,4 +11,5 @@
 
 **Not fixed,** and no fix was tried. Workaround: restore roles from `latest`.
 
-**Test.** None yet.
+**Test.** [point_omits_roles_unreported.py](../cli/src/test/known-issues/point_omits_roles_unreported.py), which `KnownIssuesIT`
+expects to fail.

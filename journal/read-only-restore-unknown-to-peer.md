@@ -11,4 +11,5 @@ and `RestoreHealth` takes an unknown ID as ended.
 
 **Not fixed,** and no fix was tried. Workaround: ask the manager that runs it.
 
-**Test.** None yet.
+**Test.** [read_only_restore_unknown_to_peer.py](../cli/src/test/known-issues/read_only_restore_unknown_to_peer.py), which
+`KnownIssuesIT` expects to fail.

@@ -11,4 +11,5 @@ keyspace.
 
 **Not fixed,** and no fix was tried. Workaround: grant again.
 
-**Test.** None yet.
+**Test.** [recreated_function_lacks_grants.py](../cli/src/test/known-issues/recreated_function_lacks_grants.py), which
+`KnownIssuesIT` expects to fail.

@@ -13,3 +13,7 @@ and named its undo, but `status` was clean and later backups were `restorable` w
 
 Open, and not attempted. Both should compare the table's ID with the replaced and the planned one. An operator can run the
 restore's `undo_command`.
+
+**Test of the open bug.**
+[recreated_table_hides_failed_replace.py](../cli/src/test/known-issues/recreated_table_hides_failed_replace.py), which
+`KnownIssuesIT` expects to fail.

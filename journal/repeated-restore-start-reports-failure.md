@@ -11,4 +11,5 @@ no catalog record. The test covers the second case.
 
 **Not fixed,** and no fix was tried. Workaround: ask the first manager.
 
-**Test.** None yet.
+**Test.** [repeated_restore_start_reports_failure.py](../cli/src/test/known-issues/repeated_restore_start_reports_failure.py),
+which `KnownIssuesIT` expects to fail.

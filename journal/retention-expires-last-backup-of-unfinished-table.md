@@ -11,4 +11,6 @@
 
 **Not fixed,** and no fix was tried. Workaround: `hold` the backup until the restore completes.
 
-**Test.** None yet.
+**Test.**
+[retention_expires_last_backup_of_unfinished_table.py](../cli/src/test/known-issues/retention_expires_last_backup_of_unfinished_table.py),
+which `KnownIssuesIT` expects to fail.

@@ -9,4 +9,5 @@ No fix was tried. Writing the grants at creation needs their guard from then on,
 client's drop](drop-during-replace-grants.md) to every restore, so that one comes first. Repeat the `REVOKE` after the
 restore.
 
-Test: none yet.
+**Test of the open bug.** [revoke_during_restore_is_undone.py](../cli/src/test/known-issues/revoke_during_restore_is_undone.py),
+which `KnownIssuesIT` expects to fail.

@@ -8,4 +8,6 @@ Cause: a created table gets its saved grants with a current timestamp, to overri
 No fix was tried. It must tell the tombstone of the `REVOKE` from that of the drop, and CQL shows neither. `--dry-run`
 lists the grants; repeat the `REVOKE` after the restore.
 
-Test: none yet.
+**Test of the open bug.**
+[roles_restore_undoes_earlier_revoke.py](../cli/src/test/known-issues/roles_restore_undoes_earlier_revoke.py), which
+`KnownIssuesIT` expects to fail.

@@ -12,3 +12,6 @@ later backup was `incomplete`.
 ## Fix
 
 Open, and not attempted. An operator can set both `comment` and `compaction` of the copy with one `ALTER TABLE`.
+
+**Test of the open bug.** [table_copy_inherits_restore_mark.py](../cli/src/test/known-issues/table_copy_inherits_restore_mark.py),
+which `KnownIssuesIT` expects to fail.

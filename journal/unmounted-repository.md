@@ -17,3 +17,6 @@ restart after a repository is emptied on purpose.
 then creates one, and `list` warns that nothing has been written. An agent refuses to write, as before.
 
 **Test.** `RepositoryTest.directoryThatIsUnmountedAfterUseFailsEveryRequestUntilItReturns`.
+
+**Test of the open bug.** [manager_restart_while_unmounted.py](../cli/src/test/known-issues/manager_restart_while_unmounted.py),
+which `KnownIssuesIT` expects to fail.
