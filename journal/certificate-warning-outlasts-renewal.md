@@ -10,4 +10,5 @@
 
 **Not fixed,** and no fix was tried. Workaround: restart the managers.
 
-**Test.** None yet.
+**Test of the open bug.** [certificate_warning_outlasts_renewal.py](../cli/src/test/known-issues/certificate_warning_outlasts_renewal.py),
+which `KnownIssuesIT` expects to fail.

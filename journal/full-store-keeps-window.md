@@ -10,4 +10,5 @@
 
 **Not fixed,** and no fix was tried. Workaround: add space.
 
-**Test.** None yet.
+**Test of the open bug.** [full_store_keeps_window.py](../cli/src/test/known-issues/full_store_keeps_window.py),
+which `KnownIssuesIT` expects to fail.

@@ -10,4 +10,5 @@
 
 **Not fixed,** and no fix was tried. Workaround: copy the key file to it.
 
-**Test.** None yet.
+**Test of the open bug.** [no_failover_on_manager_key_error.py](../cli/src/test/known-issues/no_failover_on_manager_key_error.py),
+which `KnownIssuesIT` expects to fail.

@@ -10,4 +10,5 @@
 
 **Not fixed,** and no fix was tried. Workaround: use one schedule.
 
-**Test.** None yet.
+**Test of the open bug.** [overlapping_schedules_break_points.py](../cli/src/test/known-issues/overlapping_schedules_break_points.py),
+which `KnownIssuesIT` expects to fail.

@@ -10,4 +10,5 @@
 
 **Not fixed,** and no fix was tried. Workaround: fix the proxy; `verify --read-data`.
 
-**Test.** None yet.
+**Test of the open bug.** [range_response_not_validated.py](../cli/src/test/known-issues/range_response_not_validated.py),
+which `KnownIssuesIT` expects to fail.

@@ -10,4 +10,5 @@
 
 **Not fixed,** and no fix was tried. Workaround: watch `missing_nodes`.
 
-**Test.** None yet.
+**Test of the open bug.** [status_clean_while_node_is_never_saved.py](../cli/src/test/known-issues/status_clean_while_node_is_never_saved.py),
+which `KnownIssuesIT` expects to fail.

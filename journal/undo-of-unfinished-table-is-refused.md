@@ -11,4 +11,5 @@ accepting that table would remove its mark.
 
 **Not fixed,** and no fix was tried. Workaround: add `--exclude` for that table.
 
-**Test.** None yet.
+**Test of the open bug.** [undo_of_unfinished_table_is_refused.py](../cli/src/test/known-issues/undo_of_unfinished_table_is_refused.py),
+which `KnownIssuesIT` expects to fail.

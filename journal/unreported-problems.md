@@ -12,4 +12,5 @@ backup's status only as JSON.
 
 **Not fixed,** and no fix was tried. Workaround: read `show latest` and the logs.
 
-**Test.** None yet.
+**Test of the open bug.** [verify_hides_incomplete_status.py](../cli/src/test/known-issues/verify_hides_incomplete_status.py),
+which `KnownIssuesIT` expects to fail.
