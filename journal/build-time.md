@@ -22,7 +22,8 @@ We removed it: CI then no longer ran the README's command, and two builds filled
 Failsafe orders the classes by `cli/src/test/durations.csv`, in its statistics format. To renew it, copy
 `cli/.surefire-durations` after a full build. Stale times only cost time.
 
+The cluster tests went from 9 to 12 forks when they began to use continuous backup, which lengthens most classes.
+
 Not changed:
 
-- More forks for the cluster tests, which would raise the load that their timeouts must tolerate.
 - A node that starts together with its seed fails to connect, and waits about 5 s. Launching it later might save 3 s for each cluster.
