@@ -2,6 +2,8 @@ package io.schemafence.protocol.plugin;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -36,6 +38,10 @@ public final class RestoreSpaceGuard {
         long requiredBytes = byteCount + 2 * CHECK_INTERVAL_BYTES;
         long availableBytes = getAvailableBytes(directory);
         if (requiredBytes > availableBytes) {
+            // A missing directory also has no usable space.
+            if (Files.notExists(directory)) {
+                throw new NoSuchFileException(directory.toString());
+            }
             throw new IOException("The restore needs " + requiredBytes + " more bytes in " + directory + ", which has "
                     + availableBytes + " beyond those that must stay free");
         }
