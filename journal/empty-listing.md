@@ -13,7 +13,7 @@ recovery points expired for good.
 - `repository repair` deleted a point's entry if a listing lacked its root manifest, or if the entry read as corrupt. It now reads
   both copies of the root, keeps unreadable and held entries, and reports the point.
 
-Two existing tests used `<ListBucketResult/>` as an empty listing. The SDK returns the same value for that as for an empty body,
+Three existing tests used `<ListBucketResult/>` as an empty listing. The SDK returns the same value for that as for an empty body,
 so they now send `KeyCount`.
 
 **Cost.** None. **Tests.** `S3FailureTest.successfulResponseThatIsNotAListingIsRetried` and `emptyBodyWithoutALengthIsNotTakenForAnEmptyObject`.

@@ -171,7 +171,9 @@ class StoreAccessIT {
         if (path.startsWith("/" + S3Server.BUCKET)) {
             signatures.add(exchange.getRequestHeaders().getFirst("Authorization"));
             statusCode = exchange.getRequestURI().getQuery() == null ? 404 : 200;
-            body = statusCode == 404 ? "<Error><Code>NoSuchKey</Code></Error>" : "<ListBucketResult/>";
+            body = statusCode == 404
+                    ? "<Error><Code>NoSuchKey</Code></Error>"
+                    : "<ListBucketResult><KeyCount>0</KeyCount></ListBucketResult>";
         } else if (path.equals("/federation/credentials")) {
             body = """
                     {"roleCredentials": {"accessKeyId": "GetRoleCredentials", "secretAccessKey": "secret",

@@ -46,7 +46,7 @@ public final class HedgingObjectStore extends ForwardingObjectStore {
         this(delegate, Ticker.systemTicker());
     }
 
-    HedgingObjectStore(ObjectStore delegate, Ticker ticker) {
+    public HedgingObjectStore(ObjectStore delegate, Ticker ticker) {
         super(delegate);
         this.ticker = ticker;
         smallReads = new RequestHedger(executor, ticker, Duration.ofMillis(200), 8);

@@ -5,6 +5,7 @@ import static io.schemafence.repository.s3.ScriptedS3Server.createResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Ticker;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpHandler;
@@ -186,14 +187,22 @@ class S3FailureTest {
     @ParameterizedTest
     @ValueSource(strings = {"lost", "stalled", "throttled"})
     void manifestAndCopyTakeNewKeysIfOneIsNotAcknowledged(String fault) {
+        // Only the stall advances this ticker, so a slow machine causes no unscripted hedge.
+        AtomicLong nanos = new AtomicLong();
+        Ticker ticker = new Ticker() {
+            @Override
+            public long read() {
+                return nanos.get();
+            }
+        };
         HttpHandler success = createResponse(200, "");
         HttpHandler failure = switch (fault) {
             case "lost" -> LOST_REPLY;
-            case "stalled" -> exchange -> {};
+            case "stalled" -> exchange -> nanos.set(60_000_000_000L);
             default -> createError(503, "SlowDown");
         };
         server.addResponses(success, failure, success, success);
-        try (ObjectStore hedging = new HedgingObjectStore(store)) {
+        try (ObjectStore hedging = new HedgingObjectStore(store, ticker)) {
             RootManifest manifest = RootManifest.newBuilder()
                     .setBackupId(BackupId.generate().value())
                     .build();
