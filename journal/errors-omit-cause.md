@@ -10,6 +10,6 @@
 which the test covers. `repository repair --dry-run` names no lost backup or hold, and a restore on a damaged catalog does not
 mention `--read-only`.
 
-**Not fixed,** and no fix was tried. Workaround: see `list --table` and [Repair](docs/repair.md).
+**Not fixed,** and no fix was tried. Workaround: see `list --table` and [Repair](../docs/repair.md).
 
 **Test.** [errors_omit_cause.py](../cli/src/test/known-issues/errors_omit_cause.py), which `KnownIssuesIT` expects to fail.
