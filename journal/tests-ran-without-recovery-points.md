@@ -12,6 +12,8 @@ which CI never did, and c37734f had turned points off in them and in the demo af
 | One case each of `CleanupIT`, `OwnershipIT` and `SaturatedStoreIT` | They expect cleanup to delete what points rightly keep for the window | `closeSessions`, which stands for the passing of time, also expires the points. The assertions are the same |
 | One case of `ContinuousBackupIT` | The same | It sets `window: 0` before its cleanup |
 | Another case of `SaturatedStoreIT` | [A bug](small-packs-hedged-on-slow-link.md) | Fixed |
+| One case of `CompatibilityModeIT` | It required a clean `status`, which rightly reports that no point is taken while every table falls back | It accepts only that problem |
+| One case of `RetentionIT` | [An open bug](point-pin-stops-cleanup.md) | The class takes no points until it is fixed |
 | Three cases of `FullRepositoryIT` | Two show that a full store cannot be freed of its window, a known issue. In the third, a backup succeeded on the filled file system; the cause was not established | The class keeps its earlier settings until that issue is fixed |
 
 **Left.** `ContinuousCampaignIT` takes and restores points only with `campaign.window.seconds`. At first it inherited the window of 24 h, and an

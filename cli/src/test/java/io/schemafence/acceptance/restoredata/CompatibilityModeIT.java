@@ -67,7 +67,15 @@ class CompatibilityModeIT {
         assertRestoresTable(cluster, snapshotId, "shop.orders");
         Polling.waitUntil(
                 "status names the cause",
-                () -> cluster.runJson("status").findValuesAsText("cause").contains("compatibility_mode"));
+                () -> cluster.runCli("status", "--json")
+                        .parseJson()
+                        .findValuesAsText("cause")
+                        .contains("compatibility_mode"));
+        assertThat(cluster.runCli("status", "--json").parseJson().path("problems"))
+                .as("problems besides that no point is taken while every table falls back")
+                .allMatch(problem -> problem.path("message")
+                        .asText()
+                        .matches("Task recovery-points .* the recovery point omits it .*"));
         assertThat(readLogStatus(cluster, cluster.getAgent(1)).getGapCount()).isZero();
 
         cluster.executeCql(batch.formatted(11));

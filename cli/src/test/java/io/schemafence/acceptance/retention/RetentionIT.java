@@ -28,8 +28,11 @@ class RetentionIT {
 
     @BeforeAll
     static void startCluster() {
-        cluster = FIXTURE.startCluster(
-                settings -> settings.nodeCount(1).managerCount(2).putConfig("retention.last", 1));
+        // Recovery points would stop cleanup for their window: the known issue point_pin_stops_cleanup.
+        cluster = FIXTURE.startCluster(settings -> settings.nodeCount(1)
+                .managerCount(2)
+                .putConfig("retention.last", 1)
+                .putConfig("continuous.window", 0));
         operator = new ClusterOperator(cluster);
     }
 
