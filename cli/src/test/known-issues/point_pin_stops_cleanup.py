@@ -11,7 +11,7 @@ def main() -> None:
     with start_cluster() as cluster:
         backup_id = cluster.take_backup()
         cluster.wait_for_new_point()
-        manifest_paths = list(cluster.directory.glob(f"repository/backups/{backup_id}/root-*"))
+        manifest_paths = list(cluster.directory.parent.glob(f"repository/backups/{backup_id}/root-*"))
         assert manifest_paths, f"backup {backup_id} has no root manifest"
         for path in manifest_paths:
             path.unlink()

@@ -13,7 +13,7 @@ import io.schemafence.protocol.format.KeyspaceDefinition;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
 import io.schemafence.protocol.schema.SchemaChange;
-import io.schemafence.protocol.schema.TableDependencies;
+import io.schemafence.protocol.selection.TableDependencies;
 import io.schemafence.repository.cql.SchemaScript;
 import io.schemafence.repository.cql.SystemKeyspaces;
 import java.time.Duration;

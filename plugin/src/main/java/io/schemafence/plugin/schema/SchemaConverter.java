@@ -15,7 +15,7 @@ import io.schemafence.protocol.format.TableOptions;
 import io.schemafence.protocol.format.ViewDefinition;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.schema.FillMark;
-import io.schemafence.protocol.schema.TableDependencies;
+import io.schemafence.protocol.selection.TableDependencies;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

@@ -52,9 +52,8 @@ public record TableSelection(List<String> includes, List<String> excludes) {
     public TableSelection checkExcludeSyntax() {
         for (String glob : excludes) {
             if (glob.matches("(?s)\\s.*|.*\\s|.*['\",].*")) {
-                throw new InvalidInputException(
-                        "exclude glob '" + glob
-                                + "' cannot match any keyspace.table name: write it without white space, quotation marks or commas");
+                throw new InvalidInputException("exclude glob '" + glob
+                        + "' cannot match any keyspace.table name: write it without white space, quotes or commas");
             }
         }
         return this;

@@ -7,7 +7,7 @@ import io.schemafence.protocol.format.IndexDefinition;
 import io.schemafence.protocol.format.KeyspaceDefinition;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.UserTypeDefinition;
-import io.schemafence.protocol.schema.TableDependencies;
+import io.schemafence.protocol.selection.TableDependencies;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

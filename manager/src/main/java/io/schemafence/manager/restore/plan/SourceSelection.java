@@ -5,7 +5,7 @@ import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.StandaloneTable;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.id.TableId;
-import io.schemafence.protocol.schema.TableDependencies;
+import io.schemafence.protocol.selection.TableDependencies;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.protocol.selection.TableSet;
 import io.schemafence.repository.backup.RootManifests;

@@ -1,4 +1,4 @@
-package io.schemafence.protocol.schema;
+package io.schemafence.protocol.selection;
 
 import io.schemafence.protocol.format.ColumnDefinition;
 import io.schemafence.protocol.format.DataType;
