@@ -8,4 +8,4 @@ Open. Found by `RetentionIT.failingCleanupIsAProblemAndAMetricUntilItSucceeds`, 
 
 **Untried fix.** Points name their objects in their own manifests, so cleanup could read those in place of the lost one once the series is closed.
 
-**Test.** `point_pin_stops_cleanup.py` is expected to fail. Until the fix, `RetentionIT` runs with the log and without points.
+**Test.** `point_pin_stops_cleanup.py` is expected to fail. Until the fix, `RetentionIT` runs with snapshots.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
+import io.schemafence.acceptance.SnapshotMode;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.repository.Repository;
@@ -36,6 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two managers that share one repository: takeover, cancellation, full disks, schedules and retention. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@SnapshotMode
 class ManagerFailoverIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();

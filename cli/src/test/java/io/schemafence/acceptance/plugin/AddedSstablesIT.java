@@ -11,6 +11,7 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import io.schemafence.acceptance.AcceptanceFixture;
+import io.schemafence.acceptance.SnapshotMode;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.acceptance.continuous.TableFiles;
 import io.schemafence.acceptance.plugin.PluginProbe.OpenSnapshot;
@@ -37,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** When the plugin lets a streamed or imported SSTable join a base, and when it releases the file. */
+@SnapshotMode
 class AddedSstablesIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();

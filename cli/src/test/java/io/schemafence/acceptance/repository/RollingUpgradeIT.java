@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.schemafence.acceptance.AcceptanceFixture;
+import io.schemafence.acceptance.SnapshotMode;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.repository.Repository;
 import io.schemafence.repository.RepositorySettings;
@@ -39,6 +40,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Upgrades repositories of format 1, and a cluster that runs the programs of 0.1.0. */
+@SnapshotMode
 class RollingUpgradeIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
 import io.schemafence.acceptance.AcceptanceFixture;
+import io.schemafence.acceptance.SnapshotMode;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.cluster.NodeSettings;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Compares the figures of a dry run with the restore, on six nodes with virtual nodes. */
+@SnapshotMode
 class RestoreEstimateIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();

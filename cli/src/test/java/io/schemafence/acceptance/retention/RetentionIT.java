@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
+import io.schemafence.acceptance.SnapshotMode;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.cluster.ServiceProcess;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Retention and cleanup with two managers. */
+@SnapshotMode
 class RetentionIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
@@ -28,11 +30,8 @@ class RetentionIT {
 
     @BeforeAll
     static void startCluster() {
-        // Recovery points would stop cleanup for their window: the known issue point_pin_stops_cleanup.
-        cluster = FIXTURE.startCluster(settings -> settings.nodeCount(1)
-                .managerCount(2)
-                .putConfig("retention.last", 1)
-                .putConfig("continuous.window", 0));
+        cluster = FIXTURE.startCluster(
+                settings -> settings.nodeCount(1).managerCount(2).putConfig("retention.last", 1));
         operator = new ClusterOperator(cluster);
     }
 

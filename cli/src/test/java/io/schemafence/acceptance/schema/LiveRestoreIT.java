@@ -8,6 +8,7 @@ import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
+import io.schemafence.acceptance.SnapshotMode;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.PluginClient;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Restores into the cluster that made the backup. Each test has its own keyspace. */
+@SnapshotMode
 class LiveRestoreIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
