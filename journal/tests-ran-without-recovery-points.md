@@ -18,7 +18,8 @@ which CI never did, and c37734f had turned points off in them and in the demo af
 
 **A failed attempt.** At first every class used that default. Three classes that had passed then failed in the next full run:
 `UnreachableNodeRestoreIT` compared two audits, between which a series had opened; `TableLayoutIT` downloaded 189 MB against its bound of 176 MB,
-probably because its renewal left some log; and `CatalogIntegrityIT` failed for a cause that is not established. Many classes assume in such ways that an
+probably because its renewal left some log; and `CatalogIntegrityIT` saw no `catalog_damaged`, probably because its setup accepted
+the mark of an earlier test's catalog, which it now rejects. Many classes assume in such ways that an
 idle cluster writes nothing. So those that nobody has checked for that assumption have `@SnapshotMode`, which is how they ran before. Remove it class by class.
 
 **Left.** `ContinuousCampaignIT` takes and restores points only with `campaign.window.seconds`. At first it inherited the window of 24 h, and an

@@ -15,6 +15,7 @@ import io.schemafence.acceptance.continuous.ContinuousBackups;
 import io.schemafence.agent.reuse.LocalCache;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.repository.catalog.Catalog;
+import io.schemafence.repository.catalog.CatalogMarks;
 import io.schemafence.repository.store.FileObjectStore;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoredObject;
@@ -117,8 +118,10 @@ class CatalogIntegrityIT {
         Path older = copyRepository();
         startManagers();
         cluster.runJson("hold", held);
-        long holdPosition =
-                new Catalog(store, Clock.systemUTC(), Runnable::run).read().position();
+        Catalog catalog = new Catalog(store, Clock.systemUTC(), Runnable::run);
+        long holdPosition = catalog.read().position();
+        // The agent may still have the mark of an earlier test's catalog, with a higher position.
+        String holdMark = new CatalogMarks(store, catalog).createMark(catalog.read());
         LocalCache agentFiles =
                 new LocalCache(cluster.getAgent(1).getStateDirectory().resolve("catalog"));
         await("the agent has the mark of the hold")
@@ -126,6 +129,7 @@ class CatalogIntegrityIT {
                 .until(() -> agentFiles
                         .findValue("mark")
                         .map(bytes -> Splitter.on(' ').splitToList(new String(bytes, StandardCharsets.UTF_8)))
+                        .filter(fields -> holdMark.startsWith(fields.get(0)))
                         .filter(fields -> Long.parseLong(fields.get(1)) >= holdPosition)
                         .isPresent());
         cluster.getManagers().forEach(ManagedProcess::kill);
