@@ -367,9 +367,9 @@ class CutIT {
                         "shop.accord", FALLBACK_CAUSE_ACCORD,
                         "shop.purged", FALLBACK_CAUSE_GC_GRACE,
                         "shop.excluded", FALLBACK_CAUSE_NOT_SELECTED,
-                        "shop.viewed", FALLBACK_CAUSE_VIEW,
-                        "shop.viewed_view", FALLBACK_CAUSE_VIEW)
+                        "shop.viewed", FALLBACK_CAUSE_VIEW)
                 .forEach(cuts::assertPinnedWithoutBase);
+        cuts.assertPinnedWithoutBase("shop.viewed*", "shop.viewed_view", FALLBACK_CAUSE_VIEW);
     }
 
     @Test

@@ -84,7 +84,11 @@ record CutProbe(PluginProbe plugin, CutTables tables, String logId, Map<ByteStri
     }
 
     void assertPinnedWithoutBase(String table, FallbackCause cause) {
-        try (OpenSnapshot cut = plugin.openSnapshot(describeCut(table))) {
+        assertPinnedWithoutBase(table, table, cause);
+    }
+
+    void assertPinnedWithoutBase(String includeGlob, String table, FallbackCause cause) {
+        try (OpenSnapshot cut = plugin.openSnapshot(describeCut(includeGlob))) {
             CutResult result = cut.pinned().getCutResult();
             assertThat(findCauses(result, table)).as(table).containsExactly(cause);
             assertThat(result.getReusedTableIdsList()).isEmpty();
