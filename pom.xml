@@ -16,6 +16,7 @@
 
   <modules>
     <module>runtime/cassandra</module>
+    <module>runtime/junit</module>
     <module>runtime/s3proxy</module>
     <module>runtime/testnode</module>
     <module>protocol</module>

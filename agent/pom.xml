@@ -21,6 +21,12 @@
       <artifactId>schemafence-repository</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.schemafence</groupId>
+      <artifactId>schemafence-junit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -32,6 +32,12 @@
       <version>${cassandra.version}</version>
       <scope>provided</scope>
     </dependency>
+    <dependency>
+      <groupId>io.schemafence</groupId>
+      <artifactId>schemafence-junit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

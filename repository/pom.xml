@@ -127,5 +127,11 @@
       <artifactId>tink</artifactId>
       <version>1.24.0</version>
     </dependency>
+    <dependency>
+      <groupId>io.schemafence</groupId>
+      <artifactId>schemafence-junit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>
