@@ -174,3 +174,26 @@ groups:
         annotations:
           summary: "A certificate expires within 30 days"
           description: "Run 'schemafence certificate renew' and copy the certificates to every host."
+
+      - alert: SchemafenceBackupsImpossible
+        expr: max by (job, code) (schemafence_problems{code=~"cluster_unreachable|repository_unusable|catalog_damaged|foreign_repository"}) > 0
+        for: 10m
+        labels:
+          severity: critical
+        annotations:
+          summary: "A manager cannot take backups: {{ $labels.code }}"
+          description: "Run 'schemafence status' for the cause and the remedy."
+
+      # Every problem that no rule above covers, also one that a later version adds.
+      - alert: SchemafenceNeedsAttention
+        expr: >-
+          max by (job, code) (schemafence_problems{
+          code!~"cluster_unreachable|repository_unusable|catalog_damaged|foreign_repository|table_not_restorable|backup_overdue",
+          code!~"data_lost|recovery_pending|retention_mismatch|points_lost|continuous_mismatch|certificate_expiring",
+          code!~"backup_damaged|cms_quorum_lost|node_down|agent_unreachable|log_lagging|point_overdue|schedule_paused|task_failing"}) > 0
+        for: 15m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The status has reported {{ $labels.code }} for 15 minutes"
+          description: "Run 'schemafence status' for the cause and the remedy."

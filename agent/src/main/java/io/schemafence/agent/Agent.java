@@ -48,6 +48,8 @@ public final class Agent implements AutoCloseable {
     /** Longer than the interval between a manager's calls during a restore. */
     private static final Duration RESTORE_PRIORITY_HOLD = Duration.ofMinutes(1);
 
+    private static final Duration MAX_CLEANING_RETRY_DELAY = Duration.ofMinutes(1);
+
     /** Closed in reverse order of creation. */
     private final Closer resources = Closer.create();
 
@@ -122,11 +124,15 @@ public final class Agent implements AutoCloseable {
                 priority,
                 settings.pluginSocket().isPresent()
                         ? Optional::empty
-                        : startAttacher(settings, pluginSocket)::getProblem);
+                        : startAttacher(settings, pluginSocket)::getProblem,
+                tls::getCertificateExpiry);
         resources.register(backupService::close);
         NodeStaging staging = new NodeStaging(
                 store, plugin, backupService.getGovernor(), getHomeDirectory(), Path.of(pluginSocket + ".d"));
         resources.register(staging);
+        backupService
+                .getBackgroundTasks()
+                .startTask("restore-cleaning", MAX_CLEANING_RETRY_DELAY, staging::cleanAbandonedRestores);
 
         List<BindableService> services = List.of(
                 backupService,

@@ -137,6 +137,7 @@ public final class Manager implements AutoCloseable {
                 backgroundTasks,
                 retentionService,
                 logController,
+                backupDependencies.rootManifests(),
                 clock);
     }
 

@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -92,6 +93,20 @@ class ManagerTest {
     }
 
     @Test
+    void statusNamesTheNodeThatEveryBackupLacks() throws IOException, InterruptedException {
+        ObjectStore store = Repository.openStore(getRepositorySettings());
+        startManager(index -> index == 1 ? new MemoryObjectStore() : store);
+
+        BackupView backup = runBackup(TableSelection.ALL);
+
+        assertThat(backup.status()).as(backup.reason()).isEqualTo(BackupStatus.RESTORABLE);
+        assertThat(manager.getStatusService().getStatus(id -> false).problems())
+                .filteredOn(problem -> problem.code().equals("node_not_saved"))
+                .singleElement()
+                .satisfies(problem -> assertThat(problem.message()).contains(backup.id(), "same repository"));
+    }
+
+    @Test
     void writesNothingToTheRepositoryOfAnotherCluster() throws IOException, InterruptedException {
         try (Repository repository = Repository.openForWriting(getRepositorySettings())) {
             repository
@@ -104,7 +119,7 @@ class ManagerTest {
             startManager(repository.getStore());
 
             assertThatThrownBy(() -> runBackup(TableSelection.ALL)).hasMessageContaining("repository adopt");
-            assertThat(manager.getStatusService().getStatus().problems())
+            assertThat(manager.getStatusService().getStatus(id -> false).problems())
                     .map(SystemStatus.Problem::code)
                     .contains("foreign_repository");
             await().during(OperationRunner.POLL_INTERVAL.multipliedBy(2))
@@ -120,6 +135,10 @@ class ManagerTest {
     }
 
     private void startManager(ObjectStore agentStore) throws IOException {
+        startManager(index -> agentStore);
+    }
+
+    private void startManager(IntFunction<ObjectStore> storeByAgentIndex) throws IOException {
         CertificateAuthority authority = CertificateAuthority.create(directory);
         agentTls = MutualTls.load(authority.issueAgentCertificate(directory, CertificateAuthority.DEFAULT_VALIDITY));
         CaptureSchemaResponse metadata = GeneratedRing.generateMetadata(ADDRESS, AGENT_COUNT, TABLE_COUNT);
@@ -127,7 +146,8 @@ class ManagerTest {
             servers.add(
                     NettyServerBuilder.forAddress(new InetSocketAddress(ADDRESS, 0), agentTls.createServerCredentials())
                             .executor(agentExecutor)
-                            .addService(new EmptyNodeAgent(metadata, member.getHostId(), agentStore))
+                            .addService(new EmptyNodeAgent(
+                                    metadata, member.getHostId(), storeByAgentIndex.apply(servers.size())))
                             .addService(new EmptyNodeAgent.SchemaService())
                             .build()
                             .start());

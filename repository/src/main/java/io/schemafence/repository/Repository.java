@@ -61,12 +61,13 @@ public final class Repository implements AutoCloseable {
     }
 
     /**
-     * Creates the repository if it does not exist. After one success, it sends no request.
+     * Creates the repository if it does not exist. Each call sends a conditional write, which changes no object.
      *
      * @throws StoreException if the store is read-only or lacks conditional writes, or the format or the key is wrong
      */
     public void checkWritable() {
         store.checkWritable();
+        store.createProbe();
     }
 
     /** Returns the key of {@code repository.properties} or of its copy, if one of them is lost or corrupt. */

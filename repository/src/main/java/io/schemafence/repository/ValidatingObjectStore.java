@@ -1,6 +1,7 @@
 package io.schemafence.repository;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.repository.store.ForwardingObjectStore;
 import io.schemafence.repository.store.ObjectContent;
 import io.schemafence.repository.store.ObjectKeys;
@@ -148,7 +149,8 @@ final class ValidatingObjectStore extends ForwardingObjectStore {
         }
     }
 
-    private boolean createProbe() {
+    @CanIgnoreReturnValue
+    boolean createProbe() {
         return rawStore.createIfAbsent(PROBE_KEY, ObjectKeys.createToken().getBytes(StandardCharsets.UTF_8));
     }
 }

@@ -56,6 +56,7 @@ import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -81,6 +82,7 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
 
     private final PluginClient plugin;
     private final Supplier<Optional<String>> attachProblem;
+    private final Supplier<Instant> certificateExpiry;
     private final RateGovernor governor;
     private final CpuPriority priority;
     private final ExecutorService executor = Executors.newCachedThreadPool(createThreadFactory("backup-%d"));
@@ -100,7 +102,9 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
             OptionalLong minFreeBytes,
             boolean adaptiveRate,
             CpuPriority priority,
-            Supplier<Optional<String>> attachProblem) {
+            Supplier<Optional<String>> attachProblem,
+            Supplier<Instant> certificateExpiry) {
+        this.certificateExpiry = certificateExpiry;
         this.attachProblem = attachProblem;
         this.plugin = plugin;
         this.priority = priority;
@@ -145,6 +149,11 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
         return governor;
     }
 
+    /** Returns the tasks whose failures this agent reports. They end when this service is closed. */
+    public BackgroundTasks getBackgroundTasks() {
+        return backgroundTasks;
+    }
+
     /** Runs the upload's code in the background. It only reads from {@code store}, and deletes {@code directory}. */
     public void startWarmUp(ObjectStore store, Path directory) {
         startWarmUpTask(() -> {
@@ -173,6 +182,7 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
                         .setAgentVersion(
                                 Strings.nullToEmpty(getClass().getPackage().getImplementationVersion()))
                         .setAgentProtocolVersion(RestoreProtocol.VERSION)
+                        .setAgentCertificateExpiryMillis(certificateExpiry.get().toEpochMilli())
                         .addAllAgentTasks(backgroundTasks.listStates())
                         .setCatchingUp(continuousBackup.isCatchingUp())
                         .build());

@@ -1,7 +1,6 @@
 package io.schemafence.agent.restore;
 
 import com.google.common.base.Stopwatch;
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.schemafence.agent.rate.RateGovernor;
 import io.schemafence.agent.restore.estimate.PlannedSizes;
 import io.schemafence.agent.restore.estimate.RestoreEstimator;
@@ -17,6 +16,7 @@ import io.schemafence.protocol.schema.Grants;
 import io.schemafence.repository.store.ObjectStore;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -26,8 +26,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
@@ -51,10 +49,7 @@ public final class NodeStaging implements Closeable {
     private final DiskReservations reservations = new DiskReservations();
     private final ExecutorService manifestReaders =
             StagingPipeline.createThreadPool("restore-manifest", MANIFEST_THREAD_COUNT);
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()
-            .setNameFormat("restore-cleaning")
-            .setDaemon(true)
-            .build());
+
     private final Map<RestoreId, RestoreJob> jobs = new ConcurrentHashMap<>();
 
     /** By restore ID, the time since the last call, or since its directory was first seen. */
@@ -83,11 +78,6 @@ public final class NodeStaging implements Closeable {
         SstableWorker worker =
                 new SstableWorker(workerDirectory, () -> WorkerCommand.forNode(homeDirectory, client.describeNode()));
         resources = new StagingResources(store, worker, governor.getThrottle());
-        var unused = timer.scheduleWithFixedDelay(
-                this::cleanAbandonedRestores,
-                CLEANING_INTERVAL.toSeconds(),
-                CLEANING_INTERVAL.toSeconds(),
-                TimeUnit.SECONDS);
     }
 
     RestoreEstimate estimateRestore(StagingPlan request) throws IOException, InterruptedException {
@@ -164,7 +154,7 @@ public final class NodeStaging implements Closeable {
     /** Stops all restores and keeps their staging areas, so that they resume after a restart. */
     @Override
     public synchronized void close() throws IOException {
-        timer.shutdownNow();
+
         for (RestoreJob job : jobs.values()) {
             job.close();
         }
@@ -185,7 +175,8 @@ public final class NodeStaging implements Closeable {
         }
     }
 
-    private synchronized void cleanAbandonedRestores() {
+    /** Deletes the files of ended and abandoned restores, and returns the delay after which to call this again. */
+    public synchronized Duration cleanAbandonedRestores() {
         try {
             for (RestoreId restoreId : jobs.keySet()) {
                 if (isAbandoned(restoreId.value())) {
@@ -201,9 +192,10 @@ public final class NodeStaging implements Closeable {
                     .deleteAbandonedFiles(id -> !running.contains(id) && isAbandoned(id), Instant.now());
         } catch (PluginException e) {
             LOG.debug("Cannot find the staging directories", e);
-        } catch (IOException | RuntimeException e) {
-            LOG.warn("Cannot delete the files of abandoned restores: {}", e.toString());
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot delete the staged files of restores: " + e, e);
         }
+        return CLEANING_INTERVAL;
     }
 
     private boolean isAbandoned(String restoreId) {

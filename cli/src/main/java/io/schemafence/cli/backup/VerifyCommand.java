@@ -15,6 +15,7 @@ import io.schemafence.repository.backup.BackupResolver;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.Reason;
 import io.schemafence.repository.verify.BackupVerifier;
 import io.schemafence.repository.verify.VerifyOptions;
 import io.schemafence.repository.verify.VerifyReport;
@@ -70,17 +71,22 @@ final class VerifyCommand extends Subcommand {
                     ? verifier.verifyBackup("user:" + System.getProperty("user.name"), entry, options)
                     : checkCopy(verifier, entry, options);
             // A check that does not read everything can miss damage that an earlier one has recorded.
-            BackupStatus status = BackupResolver.resolveNewest(
-                            repository.getStore(),
-                            repository.getCatalog().getCachedState(),
-                            report.id().value())
-                    .getStatus();
+            BackupEntry verified = BackupResolver.resolveNewest(
+                    repository.getStore(),
+                    repository.getCatalog().getCachedState(),
+                    report.id().value());
+            BackupStatus status = verified.getStatus();
             boolean intact = report.intact() && (status != BackupStatus.DAMAGED || report.catalogError() != null);
             getOutput()
                     .printResult(
                             ((ObjectNode) ApiJson.toTree(report))
                                     .put("intact", intact)
-                                    .put("status", status.toString()),
+                                    .put("status", status.toString())
+                                    .put(
+                                            "reason",
+                                            verified.findReason()
+                                                    .map(Reason::message)
+                                                    .orElse(null)),
                             json -> renderReport(json, options));
             if (report.intact() && !intact) {
                 getOutput()
@@ -104,6 +110,8 @@ final class VerifyCommand extends Subcommand {
         TextTable table = new TextTable()
                 .addRow("Backup", report.path("id"))
                 .addRow("Result", report.path("intact").asBoolean() ? "intact" : "damaged")
+                .addRow("Status", report.path("status"))
+                .addRowIfPresent("Reason", report.path("reason"))
                 .addRow("Nodes", report.path("node_count"))
                 .addRow("Files", report.path("file_count"))
                 .addRow("Objects", report.path("object_count"))

@@ -60,7 +60,7 @@ final class StatusCommand extends Subcommand {
         if (!status.has("repository")) {
             return "";
         }
-        JsonNode cms = status.path("cms");
+
         JsonNode repository = status.path("repository");
         TextTable summary = new TextTable()
                 .addRow("Cluster", status.path("cluster_name"))
@@ -79,11 +79,7 @@ final class StatusCommand extends Subcommand {
                 .addRowIfPresent("Running", repository.path("running_operations"))
                 .addRow("Continuous backup", ContinuousText.renderState(status.path("continuous")))
                 .addRow("Rate limit", RateLimitCommand.renderRate(repository.path("rate_limit_bytes_per_second")))
-                .addRow(
-                        "CMS",
-                        cms.path("alive_count").asLong() + " of "
-                                + cms.path("member_count").asLong() + " members up, "
-                                + (cms.path("quorum").asBoolean() ? "quorum" : "no quorum"));
+                .addRow("CMS", status.path("nodes").isEmpty() ? "unknown" : renderCms(status.path("cms")));
         RecoveryWindowText.addRows(summary, status.path("recovery_window"));
         for (JsonNode manager : status.path("managers")) {
             summary.addRow(
@@ -101,6 +97,12 @@ final class StatusCommand extends Subcommand {
                                     : "next at " + Formats.formatValue(schedule.path("next_run_at"))));
         }
         return summary + "\n";
+    }
+
+    private static String renderCms(JsonNode cms) {
+        return cms.path("alive_count").asLong() + " of "
+                + cms.path("member_count").asLong() + " members up, "
+                + (cms.path("quorum").asBoolean() ? "quorum" : "no quorum");
     }
 
     private static String renderBackup(JsonNode repository, String fieldPrefix) {

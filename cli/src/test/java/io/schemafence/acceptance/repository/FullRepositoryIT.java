@@ -49,6 +49,7 @@ class FullRepositoryIT {
             String large = takeLargeAndSmallBackup(cluster, new FileObjectStore(repository));
             assertThatThrownBy(() -> Files.write(fileSystem.resolve("filler"), new byte[36 << 20]))
                     .hasMessageContaining("No space left");
+            assertThat(cluster.runCli("status").stdout()).contains("repository_unusable", "Free space");
             cluster.getManager(1).kill();
             cluster.getManager(1).start();
             assertThat(cluster.runCli("backup").exitCode()).isEqualTo(1);

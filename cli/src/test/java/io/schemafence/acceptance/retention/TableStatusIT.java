@@ -81,6 +81,7 @@ class TableStatusIT {
         assertThat(operator.readMetric("usable_backup_age_seconds")).isLessThan((double)
                 Duration.between(scheduleStart, Instant.now()).toSeconds());
         assertThat(operator.readProblems("table_not_restorable")).contains("shop.orders", lastGoodId);
+        assertThat(operator.readProblems("corrupt_source_file")).contains("shop.orders", newestIds.get(1));
         assertThat(operator.readProblems("backup_overdue")).isEmpty();
 
         assertLatestIsRefused("shop.orders", lastGoodId, newestIds.get(1));

@@ -93,9 +93,9 @@ public final class ApiServer implements AutoCloseable {
     List<Route> createRoutes() {
         return Stream.of(
                         new BackupRoutes(manager, peers).getRoutes(),
-                        new RestoreRoutes(manager.getRestoreService()).getRoutes(),
+                        new RestoreRoutes(manager.getRestoreService(), peers).getRoutes(),
                         new ControlRoutes(manager).getRoutes(),
-                        new StatusRoutes(manager, settings).getRoutes(),
+                        new StatusRoutes(manager, settings, peers).getRoutes(),
                         List.of(
                                 cleanupRoute.getRoute(),
                                 new TokenRoute(new TokenFile(settings.tokensFile())).getRoute()))

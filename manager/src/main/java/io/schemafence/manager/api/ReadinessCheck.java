@@ -3,6 +3,7 @@ package io.schemafence.manager.api;
 import com.google.common.base.Suppliers;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
+import io.schemafence.manager.status.TimedStoreCalls;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.store.StoreException;
 import java.time.Duration;
@@ -12,6 +13,8 @@ import java.util.function.Supplier;
 /** Answers whether the catalog is readable. It needs no token, so the answer is cached to bound the store requests. */
 final class ReadinessCheck implements Handler {
     private static final Duration CACHE_DURATION = Duration.ofSeconds(5);
+
+    private static final Duration STORE_TIMEOUT = Duration.ofSeconds(8);
 
     private final Supplier<Boolean> readiness;
 
@@ -29,7 +32,7 @@ final class ReadinessCheck implements Handler {
 
     private static boolean isReadable(Catalog catalog) {
         try {
-            catalog.read();
+            new TimedStoreCalls(STORE_TIMEOUT).runCall(catalog::read);
             return true;
         } catch (StoreException e) {
             return false;

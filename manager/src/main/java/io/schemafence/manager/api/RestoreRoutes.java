@@ -2,6 +2,7 @@ package io.schemafence.manager.api;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.javalin.http.HandlerType;
 import io.javalin.http.HttpStatus;
 import io.schemafence.manager.restore.RestoreService;
@@ -9,18 +10,25 @@ import io.schemafence.manager.restore.plan.RestoreOption;
 import io.schemafence.manager.restore.plan.RestoreRequest;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.input.InvalidInputException;
+import io.schemafence.repository.catalog.CatalogRefusalException;
+import io.schemafence.repository.catalog.Refusal;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Plans, starts, shows and cancels restores. */
 final class RestoreRoutes {
     private final RestoreService restores;
+    private final ProgressSource peers;
 
-    RestoreRoutes(RestoreService restores) {
+    RestoreRoutes(RestoreService restores, ProgressSource peers) {
+        this.peers = peers;
         this.restores = restores;
     }
 
@@ -55,15 +63,8 @@ final class RestoreRoutes {
         return List.of(
                 Route.of(HandlerType.GET, "/restores", request -> restores.listRestores()),
                 Route.of(HandlerType.POST, "/restores", this::startRestore, "wait_ms"),
-                Route.of(
-                        HandlerType.GET,
-                        "/restores/{id}",
-                        request -> restores.awaitRestore(RestoreId.parse(request.getId()), request.getWaitTimeout()),
-                        "wait_ms"),
-                Route.of(
-                        HandlerType.POST,
-                        "/restores/{id}/cancel",
-                        request -> restores.cancelRestore(RestoreId.parse(request.getId()), request.actor())));
+                Route.of(HandlerType.GET, "/restores/{id}", this::showRestore, "wait_ms", "local"),
+                Route.of(HandlerType.POST, "/restores/{id}/cancel", this::cancelRestore));
     }
 
     private Object startRestore(ApiRequest request) throws IOException, InterruptedException {
@@ -73,8 +74,56 @@ final class RestoreRoutes {
         }
         Duration waitTimeout = request.getWaitTimeout();
         RestoreId id = body.id() == null ? RestoreId.generate() : RestoreId.parse(body.id());
-        restores.startRestore(id, body.toRequest(), request.actor());
+        String token = Authorizer.findToken(request.context()).orElseThrow();
+        restores.startRestore(id, body.toRequest(), request.actor(), () -> existsOnPeer(id, token));
         request.context().status(HttpStatus.ACCEPTED);
-        return restores.awaitRestore(id, waitTimeout);
+        return awaitOnAnyManager(id, waitTimeout, token);
+    }
+
+    /** A manager that does not answer must not keep the others from restoring. */
+    private boolean existsOnPeer(RestoreId id, String token) {
+        try {
+            return peers.findRestore(id, Duration.ZERO, token).isPresent();
+        } catch (ApiException e) {
+            LoggerFactory.getLogger(RestoreRoutes.class).warn("Treating the start as new: {}", e.getReason());
+            return false;
+        }
+    }
+
+    private Object showRestore(ApiRequest request) throws InterruptedException {
+        RestoreId id = RestoreId.parse(request.getId());
+        return request.findParameter("local").equals(Optional.of("true"))
+                ? restores.awaitRestore(id, request.getWaitTimeout())
+                : awaitOnAnyManager(
+                        id,
+                        request.getWaitTimeout(),
+                        Authorizer.findToken(request.context()).orElseThrow());
+    }
+
+    private Object awaitOnAnyManager(RestoreId id, Duration waitTimeout, String token) throws InterruptedException {
+        try {
+            return restores.awaitRestore(id, waitTimeout);
+        } catch (CatalogRefusalException e) {
+            return forwardIfNotFound(e, () -> peers.findRestore(id, waitTimeout, token));
+        }
+    }
+
+    private Object cancelRestore(ApiRequest request) {
+        RestoreId id = RestoreId.parse(request.getId());
+        try {
+            return restores.cancelRestore(id, request.actor());
+        } catch (CatalogRefusalException e) {
+            return forwardIfNotFound(
+                    e,
+                    () -> peers.cancelRestore(
+                            id, Authorizer.findToken(request.context()).orElseThrow()));
+        }
+    }
+
+    private static JsonNode forwardIfNotFound(CatalogRefusalException refusal, Supplier<Optional<JsonNode>> peerCall) {
+        if (refusal.getRefusal() != Refusal.NOT_FOUND) {
+            throw refusal;
+        }
+        return peerCall.get().orElseThrow(() -> refusal);
     }
 }

@@ -5,10 +5,12 @@ import io.javalin.http.HandlerType;
 import io.schemafence.manager.Manager;
 import io.schemafence.manager.certificate.CertificateAuthority;
 import io.schemafence.manager.metrics.ManagerMetrics;
+import io.schemafence.manager.restore.RestoreView;
 import io.schemafence.manager.status.SystemStatus;
 import io.schemafence.repository.catalog.CatalogState;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 
@@ -16,21 +18,29 @@ import java.util.List;
 final class StatusRoutes {
     private final Manager manager;
     private final ApiSettings settings;
+    private final ProgressSource peers;
     private final ManagerMetrics metrics = new ManagerMetrics();
 
-    StatusRoutes(Manager manager, ApiSettings settings) {
+    StatusRoutes(Manager manager, ApiSettings settings, ProgressSource peers) {
+        this.peers = peers;
         this.manager = manager;
         this.settings = settings;
     }
 
     List<Route> getRoutes() {
         return List.of(
-                Route.of(
-                        HandlerType.GET,
-                        "/status",
-                        request -> manager.getStatusService().getStatus()),
+                Route.of(HandlerType.GET, "/status", this::readStatus),
                 Route.of(HandlerType.GET, "/openapi.yaml", StatusRoutes::readOpenApiDocument),
                 new Route(HandlerType.GET, "/metrics", List.of(), this::scrapeMetrics));
+    }
+
+    private SystemStatus readStatus(ApiRequest request) throws InterruptedException {
+        String token = Authorizer.findToken(request.context()).orElseThrow();
+        return manager.getStatusService()
+                .getStatus(id -> peers.findRestore(id, Duration.ZERO, token)
+                        .filter(restore ->
+                                restore.path("status").asText().equals(RestoreView.Status.RUNNING.toString()))
+                        .isPresent());
     }
 
     private static byte[] readOpenApiDocument(ApiRequest request) throws IOException {
@@ -40,7 +50,7 @@ final class StatusRoutes {
 
     private byte[] scrapeMetrics(ApiRequest request) throws IOException, InterruptedException {
         // Reading the status also refreshes the cached catalog state.
-        SystemStatus status = manager.getStatusService().getStatus();
+        SystemStatus status = readStatus(request);
         Instant certificateExpiry = CertificateAuthority.readCertificate(
                         settings.tls().certificate())
                 .getNotAfter()

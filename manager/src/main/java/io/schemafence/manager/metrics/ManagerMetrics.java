@@ -78,14 +78,7 @@ public final class ManagerMetrics {
                 "repository_reachable",
                 "1 if the catalog could be read",
                 toNumber(status.repository().reachable()));
-        setGauge(
-                "cms_members",
-                "Members of the Cluster Metadata Service",
-                status.cms().memberCount());
-        setGauge(
-                "cms_quorum",
-                "1 if a majority of the CMS is up",
-                toNumber(status.cms().quorum()));
+        updateCmsGauges(status);
         setGauge("schedule_paused", "1 if the schedules are paused", toNumber(state.schedulePaused()));
         setGauge("certificate_expiry_timestamp_seconds", "When this manager's certificate expires", (double)
                 certificateExpiry.getEpochSecond());
@@ -98,6 +91,23 @@ public final class ManagerMetrics {
                 code -> Tags.of("code", code),
                 code -> Collections.frequency(codes, code));
         return registry.scrape();
+    }
+
+    /** While no agent answers, the state of the CMS is unknown and has no sample. */
+    private void updateCmsGauges(SystemStatus status) {
+        List<SystemStatus.CmsStatus> known = status.nodes().isEmpty() ? List.of() : List.of(status.cms());
+        setGauges(
+                "cms_members",
+                "Members of the Cluster Metadata Service",
+                known,
+                cms -> Tags.empty(),
+                SystemStatus.CmsStatus::memberCount);
+        setGauges(
+                "cms_quorum",
+                "1 if a majority of the CMS is up",
+                known,
+                cms -> Tags.empty(),
+                cms -> toNumber(cms.quorum()));
     }
 
     private void updateBackupGauges(CatalogState state) {

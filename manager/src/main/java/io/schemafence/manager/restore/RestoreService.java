@@ -2,6 +2,7 @@ package io.schemafence.manager.restore;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.schemafence.manager.cluster.ClusterView;
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.manager.eventloop.HedgedCall;
@@ -18,6 +19,8 @@ import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.schema.DescribeSchemaRequest;
 import io.schemafence.protocol.schema.SchemaDescription;
 import io.schemafence.repository.catalog.Catalog;
+import io.schemafence.repository.catalog.CatalogFaultException;
+import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.OwnershipEvents;
@@ -26,8 +29,13 @@ import io.schemafence.repository.verify.DamageRecorder;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,23 +71,29 @@ public final class RestoreService {
     /**
      * Starts a restore in the background, unless one with {@code id} exists, so a client can repeat its request.
      *
+     * @param existsOnPeer tells whether another manager has a read-only restore with {@code id}
      * @throws RestoreRefusedException if a check fails
      */
-    public synchronized RestoreView startRestore(RestoreId id, RestoreRequest request, String actor)
+    public synchronized void startRestore(
+            RestoreId id, RestoreRequest request, String actor, BooleanSupplier existsOnPeer)
             throws InterruptedException {
-        if (findRestore(id).isEmpty()) {
+        if (findRestore(id).isPresent()) {
+            return;
+        }
+        try {
             RestorePreparation.Result result = prepareAndRecordDamage(id, request, actor);
             if (!result.preview().problems().isEmpty()) {
                 throw new RestoreRefusedException(result.preview().problems());
             }
-            RestoreLog log = lifecycle.startRestore(result.restore(), actor);
-            if (log instanceof CatalogRestoreLog leased) {
-                runner.startOperation(id, leased.lease(), createOperation(id));
-            } else {
-                runner.startWithoutLease(id, () -> lifecycle.runRestore(log));
+            if (!result.restore().readOnly() || !existsOnPeer.getAsBoolean()) {
+                startPrepared(result.restore(), actor);
+            }
+        } catch (RestoreRefusedException | CatalogRefusalException e) {
+            // The checks also fail on the tables of this same restore, if another manager has started it.
+            if (findRestore(id).isEmpty() && !existsOnPeer.getAsBoolean()) {
+                throw e;
             }
         }
-        return getExisting(id);
     }
 
     public Optional<RestoreView> findRestore(RestoreId id) {
@@ -121,7 +135,9 @@ public final class RestoreService {
     }
 
     /** Returns what restores have left for an operator to know, from {@code state} and the reachable nodes of {@code view}. */
-    public RestoreHealth checkRestores(ClusterView view, CatalogState state) throws InterruptedException {
+    public RestoreHealth checkRestores(
+            ClusterView view, CatalogState state, Supplier<CatalogState> stateReader, Predicate<RestoreId> runsOnPeer)
+            throws InterruptedException {
         List<String> endpoints = view.nodes().stream()
                 .filter(node -> node.state() != null && node.state().getReady())
                 .sorted(Comparator.comparingLong(
@@ -151,14 +167,41 @@ public final class RestoreService {
         }
         // A restore may have started or ended while the marks were read.
         List<RestoreEntry> after =
-                schema.getFillingRestoreIdsCount() == 0 ? before : lifecycle.listRestores(catalog.read());
+                schema.getFillingRestoreIdsCount() == 0 ? before : lifecycle.listRestores(stateReader.get());
         return RestoreHealth.assessRestores(
                 view,
                 before,
                 after,
-                schema,
+                removeMarksOfPeers(schema, after, runsOnPeer),
                 FillRecordFormat.selectNewestSummaries(filler.listUnfinishedRestores(endpoints)),
                 filler.describeErrors());
+    }
+
+    private void startPrepared(PreparedRestore restore, String actor) {
+        RestoreLog log;
+        try {
+            log = lifecycle.startRestore(restore, actor);
+        } catch (CatalogFaultException e) {
+            throw e.addRemedy("Until then, a restore needs --read-only");
+        }
+        if (log instanceof CatalogRestoreLog leased) {
+            runner.startOperation(restore.id(), leased.lease(), createOperation(restore.id()));
+        } else {
+            runner.startWithoutLease(restore.id(), () -> lifecycle.runRestore(log));
+        }
+    }
+
+    /** Returns {@code schema} without the marks of the read-only restores that other managers are running. */
+    private static SchemaDescription removeMarksOfPeers(
+            SchemaDescription schema, List<RestoreEntry> knownRestores, Predicate<RestoreId> runsOnPeer) {
+        Set<String> peerIds = new HashSet<>(schema.getFillingRestoreIdsMap().values());
+        knownRestores.forEach(restore -> peerIds.remove(restore.id().value()));
+        peerIds.removeIf(id -> !RestoreId.isValid(id) || !runsOnPeer.test(RestoreId.parse(id)));
+        return schema.toBuilder()
+                .clearFillingRestoreIds()
+                .putAllFillingRestoreIds(
+                        Maps.filterValues(schema.getFillingRestoreIdsMap(), id -> !peerIds.contains(id)))
+                .build();
     }
 
     private RestorePreparation.Result prepareAndRecordDamage(RestoreId id, RestoreRequest request, String actor)

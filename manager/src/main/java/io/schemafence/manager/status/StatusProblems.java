@@ -130,6 +130,10 @@ final class StatusProblems {
         }
     }
 
+    void checkResults(RecentResults results, List<NodeState> nodes, boolean expectsPoints) {
+        problems.addAll(results.findProblems(nodes, expectsPoints, now));
+    }
+
     void checkReplicas(List<NodeState> states) {
         GapAlerts.findReplicas(states)
                 .forEach(replica -> addProblem("replica_lacks_data", replica.message(), replica.remedy()));
@@ -173,6 +177,21 @@ final class StatusProblems {
                                         + " s behind, so its backups take longer"
                                         + (log.error() == null ? "" : ": " + log.error()),
                                 "Check the agent's log and `schemafence rate-limit`, and that the agent and its plugin have this version"));
+    }
+
+    /** A gap needs attention only until the node has new bases. */
+    void checkLogGaps(List<ContinuousStatus.Node> logs) {
+        for (ContinuousStatus.Node log : logs) {
+            log.fallbacks().stream()
+                    .filter(fallback -> fallback.cause().equals("log_gap"))
+                    .forEach(fallback -> addProblem(
+                            "log_gap",
+                            "The log of node " + log.address() + " has a gap"
+                                    + (log.lastGapCause() == null ? "" : " (" + log.lastGapCause() + ")")
+                                    + ". Tables that recovery points can omit on that node until they have new bases: "
+                                    + fallback.tableCount(),
+                            "Wait for the new bases, or run `schemafence backup`"));
+        }
     }
 
     void checkRecovery(RecoveryState recovery, Map<BackupId, BackupId> pointsBeforeLoss) {

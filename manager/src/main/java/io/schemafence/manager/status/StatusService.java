@@ -3,6 +3,7 @@ package io.schemafence.manager.status;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import io.schemafence.manager.ManagerSettings;
+import io.schemafence.manager.backup.RootManifestCache;
 import io.schemafence.manager.certificate.CertificateAuthority;
 import io.schemafence.manager.cluster.Cluster;
 import io.schemafence.manager.cluster.ClusterOwnership;
@@ -22,6 +23,7 @@ import io.schemafence.manager.status.SystemStatus.RepositoryStatus;
 import io.schemafence.manager.status.SystemStatus.ScheduleStatus;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.TaskState;
@@ -34,6 +36,7 @@ import io.schemafence.repository.catalog.ClusterMatch;
 import io.schemafence.repository.catalog.LossPoints;
 import io.schemafence.repository.catalog.WriterAuthorization;
 import io.schemafence.repository.repair.RepositoryMonitor;
+import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoreException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -44,18 +47,37 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the facts behind {@code schemafence status}. A part that cannot be reached becomes a problem, not an error. */
 public final class StatusService {
     /** Finds what restores have left unfinished. */
     @FunctionalInterface
     public interface RestoreCheck {
-        RestoreHealth checkRestores(ClusterView view, CatalogState state) throws InterruptedException;
+        RestoreHealth checkRestores(
+                ClusterView view,
+                CatalogState state,
+                Supplier<CatalogState> stateReader,
+                Predicate<RestoreId> runsOnPeer)
+                throws InterruptedException;
     }
+
+    /** What could be read from the store before its first failure. */
+    private record StoredFacts(
+            Optional<CatalogState> state,
+            List<ManagerLiveness.ManagerStatus> managers,
+            @Nullable RecoveryWindow window,
+            Map<BackupId, BackupId> pointsBeforeLoss,
+            RecentResults results) {}
 
     /** Below Prometheus's default scrape timeout, since the metrics include the status. */
     private static final Duration NODE_TIMEOUT = Duration.ofSeconds(7);
+
+    /** With {@link #NODE_TIMEOUT}, below the 30 s for which the command and the web page wait. */
+    private static final Duration STORE_TIMEOUT = Duration.ofSeconds(15);
 
     private final ManagerSettings settings;
     private final Repository repository;
@@ -68,6 +90,7 @@ public final class StatusService {
     private final BackgroundTasks backgroundTasks;
     private final RetentionService retention;
     private final LogController logController;
+    private final RootManifestCache rootManifests;
     private final Clock clock;
 
     public StatusService(
@@ -82,6 +105,7 @@ public final class StatusService {
             BackgroundTasks backgroundTasks,
             RetentionService retention,
             LogController logController,
+            RootManifestCache rootManifests,
             Clock clock) {
         this.settings = settings;
         this.repository = repository;
@@ -94,52 +118,43 @@ public final class StatusService {
         this.backgroundTasks = backgroundTasks;
         this.retention = retention;
         this.logController = logController;
+        this.rootManifests = rootManifests;
         this.clock = clock;
     }
 
-    public SystemStatus getStatus() throws InterruptedException {
+    /** Returns the status. {@code runsOnPeer} tells whether another manager is running a read-only restore. */
+    public SystemStatus getStatus(Predicate<RestoreId> runsOnPeer) throws InterruptedException {
         Instant now = clock.instant();
         StatusProblems problems = new StatusProblems(now);
-        Optional<CatalogState> state = Optional.empty();
-        RecoveryWindow window = null;
-        Map<BackupId, BackupId> pointsBeforeLoss = Map.of();
-        List<ManagerLiveness.ManagerStatus> managers = List.of();
-        try {
-            state = Optional.of(repository.getCatalog().read());
-            managers = liveness.listManagers();
-            state.filter(ownership::ownsRepository)
-                    .flatMap(retention::findMismatch)
-                    .ifPresent(problems::addRetentionMismatch);
-
-            repository.getCatalog().checkNoFault();
-            problems.checkMetadataCopies(repositoryMonitor.findDamagedCopies(state.get()));
-            window = RecoveryWindow.readListing(repository.getStore(), state.get())
-                    .recoveryWindow();
-            pointsBeforeLoss = new LossPoints(repository.getStore(), state.get()).findLastPoints();
-
-        } catch (StoreException e) {
-            problems.addRepositoryFailure(e);
-        }
+        TimedStoreCalls storeCalls = new TimedStoreCalls(STORE_TIMEOUT);
+        StoredFacts stored = readStoredFacts(storeCalls, problems);
+        Optional<CatalogState> state = stored.state();
         CatalogState knownState = state.orElseGet(repository.getCatalog()::getCachedState);
-        Optional<ClusterView> view = inspectCluster(knownState, problems);
+        Optional<ClusterView> view = inspectCluster(knownState, storeCalls, runsOnPeer, problems);
         boolean foreign = view.isPresent() && checkOwnership(knownState, view.get(), problems);
         // Another cluster's backups, settings and managers say nothing about this one.
         CatalogState ownState = foreign ? CatalogState.EMPTY : knownState;
-        if (foreign) {
-            managers = List.of(liveness.getOwnStatus());
-        }
+        List<ManagerLiveness.ManagerStatus> managers = foreign ? List.of(liveness.getOwnStatus()) : stored.managers();
         if (state.filter(ownership::ownsRepository).isPresent()) {
-            checkWritable(problems);
+            checkWritable(storeCalls, problems);
         }
         List<NodeStatus> nodes = view.map(ClusterView::nodes).orElse(List.of()).stream()
                 .map(node -> describeNode(node, ownState))
                 .toList();
         CmsStatus cms = describeCms(nodes);
-        problems.checkRecovery(ownState.recovery(), pointsBeforeLoss);
+        problems.checkRecovery(ownState.recovery(), stored.pointsBeforeLoss());
         problems.checkNodes(nodes, cms);
         problems.checkManagers(managers);
-        List<SystemStatus.TaskStatus> tasks =
-                describeTasks(view.map(ClusterView::getStates).orElse(List.of()));
+        List<NodeState> nodeStates = view.map(ClusterView::getStates).orElse(List.of());
+        if (!foreign) {
+            problems.checkResults(
+                    stored.results(),
+                    nodeStates,
+                    !ownState.schedulePaused()
+                            && LogPolicies.findPointPolicy(ownState.managerPolicies())
+                                    .isPresent());
+        }
+        List<SystemStatus.TaskStatus> tasks = describeTasks(nodeStates);
         problems.checkTasks(tasks);
         problems.checkCertificate(
                 "this manager", readCertificateExpiry(settings.agents().tls().certificate()));
@@ -154,6 +169,7 @@ public final class StatusService {
                 : logController.getStatus(ownState);
         problems.checkLogPolicies(LogPolicies.listBlockingManagers(ownState.managerPolicies()));
         problems.checkLogs(continuous.nodes(), nodes);
+        problems.checkLogGaps(continuous.nodes());
         List<Problem> found = problems.getProblems();
         return new SystemStatus(
                 found.isEmpty(),
@@ -165,8 +181,37 @@ public final class StatusService {
                 repositoryStatus,
                 describeSchedules(ownState, now),
                 continuous,
-                window,
+                stored.window(),
                 tasks);
+    }
+
+    private StoredFacts readStoredFacts(TimedStoreCalls storeCalls, StatusProblems problems) {
+        Optional<CatalogState> state = Optional.empty();
+        RecoveryWindow window = null;
+        Map<BackupId, BackupId> pointsBeforeLoss = Map.of();
+        List<ManagerLiveness.ManagerStatus> managers = List.of();
+        RecentResults results = RecentResults.NONE;
+        try {
+            ObjectStore store = repository.getStore();
+            CatalogState current = storeCalls.runCall(repository.getCatalog()::read);
+            state = Optional.of(current);
+            managers = storeCalls.runCall(liveness::listManagers);
+            if (storeCalls.runCall(() -> ownership.ownsRepository(current))) {
+                storeCalls.runCall(() -> retention.findMismatch(current)).ifPresent(problems::addRetentionMismatch);
+            }
+
+            repository.getCatalog().checkNoFault();
+            problems.checkMetadataCopies(storeCalls.runCall(() -> repositoryMonitor.findDamagedCopies(current)));
+            window = storeCalls
+                    .runCall(() -> RecoveryWindow.readListing(store, current))
+                    .recoveryWindow();
+            pointsBeforeLoss = storeCalls.runCall(new LossPoints(store, current)::findLastPoints);
+            results = storeCalls.runCall(() -> RecentResults.readResults(store, current, rootManifests::readManifest));
+
+        } catch (StoreException e) {
+            problems.addRepositoryFailure(e);
+        }
+        return new StoredFacts(state, managers, window, pointsBeforeLoss, results);
     }
 
     /** Returns whether another cluster is known to own the repository. */
@@ -181,15 +226,19 @@ public final class StatusService {
         return match != ClusterMatch.SAME && match != ClusterMatch.UNCONFIRMED;
     }
 
-    private void checkWritable(StatusProblems problems) {
+    private void checkWritable(TimedStoreCalls storeCalls, StatusProblems problems) {
         try {
-            repository.checkWritable();
+            storeCalls.runCall(() -> {
+                repository.checkWritable();
+                return true;
+            });
         } catch (StoreException e) {
             problems.addRepositoryFailure(e);
         }
     }
 
-    private Optional<ClusterView> inspectCluster(CatalogState state, StatusProblems problems)
+    private Optional<ClusterView> inspectCluster(
+            CatalogState state, TimedStoreCalls storeCalls, Predicate<RestoreId> runsOnPeer, StatusProblems problems)
             throws InterruptedException {
         ClusterView view;
         try {
@@ -201,15 +250,27 @@ public final class StatusService {
         problems.checkReplicas(view.getStates());
 
         for (ClusterView.Node node : view.nodes()) {
-            agents.findCertificateExpiry(node.endpoint())
+            findCertificateExpiry(node)
                     .ifPresent(expiry -> problems.checkCertificate("agent " + node.endpoint(), expiry));
         }
         try {
-            problems.checkRestores(restoreCheck.checkRestores(view, state), state);
+            problems.checkRestores(
+                    restoreCheck.checkRestores(
+                            view, state, () -> storeCalls.runCall(repository.getCatalog()::read), runsOnPeer),
+                    state);
         } catch (RuntimeException e) {
             problems.addRestoreCheckFailure(e);
         }
         return Optional.of(view);
+    }
+
+    /** A connection keeps the certificate of its handshake, so that one counts only if the agent reports none. */
+    private Optional<Instant> findCertificateExpiry(ClusterView.Node node) {
+        return Optional.ofNullable(node.state())
+                .map(NodeState::getAgentCertificateExpiryMillis)
+                .filter(millis -> millis > 0)
+                .map(Instant::ofEpochMilli)
+                .or(() -> agents.findCertificateExpiry(node.endpoint()));
     }
 
     private static NodeStatus describeNode(ClusterView.Node node, CatalogState state) {

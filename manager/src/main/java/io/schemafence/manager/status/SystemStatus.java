@@ -54,7 +54,7 @@ public record SystemStatus(
             @Nullable Instant lastBackupAt,
             @Nullable String error) {}
 
-    /** The Cluster Metadata Service. {@code quorum} is whether a majority of its members is up. */
+    /** The Cluster Metadata Service. {@code quorum} is whether a majority of its members is up. Without {@code nodes}, it is unknown and all zero. */
     public record CmsStatus(int memberCount, int aliveCount, boolean quorum) {}
 
     /**

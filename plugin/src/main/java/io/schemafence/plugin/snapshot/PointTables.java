@@ -6,7 +6,6 @@ import io.schemafence.plugin.base.BasePlan;
 import io.schemafence.plugin.node.TableStores;
 import io.schemafence.plugin.schema.SchemaConverter;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,16 +28,16 @@ final class PointTables {
 
     private PointTables() {}
 
-    /** Returns {@code plan} with only what fits the limits: system_auth, the smallest fallbacks that yield a base, added SSTables. */
+    /** Returns {@code plan} with all of system_auth, and what fits the limits: the smallest fallbacks that yield a base, added SSTables. */
     static BasePlan limitPlan(BasePlan plan) {
         List<Map.Entry<BasePlan.Fallback, Long>> candidates = plan.fallbacks().stream()
-                .filter(fallback -> holdsRoles(fallback) || fallback.newBase().isPresent())
+                .filter(fallback -> !holdsRoles(fallback) && fallback.newBase().isPresent())
                 .map(fallback -> Map.entry(fallback, estimateSize(fallback.table())))
-                .sorted(Comparator.comparing((Map.Entry<BasePlan.Fallback, Long> entry) -> !holdsRoles(entry.getKey()))
-                        .thenComparing(Map.Entry.comparingByValue()))
+                .sorted(Map.Entry.comparingByValue())
                 .limit(MAX_PINNED_TABLE_COUNT)
                 .toList();
         List<BasePlan.Fallback> pinned = new ArrayList<>();
+        plan.fallbacks().stream().filter(PointTables::holdsRoles).forEach(pinned::add);
         long remainingBytes = MAX_PINNED_BYTES;
         for (Map.Entry<BasePlan.Fallback, Long> candidate : candidates) {
             if (candidate.getValue() <= remainingBytes) {

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -90,6 +91,14 @@ public final class MutualTls implements AutoCloseable {
                 .keyManager(keyManager)
                 .trustManager(serverTrustManager)
                 .build();
+    }
+
+    /** Returns when the certificate expires that a new connection would get. */
+    public Instant getCertificateExpiry() {
+        return keyManager
+                .getCertificateChain(keyManager.chooseServerAlias(null, null, null))[0]
+                .getNotAfter()
+                .toInstant();
     }
 
     /** Returns a context for an HTTPS server. */

@@ -13,4 +13,13 @@ public final class CatalogFaultException extends StoreException {
         super("The catalog was rolled back, forked or damaged: " + fault + ". Backups, expiry and cleanup have stopped."
                 + " Put the newest copy of the repository back, or run `schemafence repository repair`");
     }
+
+    private CatalogFaultException(CatalogFaultException original, String remedy) {
+        super(original.getMessage() + ". " + remedy);
+    }
+
+    /** Returns this fault with a further sentence, for an operation that has its own {@code remedy}. */
+    public CatalogFaultException addRemedy(String remedy) {
+        return new CatalogFaultException(this, remedy);
+    }
 }

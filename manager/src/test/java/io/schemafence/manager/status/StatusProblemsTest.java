@@ -1,0 +1,152 @@
+package io.schemafence.manager.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemafence.manager.continuous.ContinuousStatus;
+import io.schemafence.manager.status.SystemStatus.Problem;
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.Epoch;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.SessionId;
+import io.schemafence.protocol.plugin.NodeState;
+import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.catalog.BackupEntry;
+import io.schemafence.repository.catalog.BackupParameters;
+import io.schemafence.repository.catalog.BackupResult;
+import io.schemafence.repository.catalog.BackupStatus;
+import io.schemafence.repository.catalog.Coverage;
+import io.schemafence.repository.catalog.DataLosses;
+import io.schemafence.repository.catalog.RecordHeader;
+import io.schemafence.repository.catalog.UnrestorableTables;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class StatusProblemsTest {
+    private static final Instant NOW = Instant.parse("2027-01-01T12:00:00Z");
+    private static final HostId HOST_ID = new HostId(new UUID(0, 1));
+    private static final NodeState NODE = NodeState.newBuilder()
+            .setHostId(HOST_ID.toBytes())
+            .setAddress("10.0.0.1")
+            .setReady(true)
+            .setRequiresAuthentication(true)
+            .build();
+
+    private enum Omission {
+        NONE,
+        NODE,
+        ROLES
+    }
+
+    private final Random random = new Random(1);
+    private final SessionId seriesId = SessionId.generate(NOW.minusSeconds(3_600), random);
+
+    @Test
+    void nodeIsReportedOnceTwoConsecutiveResultsLackIt() {
+        BackupEntry complete = createBackup(200, Omission.NONE);
+        BackupEntry lacking = createBackup(100, Omission.NODE);
+        List<BackupEntry> lackingPoints = List.of(createPoint(30, Omission.NODE), createPoint(60, Omission.NODE));
+
+        assertThat(listCodes(List.of(lacking, complete), List.of())).isEmpty();
+        assertThat(listCodes(List.of(createBackup(50, Omission.NODE), lacking), List.of()))
+                .containsExactly("node_not_saved");
+        assertThat(listCodes(List.of(complete), lackingPoints)).containsExactly("node_not_saved");
+        assertThat(listCodes(List.of(complete), List.of(createPoint(0, Omission.NONE), lackingPoints.get(0))))
+                .isEmpty();
+        assertThat(listCodes(List.of(createBackup(10, Omission.NONE), lacking), lackingPoints))
+                .isEmpty();
+    }
+
+    @Test
+    void rolesAreReportedWhileTheNewestResultLacksThem() {
+        assertThat(listCodes(List.of(createBackup(100, Omission.NONE)), List.of(createPoint(30, Omission.ROLES))))
+                .containsExactly("roles_not_saved");
+        assertThat(listCodes(List.of(createBackup(100, Omission.ROLES)), List.of(createPoint(30, Omission.NONE))))
+                .isEmpty();
+    }
+
+    @Test
+    void pointIsOverdueFiveMinutesAfterTheNewestResult() {
+        List<BackupEntry> backups = List.of(createBackup(1_000, Omission.NONE));
+
+        assertThat(listCodes(backups, List.of(createPoint(300, Omission.NONE)))).isEmpty();
+        assertThat(listCodes(backups, List.of(createPoint(301, Omission.NONE)))).containsExactly("point_overdue");
+        assertThat(listCodes(backups, List.of())).containsExactly("point_overdue");
+        assertThat(listCodes(List.of(), List.of())).isEmpty();
+    }
+
+    @Test
+    void logGapIsReportedUntilItsTablesHaveNewBases() {
+        StatusProblems problems = new StatusProblems(NOW);
+
+        problems.checkLogGaps(List.of(createLog("10.0.0.1", "log_gap"), createLog("10.0.0.2", "counter")));
+
+        assertThat(problems.getProblems())
+                .map(Problem::message)
+                .singleElement()
+                .asString()
+                .contains("10.0.0.1", "the node crashed");
+    }
+
+    private static ContinuousStatus.Node createLog(String address, String fallbackCause) {
+        return new ContinuousStatus.Node(
+                HOST_ID.toString(),
+                address,
+                true,
+                0,
+                1,
+                "the node crashed",
+                0,
+                List.of(new ContinuousStatus.Fallback(fallbackCause, 1, List.of("shop.orders"))),
+                0,
+                0,
+                null);
+    }
+
+    private static List<String> listCodes(List<BackupEntry> backups, List<BackupEntry> points) {
+        StatusProblems problems = new StatusProblems(NOW);
+        problems.checkResults(
+                new RecentResults(backups, points, backups.stream().limit(1).toList(), Map.of()), List.of(NODE), true);
+        return problems.getProblems().stream().map(Problem::code).toList();
+    }
+
+    private BackupEntry createPoint(int ageSeconds, Omission omission) {
+        return createEntry(
+                BackupId.generatePoint(seriesId, NOW.minusSeconds(ageSeconds), random), ageSeconds, omission);
+    }
+
+    private static BackupEntry createBackup(int ageSeconds, Omission omission) {
+        return createEntry(BackupId.generate(), ageSeconds, omission);
+    }
+
+    private static BackupEntry createEntry(BackupId id, int ageSeconds, Omission omission) {
+        RecordHeader header = new RecordHeader(1, NOW.minusSeconds(ageSeconds), "test");
+        BackupResult result = new BackupResult(
+                BlobReference.getDefaultInstance(),
+                BackupStatus.RESTORABLE,
+                new Epoch(1),
+                Coverage.QUORUM,
+                omission == Omission.NODE
+                        ? List.of(new BackupResult.MissingHost(HOST_ID, NODE.getAddress()))
+                        : List.of(),
+                0,
+                0,
+                0,
+                UnrestorableTables.NONE,
+                omission == Omission.ROLES,
+                DataLosses.NONE);
+        return new BackupEntry(
+                id,
+                new BackupParameters(TableSelection.ALL, false, Duration.ofMinutes(1), null, new Epoch(1)),
+                header,
+                header,
+                result,
+                null,
+                null);
+    }
+}
