@@ -1,4 +1,4 @@
-# A certificate warning outlasts the renewal (open)
+# A certificate warning outlasts the renewal
 
 **Found by** an independent tester of the interfaces.
 
@@ -6,9 +6,9 @@
 
 **Effect.** `certificate_expiring` stays.
 
-**Cause,** from reading the code. The manager knows the certificate from the handshake of a connection that stays open.
+**Cause.** The manager knows the certificate from the handshake of a connection that stays open.
 
-**Not fixed,** and no fix was tried. Workaround: restart the managers.
+**Fix.** The agent reports the expiry of the certificate that it has loaded. The handshake counts only for an agent that reports
+none. Replacing the connection was rejected: closing a channel can fail a call of a running backup.
 
-**Test of the open bug.** [certificate_warning_outlasts_renewal.py](../cli/src/test/known-issues/certificate_warning_outlasts_renewal.py),
-which `KnownIssuesIT` expects to fail.
+**Test.** `AgentStatusIT.certificateWarningEndsOnceTheAgentHasLoadedTheRenewedFile`.

@@ -1,4 +1,4 @@
-# Stopped agents are reported as a lost CMS quorum (open)
+# Stopped agents are reported as a lost CMS quorum
 
 **Found by** an independent tester of the interfaces.
 
@@ -6,9 +6,10 @@
 
 **Effect.** The metrics report a lost CMS quorum.
 
-**Cause,** from reading the code. The metric does not distinguish an unknown state from a lost quorum.
+**Cause.** The metric does not distinguish an unknown state from a lost quorum.
 
-**Not fixed,** and no fix was tried. Workaround: check the agents first.
+**Fix.** While no agent answers, `cms_quorum` and `cms_members` have no sample, and `status` and the web page say "unknown".
+`SchemafenceBackupsImpossible` alerts on `cluster_unreachable`. Exporting the last known members was rejected, because a
+restarted manager would disagree with the others.
 
-**Test.** [cms_quorum_reported_lost_without_agents.py](../cli/src/test/known-issues/cms_quorum_reported_lost_without_agents.py),
-which `KnownIssuesIT` expects to fail.
+**Test.** `SilentStoreTest`.

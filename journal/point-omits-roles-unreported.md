@@ -1,4 +1,4 @@
-# Recovery points omit large role tables and stay restorable (open)
+# Recovery points omit large role tables and stay restorable
 
 **Found by** an independent tester of the operator's tools.
 
@@ -6,10 +6,12 @@
 
 **Effect.** Points omit them but are `restorable`; `--roles` is refused.
 
-**Cause,** from reading the code. `PointTables.limitPlan` applies its limit to `system_auth`, while `TableReasons` and
+**Cause.** `PointTables.limitPlan` applies its limit to `system_auth`, while `TableReasons` and
 `RecoveryWindow` ignore system tables.
 
-**Not fixed,** and no fix was tried. Workaround: restore roles from `latest`.
+**Fix.** The limit no longer applies to `system_auth`, which has no base and so could never return to the points. `status`
+reports `roles_not_saved` if the newest backup or point lacks roles for any other reason.
 
-**Test.** [point_omits_roles_unreported.py](../cli/src/test/known-issues/point_omits_roles_unreported.py), which `KnownIssuesIT`
-expects to fail.
+**Cost.** Every point stores the memtables of `system_auth`, whatever their size. `nodetool flush system_auth` empties them.
+
+**Tests.** `AgentStatusIT.recoveryPointHoldsRolesThatExceedTheLimitOfOtherTables` and `StatusProblemsTest`.

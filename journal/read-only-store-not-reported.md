@@ -1,4 +1,4 @@
-# A read-only store is not reported as unusable (open)
+# A read-only store is not reported as unusable
 
 **Found by** an independent tester of the interfaces.
 
@@ -6,8 +6,13 @@
 
 **Effect.** No `repository_unusable`.
 
-**Cause,** from reading the code. The manager stops checking that it can write after its first successful write.
+**Cause.** The manager stops checking that it can write after its first successful write.
 
-**Not fixed,** and no fix was tried. Workaround: alert on the age of backups.
+**Fix.** Each `status` repeats the conditional write of `catalog/probe`. The object exists, so nothing changes and a versioned
+bucket gets no version, but the store checks the permission, and a directory needs a block for the temporary file.
+Reporting the heartbeat's last error was rejected: a heartbeat is empty, and fits on a full file system.
 
-**Test.** None yet.
+**Cost.** One write and one read for each `status` and scrape. A store that accepts the probe but not a backup is reported by
+its results: `point_overdue`, `backup_overdue` or `task_failing`.
+
+**Test.** `FullRepositoryIT.expiryAndCleanupFreeAFullFileSystem`.

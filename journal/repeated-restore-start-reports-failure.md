@@ -1,4 +1,4 @@
-# A repeated start of a restore reports a failure (open)
+# A repeated start of a restore reports a failure
 
 **Found by** an independent tester of clients and connectors.
 
@@ -6,10 +6,14 @@
 
 **Effect.** It answers `failed`, although the restore runs or completed.
 
-**Cause,** from reading the code. `RestoreService.startRestore` looks for the ID only before planning, and a read-only restore has
-no catalog record. The test covers the second case.
+**Cause.** `RestoreService.startRestore` looks for the ID only before planning, and a read-only restore has
+no catalog record.
 
-**Not fixed,** and no fix was tried. Workaround: ask the first manager.
+**Fix.** After a refusal, and before it starts a read-only restore, the manager looks for the ID again, in the catalog and
+[on the other managers](read-only-restore-unknown-to-peer.md). If it exists, that restore is the answer.
 
-**Test.** [repeated_restore_start_reports_failure.py](../cli/src/test/known-issues/repeated_restore_start_reports_failure.py),
-which `KnownIssuesIT` expects to fail.
+**What remains.** A read-only restore has no record that could order two starts. If its manager does not answer or has
+restarted, or both managers finish planning within one request's time, the repeated start counts as new. Refusing while a
+manager is silent was rejected: after a disaster, `client.managers` may name a lost host, and no read-only restore could start.
+
+**Tests.** `PeerRestoreIT`.

@@ -1,4 +1,4 @@
-# `status` is clean while a node is never saved (open)
+# `status` is clean while a node is never saved
 
 **Found by** an independent tester of the interfaces.
 
@@ -6,9 +6,14 @@
 
 **Effect.** Every backup lacks the node, and `status` is clean.
 
-**Cause,** from reading the code. `StatusProblems` checks whether nodes answer, and not what the newest backup and point hold.
+**Cause.** `StatusProblems` checks whether nodes answer, and not what the newest backup and point hold.
 
-**Not fixed,** and no fix was tried. Workaround: watch `missing_nodes`.
+**Fix.** `RecentResults` derives problems from the results, so that an unforeseen cause shows too. `node_not_saved` names a ready
+node that the newest two backups, or the newest two points, lack, with the reason from the root manifest. A single result would
+report every restart until the next backup. A point that hangs fails no task, so `point_overdue` reports the age of the newest.
+Many problem codes had no alert rule. Two rules now cover them, and one of those also covers any later code.
 
-**Test of the open bug.** [status_clean_while_node_is_never_saved.py](../cli/src/test/known-issues/status_clean_while_node_is_never_saved.py),
-which `KnownIssuesIT` expects to fail.
+**Cost.** Each `status` and scrape lists one series and reads two point entries. A node that was down for two backups stays
+reported until the next one.
+
+**Tests.** `ManagerTest.statusNamesTheNodeThatEveryBackupLacks`, `StatusProblemsTest` and `problem-alerts.yaml`.

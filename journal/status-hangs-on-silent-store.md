@@ -1,4 +1,4 @@
-# Monitoring hangs on a silent store (open)
+# Monitoring hangs on a silent store
 
 **Found by** an independent tester of the interfaces.
 
@@ -6,8 +6,12 @@
 
 **Effect.** `/metrics`, `/health/ready` and `status` hang for minutes.
 
-**Cause,** from reading the code. `StatusService` and `ReadinessCheck` read the store without a deadline of their own.
+**Cause.** `StatusService` and `ReadinessCheck` read the store without a deadline of their own.
 
-**Not fixed,** and no fix was tried. Workaround: alert on failed scrapes.
+**Fix.** `TimedStoreCalls` runs each store call of a monitoring request on another thread, and waits 15 s for it, or 8 s in
+`/health/ready`. After one timeout, the request's other calls fail at once. A shorter timeout in the S3 client would also apply
+to backups, and would not cover a hung mount.
 
-**Test.** None yet.
+**Cost.** A store that is slower than that is reported as `repository_unusable`.
+
+**Test.** `SilentStoreTest`.

@@ -1,4 +1,4 @@
-# Problems that `status` and `verify` do not name (open)
+# Problems that `status` and `verify` do not name
 
 **Found by** an independent tester of an earlier release.
 
@@ -7,10 +7,14 @@ backup.
 
 **Effect.** `status` is clean; `verify` says only "intact".
 
-**Cause,** from reading the code. `StatusProblems` has no rule for the first three, which have no test. `VerifyCommand` prints the
+**Cause.** `StatusProblems` has no rule for the first three. `VerifyCommand` prints the
 backup's status only as JSON.
 
-**Not fixed,** and no fix was tried. Workaround: read `show latest` and the logs.
+**Fix.** `status` reports `corrupt_source_file` from the newest backups' root manifests, and `log_gap` while a node has tables
+without a base since a gap. The staging cleanup had a timer of its own, and only logged. It is now the agent's task
+`restore-cleaning`, so it shows as `task_failing`. `verify` prints the backup's status and reason. Its exit code still says only
+whether the objects are intact.
 
-**Test of the open bug.** [verify_hides_incomplete_status.py](../cli/src/test/known-issues/verify_hides_incomplete_status.py),
-which `KnownIssuesIT` expects to fail.
+**Cost.** After a gap, `status` exits 1 until the node has new bases.
+
+**Tests.** `TableStatusIT`, `StatusProblemsTest` and `AgentStatusIT.failingCleanupOfStagedFilesIsReported`.
