@@ -1,4 +1,4 @@
-# An index created during the import fails the restore (open)
+# An index created during the import fails the restore
 
 **Found by** an independent tester of restores.
 
@@ -9,6 +9,9 @@
 **Cause,** from reading the code. The statement interrupts the import's index build, and the `CompactionInterruptedException` is
 not retried.
 
-**Not fixed,** and no fix was tried. Workaround: restore again with `--replace`.
+**Fix.** `ImportIndexBuilder` repeats an interrupted build. The same statement interrupts the build of a legacy index, which runs after
+the SSTables are live; that index is then rebuilt in full.
 
-**Test.** None yet.
+**Cost.** `nodetool stop INDEX_BUILD` does not end an import's build.
+
+**Test.** `IndexDuringImportIT`, with each kind of index.

@@ -11,5 +11,14 @@ completed, and the index returned 0 of 600 rows.
 
 ## Fix
 
-Open, and not attempted. After `addSSTables`, each current index that lacks those SSTables should be built. An operator can
-run `nodetool rebuild_index`.
+Once the SSTables are live, `ImportIndexBuilder` builds what each index of that moment lacks. An index that is created later sees
+them itself. It first waits for the initial builds, because two builds of one index would write the same files. For that reason
+it does not call `buildSSTableAttachedIndexesBlocking`, which reads the set of indexes again.
+
+## Cost
+
+An import waits for the initial builds of its table's SAI indexes.
+
+## Test
+
+`IndexDuringImportIT`.

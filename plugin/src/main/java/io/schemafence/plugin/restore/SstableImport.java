@@ -53,9 +53,7 @@ final class SstableImport {
             for (Move move : moves) {
                 readers.add(SSTableReader.open(table, move.target(), move.getComponents(), table.metadata));
             }
-            if (!readers.isEmpty()) {
-                table.indexManager.buildSSTableAttachedIndexesBlocking(readers);
-            }
+            new ImportIndexBuilder(table, readers).buildAttachedIndexes();
             precondition.run();
         } catch (RuntimeException e) {
             readers.forEach(reader -> reader.selfRef().release());
@@ -74,9 +72,12 @@ final class SstableImport {
         if (readers.isEmpty()) {
             return;
         }
+        ImportIndexBuilder indexes = new ImportIndexBuilder(table, readers);
         // The tracker builds legacy indexes before it returns. The references keep the readers open meanwhile.
         try (Refs<SSTableReader> references = Refs.ref(readers)) {
-            table.getTracker().addSSTables(readers);
+            indexes.runWithLegacyBuild(() -> table.getTracker().addSSTables(readers));
+            // The initial build of an index that a client has just created may have missed the readers.
+            indexes.buildAttachedIndexes();
         }
         if (table.isRowCacheEnabled()) {
             CacheService.instance.invalidateRowCacheForCf(table.metadata());

@@ -62,7 +62,7 @@ public final class StagingHandlers {
     }
 
     /** A node that drains accepts no SSTable, and the import is repeated after its restart. */
-    private static void requireRunningNode() {
+    static void requireRunningNode() {
         StorageService node = StorageService.instance;
         if (node.isDraining() || node.isDrained()) {
             throw new PluginException(CallStatus.Code.UNAVAILABLE, "Cassandra is stopping");
