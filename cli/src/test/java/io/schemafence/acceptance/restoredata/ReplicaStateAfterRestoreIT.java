@@ -20,6 +20,8 @@ import io.schemafence.testkit.process.Polling;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -84,6 +86,33 @@ class ReplicaStateAfterRestoreIT {
         Polling.waitUntil(
                 "node 3 has its hints",
                 () -> readLocalKeys(cluster, 3, "SELECT k FROM hinted.items").size() == 150);
+    }
+
+    @Test
+    void hintOfABatchKeepsTheRowsOfTheTablesThatWereNotReplaced() {
+        List<String> tables = List.of("items", "first", "second", "third");
+        createItems(cluster, "batched", 3);
+        cluster.executeDdl(tables.stream()
+                .skip(1)
+                .map(table -> "CREATE TABLE batched." + table + " (k int PRIMARY KEY, v blob)")
+                .toArray(String[]::new));
+        String backupId = backUpKeyspace(cluster, "batched");
+        cluster.getNode(3).stop();
+        String batch = tables.stream()
+                .map(table -> "INSERT INTO batched." + table + " (k, v) VALUES (-1, 0x01);")
+                .collect(Collectors.joining(" ", "BEGIN UNLOGGED BATCH ", " APPLY BATCH"));
+        cluster.executeOnNode(1, ConsistencyLevel.QUORUM, batch);
+        // With two dropped tables, at least one is not the hint's last update, whose end needs no definition.
+        cluster.runJson(
+                "restore", backupId, "--include", "batched.items", "--include", "batched.second", "--replace", "--yes");
+        cluster.start();
+        cluster.awaitConnectivity();
+
+        for (String table : List.of("batched.first", "batched.third")) {
+            Polling.waitUntil(
+                    "node 3 has the hinted row of " + table,
+                    () -> readLocalKeys(cluster, 3, "SELECT k FROM " + table).contains(-1));
+        }
     }
 
     @Test

@@ -1,9 +1,13 @@
 package io.schemafence.plugin.fill;
 
+import io.schemafence.plugin.log.MutationFilter;
 import java.io.IOException;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
+import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.cassandra.exceptions.CoordinatorBehindException;
 import org.apache.cassandra.exceptions.UnknownTableException;
@@ -19,16 +23,22 @@ import org.apache.cassandra.schema.TableId;
 import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.utils.ByteBufferUtil;
 import org.apache.cassandra.utils.FBUtilities;
+import org.apache.cassandra.utils.NoSpamLogger;
 import org.apache.cassandra.utils.UUIDSerializer;
+import org.apache.cassandra.utils.vint.VIntCoding;
+import org.slf4j.LoggerFactory;
 
 /**
  * Lets this node acknowledge a hint of a dropped table, such as one that a restore replaced while the node was down.
  *
  * <p>Cassandra's deserializer discards such a hint after an {@link UnknownTableException}, but 6.0-alpha2 wraps that in a
  * {@link CoordinatorBehindException}. The sender then repeats the hint forever, and delivers no later one of any table.
+ *
+ * <p>A batch's updates of one key are one hint. Only the dropped tables' updates are removed from it.
  */
 final class DroppedTableHints
         implements IVersionedAsymmetricSerializer<SerializableHintMessage, HintMessage>, AutoCloseable {
+    private final FormerTables formerTables = new FormerTables();
     private Supplier<?> originalSupplier = () -> HintMessage.serializer;
 
     private DroppedTableHints() {}
@@ -43,6 +53,7 @@ final class DroppedTableHints
     @Override
     public void close() {
         var unused = replaceSupplier(originalSupplier);
+        formerTables.close();
     }
 
     @Override
@@ -59,17 +70,48 @@ final class DroppedTableHints
     @Override
     public HintMessage deserialize(DataInputPlus input, int version) throws IOException {
         UUID hostId = UUIDSerializer.serializer.deserialize(input, version);
-        try (DataOutputBuffer copy = new DataOutputBuffer()) {
-            UUIDSerializer.serializer.serialize(hostId, copy, version);
-            ByteBufferUtil.writeWithVIntLength(ByteBufferUtil.readWithVIntLength(input), copy);
-            return HintMessage.serializer.deserialize(new DataInputBuffer(copy.buffer(), false), version);
+        ByteBuffer hint = ByteBufferUtil.readWithVIntLength(input);
+        try {
+            return decodeMessage(hostId, hint, version);
         } catch (CoordinatorBehindException e) {
             // This node is past the table's epoch, so it has applied the table's creation.
             if (e.getCause() instanceof UnknownTableException unknown
                     && ClusterMetadata.current().schema.getTableMetadata(unknown.id) == null) {
-                return createDiscardedHint(hostId, unknown.id);
+                Optional<ByteBuffer> remainder = removeDroppedTables(hint);
+                return remainder.isEmpty()
+                        ? createDiscardedHint(hostId, unknown.id)
+                        : decodeMessage(hostId, remainder.get(), version);
             }
             throw e;
+        }
+    }
+
+    private static HintMessage decodeMessage(UUID hostId, ByteBuffer hint, int version) throws IOException {
+        try (DataOutputBuffer message = new DataOutputBuffer()) {
+            UUIDSerializer.serializer.serialize(hostId, message, version);
+            ByteBufferUtil.writeWithVIntLength(hint, message);
+            return HintMessage.serializer.deserialize(new DataInputBuffer(message.buffer(), false), version);
+        }
+    }
+
+    /** Returns {@code hint} with the updates of existing tables, or empty if it has none that can be found. */
+    private Optional<ByteBuffer> removeDroppedTables(ByteBuffer hint) {
+        ByteBuffer input = ByteBuffer.wrap(ByteBufferUtil.getArray(hint));
+        try (DataOutputBuffer output = new DataOutputBuffer()) {
+            output.writeLong(input.getLong()); // The creation time.
+            output.writeUnsignedVInt(VIntCoding.readUnsignedVInt(input)); // gc_grace_seconds.
+            return MutationFilter.copyExistingTables(input, formerTables::findTable, output)
+                    ? Optional.of(output.buffer())
+                    : Optional.empty();
+        } catch (IOException e) {
+            NoSpamLogger.log(
+                    LoggerFactory.getLogger(DroppedTableHints.class),
+                    NoSpamLogger.Level.WARN,
+                    1,
+                    TimeUnit.MINUTES,
+                    "Discarding a hint of a dropped table with its updates of other tables; repair this node",
+                    e);
+            return Optional.empty();
         }
     }
 

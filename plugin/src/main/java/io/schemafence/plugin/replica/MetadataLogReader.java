@@ -18,7 +18,7 @@ import org.apache.cassandra.tcm.Transformation;
 import org.apache.cassandra.utils.ByteBufferUtil;
 
 /** Reads the cluster metadata log in pages: from the node's own copy, and from the CMS where that has a gap. */
-final class MetadataLogReader {
+public final class MetadataLogReader {
     private static final String LOCAL_TABLE = "system.local_metadata_log";
     private static final String CMS_TABLE = "system_cluster_metadata.distributed_metadata_log";
     private static final int PAGE_ENTRY_COUNT = 256;
@@ -27,12 +27,12 @@ final class MetadataLogReader {
             Set.of(Transformation.Kind.INITIALIZE_CMS, Transformation.Kind.FORCE_SNAPSHOT);
 
     /** {@code transformation} is empty if the entry holds a whole cluster metadata. */
-    record LogEntry(long epoch, Transformation.Kind kind, ByteBuffer transformation) {}
+    public record LogEntry(long epoch, Transformation.Kind kind, ByteBuffer transformation) {}
 
     private MetadataLogReader() {}
 
     /** Returns consecutive entries from {@code firstEpoch}, and none after {@code maxEpoch}. The result is empty if neither copy has {@code firstEpoch}, as after a recovery of the CMS. */
-    static List<LogEntry> readPage(long firstEpoch, long maxEpoch) {
+    public static List<LogEntry> readPage(long firstEpoch, long maxEpoch) {
         long lastEpoch = Math.min(maxEpoch, firstEpoch + PAGE_ENTRY_COUNT - 1);
         for (String table : List.of(LOCAL_TABLE, CMS_TABLE)) {
             List<LogEntry> headers = selectEntries(table, "epoch, kind", firstEpoch, lastEpoch);
