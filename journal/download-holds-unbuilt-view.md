@@ -1,4 +1,4 @@
-# A download holds a half-built view (open)
+# A download holds a half-built view
 
 **Found by** an independent tester of the operator's tools.
 
@@ -7,8 +7,13 @@
 **Effect.** The loaded view lacks rows, without a warning.
 
 **Cause,** from reading the code. `BackupDownloader` writes a view's SSTables whatever the state of its build, and an import
-derives no view rows. Views belong in a second script that runs after the import.
+derives no view rows.
 
-**Not fixed,** and no fix was tried. Workaround: create views after the import.
+**Fix.** A download also writes `views.cql`, which drops each view and creates it again. It is the last step of loading, so Cassandra
+builds the views from the loaded rows. Moving the views out of `schema.cql` was rejected: programs that import every directory would fail.
+They get a warning that names the script.
 
-**Test.** None yet.
+**Remainder.** Cassandra cannot create a `SELECT *` view on a table that has gained a static column, or a view whose key has gained a `duration`.
+For those, a warning names `restore`, which writes the view's rows itself.
+
+**Test.** `RestoredSchemaStateIT.downloadBuildsAViewFromItsLoadedTable`.

@@ -26,7 +26,6 @@ import io.schemafence.repository.Repository;
 import io.schemafence.repository.backup.BackupResolver;
 import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.catalog.BackupEntry;
-import io.schemafence.repository.cql.SchemaScript;
 import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.pack.PackReader;
@@ -48,13 +47,13 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Writes HOST_ID/KEYSPACE/TABLE directories of SSTables that {@code nodetool import} accepts, and then schema.cql, so a
  * directory without that file is incomplete. A data-only backup has one schema.cql in each node's directory instead.
  */
 public final class BackupDownloader {
-    private static final String SCHEMA_FILE_NAME = "schema.cql";
     private static final int MANIFEST_THREAD_COUNT = 8;
 
     private final Repository repository;
@@ -113,7 +112,7 @@ public final class BackupDownloader {
                     directories.add(downloadNode(root, HostId.fromBytes(copy.getHostId()), provenSchema, output));
                 }
             }
-            Files.writeString(output.resolve(SCHEMA_FILE_NAME), SchemaScript.render(provenSchema));
+            new SchemaFiles(provenSchema).writeFiles(output);
         }
         return new DownloadResult(
                 backup.id().value(),
@@ -123,7 +122,14 @@ public final class BackupDownloader {
                 directories.stream().mapToLong(NodeDirectory::getSstableCount).sum(),
                 directories.stream().mapToLong(NodeDirectory::getTotalBytes).sum(),
                 droppedTables,
-                listWarnings(backup, root, request.selection()));
+                Stream.concat(
+                                listWarnings(backup, root, request.selection()).stream(),
+                                nodes.stream()
+                                        .map(schemas)
+                                        .distinct()
+                                        .flatMap(schema -> new SchemaFiles(schema).listWarnings().stream())
+                                        .distinct())
+                        .toList());
     }
 
     /** Returns the message for {@link DownloadResult#droppedTables()}, which must not be empty. */
@@ -174,7 +180,7 @@ public final class BackupDownloader {
             manifestReaders.shutdownNow();
         }
         if (!root.hasSchema()) {
-            Files.writeString(path.resolve(SCHEMA_FILE_NAME), SchemaScript.render(schema));
+            new SchemaFiles(schema).writeFiles(path);
         }
         return directory;
     }

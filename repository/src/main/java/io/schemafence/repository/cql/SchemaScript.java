@@ -2,6 +2,7 @@ package io.schemafence.repository.cql;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.mapping;
 
 import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.KeyspaceDefinition;
@@ -9,10 +10,14 @@ import io.schemafence.protocol.format.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collector;
 import java.util.stream.Stream;
 
 /** Renders a schema as a script for people and for cqlsh. */
 public final class SchemaScript {
+    private static final Collector<String, ?, String> SCRIPT_COLLECTOR =
+            mapping(statement -> statement + ";\n", joining("\n"));
+
     private SchemaScript() {}
 
     /** Omits system keyspaces, which every cluster has, and table IDs, which collide between clusters. */
@@ -24,8 +29,15 @@ public final class SchemaScript {
                 .filter(keyspace -> !SystemKeyspaces.contains(keyspace.getName()))
                 .flatMap(keyspace ->
                         renderKeyspace(keyspace, tablesByKeyspace.getOrDefault(keyspace.getName(), List.of())).stream())
-                .map(statement -> statement + ";\n")
-                .collect(joining("\n"));
+                .collect(SCRIPT_COLLECTOR);
+    }
+
+    /** Returns a script that drops {@code views} and creates them again, so that Cassandra builds them from their tables. */
+    public static String renderViewRebuild(List<TableDefinition> views) {
+        return views.stream()
+                .map(view -> view.toBuilder().clearId().build())
+                .flatMap(view -> Stream.of(TableStatements.renderDrop(view), CreateStatement.renderView(view)))
+                .collect(SCRIPT_COLLECTOR);
     }
 
     /** Returns the statements that create a keyspace with its tables and views, in the order of a restore. */
