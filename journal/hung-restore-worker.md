@@ -1,4 +1,4 @@
-# A worker that hangs at its start delays a restore (open)
+# A worker that hangs at its start delays a restore
 
 **Found by** an independent tester of an earlier release.
 
@@ -8,6 +8,6 @@
 
 **Cause,** from reading the code. `WorkerProcess` applies the one-minute limit only once the worker has started.
 
-**Not fixed,** and no fix was tried. Workaround: kill the worker.
+**Fix.** The start has the same limit, after which the process is killed at once and its tasks are repeated.
 
-**Test.** None yet.
+**Test.** `WorkerProcessTest`, which waits for that minute.

@@ -22,7 +22,7 @@ import java.util.concurrent.TimeUnit;
 
 /** One worker JVM. It exits when this process does, because its standard input then closes. Thread-safe. */
 final class WorkerProcess {
-    private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
 
     private final WorkerCommand command;
@@ -42,8 +42,11 @@ final class WorkerProcess {
                                 .lines()
                                 .anyMatch(WorkerMethods.READY_LINE::equals),
                         task -> new Thread(task, "restore-worker-start").start())
-                .exceptionally(failure -> false)
-                .completeOnTimeout(false, START_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+                .orTimeout(START_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                .exceptionally(failure -> {
+                    process.toHandle().destroyForcibly();
+                    return false;
+                });
     }
 
     /**
