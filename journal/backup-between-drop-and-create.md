@@ -18,12 +18,15 @@ for good, so that a client can drop the table later.
 
 Dropping and creating table by table was rejected: it only shortens the window.
 
+A released restore no longer has its plan, and only its safety backup names up to 500 tables. So with `--skip-safety-backup`, or
+with more tables, the release creates each dropped table again, empty and marked.
+
 ## Remainder
 
-A released restore no longer has its plan or its cluster's identity. So after a failed `--replace` with
-`--skip-safety-backup`, and for all but the first 100 tables of a failed one with more than 500, later backups treat the
-tables as dropped by a client. So do all backups during a `--replace --read-only`, which is not in the catalog.
+A `--replace --read-only` is not in the catalog. Between its drop and its create, and for good if its manager stops there,
+backups treat the table as dropped by a client.
 
 ## Test
 
-`InterruptedDropsIT.backupsNameTheDroppedTableUntilAnUndoThatKeepsTheOtherTable`.
+`InterruptedDropsIT.backupsNameTheDroppedTableUntilAnUndoThatKeepsTheOtherTable` and
+`backupsNameATableThatWasDroppedWithoutASafetyBackup`. No test has over 500 tables.

@@ -1,4 +1,4 @@
-# A drop at the end of a restore fails the other tables (open)
+# A drop at the end of a restore fails the other tables
 
 **Found by** an independent tester of restores.
 
@@ -9,6 +9,7 @@
 **Cause,** from reading the code. `SchemaSteps.unmarkTable` throws for an absent table, and `TargetSchema.unmarkTables` does not
 isolate the conflict.
 
-**Not fixed,** and no fix was tried. Workaround: restore again with `--replace`.
+**Fix.** An absent table needs no change. It was complete when the phase began, so the restore completes, as it would have if the
+drop had come a moment later.
 
-**Test.** None yet.
+**Test.** `RestorePlannerTest.completeTableThatAClientHasDroppedIsNotUnmarked`.

@@ -1,4 +1,4 @@
-# A dry run changes a setting of Cassandra (open)
+# A dry run changes a setting of Cassandra
 
 **Found by** an independent tester of the interfaces.
 
@@ -7,8 +7,8 @@
 **Effect.** It lowers `cms_commit_retry_initial_delay` for 30 s.
 
 **Cause,** from reading the code. `TableInspector` calls `ForwardedCommits.shortenBackoff` for every inspection, also that of a
-plan. The tester saw it on 0.2.0; three runs of a new script on 0.3.0 did not show it, although the call remains.
+plan. A plan inspects the nodes only if it would fill an existing table.
 
-**Not fixed,** and no fix was tried. Workaround: nothing is needed.
+**Fix.** Only the inspections with which a running restore waits for an epoch lower it.
 
-**Test.** None yet.
+**Test.** `RestoredSchemaStateIT.dryRunChangesNoSettingOfCassandra`.

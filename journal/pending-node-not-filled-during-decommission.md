@@ -1,4 +1,4 @@
-# A pending node is not filled during a decommission (open)
+# A pending node is not filled during a decommission
 
 **Found by** an independent tester of restores.
 
@@ -9,6 +9,7 @@
 **Cause,** from reading the code. `FilledRanges.planTransfer` chooses a source for a range that it will own only after the move,
 and Cassandra refuses to stream that range.
 
-**Not fixed,** and no fix was tried. Workaround: read at `QUORUM`.
+**Fix.** The ring's description now separates the present replicas from the future ones, and only a present one is a source. A range that must
+be copied from every replica, as after `--own-files`, still waits for the end of the move.
 
-**Test.** None yet.
+**Test.** `FilledRangesTest.copiesNoRangeFromANodeThatIsStillGainingIt`.

@@ -7,9 +7,12 @@
 
 **Effect.** The write block's trigger stays; the build stays stopped; `incomplete`.
 
-**Cause.** Unknown. [The restore campaign](restore-campaign.md), [views](restore-views.md) and [transactions](transactions.md)
+**The view's build is fixed.** `ViewLoader.prepareDrops` stops the builds of all replaced tables before the first drop, and nothing
+started those of an undropped table again. The release now does. `InterruptedDropsIT.undroppedTableGetsAllItsViewsBack` shows it.
+
+**Cause** of the other two. Unknown. [The restore campaign](restore-campaign.md), [views](restore-views.md) and [transactions](transactions.md)
 describe the runs.
 
-**Not fixed,** and no fix was tried. Workaround: drop the trigger; create the view again; back up again.
+**Not fixed,** and no fix was tried. Workaround: drop the trigger; back up again.
 
 **Test.** None yet.

@@ -20,11 +20,10 @@ on a node that was down could never be deleted safely. The schema is ordered aga
 
 Two more statements for each table of a read-only restore.
 
-## Remainder
-
-A column whose own comment exceeds 103 characters gets no prefix, because Cassandra limits it to 128 by default.
+At first, a column whose own comment exceeded 103 characters got no prefix, because `max_comment_length` is 128. Cassandra checks
+that only where it validates a client's statement, so the plugin now skips the check for the mark.
 
 ## Test
 
-`BackupDuringRestoreIT.tableOfAReadOnlyRestoreStaysUnfinishedAfterAClientReplacesItsCommentAndCompaction`, and
-`FillMarkTest`.
+`BackupDuringRestoreIT.tableOfAReadOnlyRestoreStaysUnfinishedAfterAClientReplacesItsCommentAndCompaction`,
+`RestoredSchemaStateIT.readOnlyRestoreMarksAColumnWithTheLongestComment` and `FillMarkTest`.

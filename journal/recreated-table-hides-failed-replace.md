@@ -11,9 +11,19 @@ and named its undo, but `status` was clean and later backups were `restorable` w
 
 ## Fix
 
-Open, and not attempted. Both should compare the table's ID with the replaced and the planned one. An operator can run the
-restore's `undo_command`.
+The restore marks the client's table as unfinished, like a table of its own whose mark a client has removed. Until then,
+`DroppedByRestore` compares the table's ID with the plan. A table of any restore, such as an early undo, has a name-based UUID
+and is left alone.
 
-**Test of the open bug.**
-[recreated_table_hides_failed_replace.py](../cli/src/test/known-issues/recreated_table_hides_failed_replace.py), which
-`KnownIssuesIT` expects to fail.
+Comparing IDs only in `status` and in backups was rejected: a released restore has no plan, and a read-only one is not in the
+catalog.
+
+## Cost
+
+The client's table has its compaction off until it is replaced or dropped. That includes a table that a client drops and creates
+on purpose during a `--replace`.
+
+## Test
+
+`InterruptedDropsIT.tableThatAClientCreatesAfterTheDropIsUnfinishedUntilTheUndo`, and
+`RestorePlannerTest.failedReplacementMarksAClientsTableButNotThatOfALaterRestore`.

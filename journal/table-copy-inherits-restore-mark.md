@@ -11,7 +11,17 @@ later backup was `incomplete`.
 
 ## Fix
 
-Open, and not attempted. An operator can set both `comment` and `compaction` of the copy with one `ALTER TABLE`.
+When a restore finishes or is released, it removes its mark from every table outside its plan.
 
-**Test of the open bug.** [table_copy_inherits_restore_mark.py](../cli/src/test/known-issues/table_copy_inherits_restore_mark.py),
-which `KnownIssuesIT` expects to fail.
+Putting the table's ID into the mark was rejected: the copy would no longer be reported, but its compaction would stay off.
+
+## Remainder
+
+A copy of a table that a restore has left unfinished is marked too, and no restore runs that could remove the mark. So is a copy that
+gets a comment of its own, since the rest of its mark names no restore. `status` names both. An operator can set `comment` and
+`compaction` of the copy with one `ALTER TABLE`.
+
+## Test
+
+`RestoredSchemaStateIT.copyOfATableThatIsBeingRestoredLosesTheMark`. For the remainder,
+[table_copy_inherits_restore_mark.py](../cli/src/test/known-issues/table_copy_inherits_restore_mark.py), which `KnownIssuesIT` expects to fail.

@@ -1,4 +1,4 @@
-# The undo of a replaced unfinished table is refused (open)
+# The undo of a replaced unfinished table is refused
 
 **Found by** an independent tester of the operator's tools.
 
@@ -9,7 +9,8 @@
 **Cause,** from reading the code. `RestoreFailures.findUndoCommand` ignores that the safety backup is `incomplete`. Merely
 accepting that table would remove its mark.
 
-**Not fixed,** and no fix was tried. Workaround: add `--exclude` for that table.
+**Fix.** A `--replace` from a safety backup restores such a table's rows and leaves its mark, with a warning. That is the state that was
+replaced. `--allow-incomplete` still removes the mark. Adding `--exclude` to the command was rejected: the writes that clients made to the
+unfinished table would not return.
 
-**Test of the open bug.** [undo_of_unfinished_table_is_refused.py](../cli/src/test/known-issues/undo_of_unfinished_table_is_refused.py),
-which `KnownIssuesIT` expects to fail.
+**Test.** `RestoredSchemaStateIT.undoBringsBackAnUnfinishedTableWithItsMark`.

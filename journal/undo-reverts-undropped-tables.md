@@ -17,10 +17,11 @@ exact name.
 Recording the dropped tables in the command was rejected: a cancellation is recorded while a drop may be in flight, and
 commands that were already printed would stay wrong.
 
-## Remainder
-
-If the restore ended between the drop of a view and that of its table, the undo skips the table and does not create the view.
+A restore can also end between the drop of a view and that of its table. The undo therefore creates the saved views that a
+skipped table lacks, and waits until Cassandra has built them. Creating them at the release was rejected: it cannot tell whether
+a client has dropped the view.
 
 ## Test
 
-`RestorePlannerTest.undoSkipsTheTablesThatWereNeverDroppedUnlessTheyAreNamed`, and `InterruptedDropsIT`.
+`RestorePlannerTest.undoSkipsTheTablesThatWereNeverDroppedUnlessTheyAreNamed`, and `InterruptedDropsIT`, with
+`undroppedTableGetsAllItsViewsBack`.

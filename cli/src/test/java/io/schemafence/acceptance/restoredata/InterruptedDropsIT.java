@@ -9,7 +9,9 @@ import static io.schemafence.acceptance.restoredata.Restores.startRestore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ObjectArrays;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.protocol.fill.DrainClientRequestsRequest;
@@ -17,6 +19,7 @@ import io.schemafence.protocol.fill.FillMethods;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.PluginClient;
 import io.schemafence.testkit.cluster.ClusterSettings;
+import io.schemafence.testkit.cluster.CqlSessions;
 import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Polling;
 import java.nio.file.Path;
@@ -60,16 +63,7 @@ class InterruptedDropsIT {
     void backupsNameTheDroppedTableUntilAnUndoThatKeepsTheOtherTable() {
         String restoreId = suspendAfterFirstDrop("cancelled");
         JsonNode whileRunning = runBackup("cancelled");
-        String safetyBackupId =
-                cluster.runJson("cancel", restoreId).get("safety_backup_id").asText();
-        resumeLogReplication();
-        Polling.waitUntil(
-                "the restore is released",
-                () -> cluster.runJson("audit")
-                        .valueStream()
-                        .anyMatch(entry -> entry.get("action").asText().equals("restore_released")
-                                && entry.at("/details/id").asText().equals(restoreId)));
-        cluster.awaitSchemaAgreement();
+        String safetyBackupId = cancelRestore(restoreId).get("safety_backup_id").asText();
         cluster.executeCql("INSERT INTO cancelled.items (k) VALUES (-1)");
 
         for (JsonNode backup : List.of(whileRunning, runBackup("cancelled"))) {
@@ -135,12 +129,94 @@ class InterruptedDropsIT {
         assertThat(result.exitCode()).as("%s", result).isNotZero();
     }
 
-    /** Returns the restore's ID. It waits for node 2 to apply the first drop, until {@link #resumeLogReplication}. */
-    private static String suspendAfterFirstDrop(String keyspace) {
+    @Test
+    void tableThatAClientCreatesAfterTheDropIsUnfinishedUntilTheUndo() {
+        String restoreId = suspendAfterFirstDrop("recreated");
+        executeWithoutAgreement("CREATE TABLE IF NOT EXISTS recreated.early (k int PRIMARY KEY)");
+        JsonNode whileRunning = runBackup("recreated");
+        resumeLogReplication();
+        String safetyBackupId =
+                awaitEnd(cluster, restoreId).get("safety_backup_id").asText();
+        Restores.awaitRelease(cluster, restoreId);
+
+        assertThat(Restores.readProblems(cluster, "replace_unfinished")).contains("recreated.early", safetyBackupId);
+        for (JsonNode backup : List.of(whileRunning, runBackup("recreated"))) {
+            assertThat(backup.path("reason_code").asText()).as("%s", backup).isEqualTo("restore_unfinished");
+        }
+        cluster.runJson("restore", safetyBackupId, "--replace", "--yes");
+        assertThat(readLocalKeys(cluster, 1, "SELECT k FROM recreated.early")).containsExactly(7);
+        assertThat(runBackup("recreated").get("status").asText()).isEqualTo("restorable");
+    }
+
+    @Test
+    void backupsNameATableThatWasDroppedWithoutASafetyBackup() {
+        String backupId = createAndBackUpTables("unsaved");
+        cluster.getNode(2).blockLogReplication();
+        String restoreId = startRestore(cluster, backupId, "--replace", "--skip-safety-backup", "--yes");
+        awaitFirstDrop("unsaved");
+
+        cancelRestore(restoreId);
+
+        JsonNode backup = runBackup("unsaved");
+        assertThat(backup.path("reason_code").asText()).as("%s", backup).isEqualTo("restore_unfinished");
+        assertThat(backup.path("reason").asText()).contains("unsaved.early");
+    }
+
+    @Test
+    void undroppedTableGetsAllItsViewsBack() {
+        String definition = " AS SELECT * FROM viewed.items WHERE k IS NOT NULL AND v IS NOT NULL PRIMARY KEY (v, k)";
+        String builtView = " FROM system.built_views WHERE keyspace_name = 'viewed' AND view_name = 'building'";
+        String restoreId = suspendAfterFirstDrop(
+                "viewed",
+                "CREATE MATERIALIZED VIEW viewed.dropped" + definition,
+                "CREATE MATERIALIZED VIEW viewed.building" + definition);
+        // No fault can end a restore between two statements of one request, or hold a build, so the test sets both
+        // states.
+        executeWithoutAgreement("DROP MATERIALIZED VIEW viewed.dropped");
+        cluster.executeOnNode(1, ConsistencyLevel.ONE, "DELETE" + builtView);
+
+        String safetyBackupId = cancelRestore(restoreId).get("safety_backup_id").asText();
+
+        Polling.waitUntil(
+                "the stopped build has finished",
+                () -> cluster.executeOnNode(1, ConsistencyLevel.ONE, "SELECT *" + builtView)
+                                .one()
+                        != null);
+        cluster.executeCql("INSERT INTO viewed.items (k, v) VALUES (-1, 0x01)");
+        cluster.runJson("restore", safetyBackupId, "--exclude", "viewed.early", "--replace", "--yes");
+        assertThat(TableRows.readRows(cluster, "SELECT k FROM viewed.dropped")).hasSize(101);
+    }
+
+    /** Returns the result of {@code cancel}, once the restore is released. */
+    private static JsonNode cancelRestore(String restoreId) {
+        JsonNode cancelled = cluster.runJson("cancel", restoreId);
+        resumeLogReplication();
+        Restores.awaitRelease(cluster, restoreId);
+        cluster.awaitSchemaAgreement();
+        return cancelled;
+    }
+
+    /** Returns once node 1 has applied {@code statement}. */
+    private static void executeWithoutAgreement(String statement) {
+        long epoch = cluster.getNode(1).getEpoch();
+        var unused = cluster.getSession()
+                .executeAsync(SimpleStatement.newInstance(statement)
+                        .setNode(CqlSessions.awaitNode(
+                                cluster.getSession(), cluster.getNode(1).getAddress())));
+        Polling.waitUntil(
+                "node 1 has applied " + statement, () -> cluster.getNode(1).getEpoch() > epoch);
+    }
+
+    private static String createAndBackUpTables(String keyspace, String... statements) {
         createItems(cluster, keyspace, 2);
-        cluster.executeDdl("CREATE TABLE " + keyspace + ".early (k int PRIMARY KEY)");
+        cluster.executeDdl(ObjectArrays.concat("CREATE TABLE " + keyspace + ".early (k int PRIMARY KEY)", statements));
         cluster.executeCql("INSERT INTO " + keyspace + ".early (k) VALUES (7)");
-        String backupId = backUpKeyspace(cluster, keyspace);
+        return backUpKeyspace(cluster, keyspace);
+    }
+
+    /** Returns the restore's ID. It waits for node 2 to apply the first drop, until {@link #resumeLogReplication}. */
+    private static String suspendAfterFirstDrop(String keyspace, String... statements) {
+        String backupId = createAndBackUpTables(keyspace, statements);
         // The restore cannot confirm its write block until node 2 has applied it, so it is paused before any drop.
         cluster.getNode(2).blockLogReplication();
         String restoreId = startRestore(cluster, backupId, "--replace", "--yes");
@@ -159,6 +235,11 @@ class InterruptedDropsIT {
         cluster.awaitSchemaAgreement();
         cluster.getNode(2).blockLogReplication();
         cluster.getManager(1).resume();
+        awaitFirstDrop(keyspace);
+        return restoreId;
+    }
+
+    private static void awaitFirstDrop(String keyspace) {
         Polling.waitUntil(
                 "the first table is dropped",
                 () -> cluster.executeOnNode(
@@ -168,7 +249,6 @@ class InterruptedDropsIT {
                                         keyspace)
                                 .one()
                         == null);
-        return restoreId;
     }
 
     private static void resumeLogReplication() {

@@ -101,6 +101,15 @@ final class Restores {
                 restore -> !restore.get("status").asText().equals("running"));
     }
 
+    static void awaitRelease(TestCluster cluster, String restoreId) {
+        Polling.waitUntil(
+                restoreId + " is released",
+                () -> cluster.runJson("audit")
+                        .valueStream()
+                        .anyMatch(entry -> entry.get("action").asText().equals("restore_released")
+                                && entry.at("/details/id").asText().equals(restoreId)));
+    }
+
     static void assertCompleted(JsonNode restore) {
         assertThat(restore.path("status").asText()).as(restore.toString()).isEqualTo("completed");
     }

@@ -4,6 +4,7 @@ import io.schemafence.manager.restore.plan.RestorePlanner;
 import io.schemafence.manager.restore.plan.TableName;
 import io.schemafence.manager.restore.plan.TablePlans;
 import io.schemafence.protocol.format.ClusterSchema;
+import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TablePlan;
 import io.schemafence.protocol.format.TableProblem;
 import io.schemafence.protocol.id.BackupId;
@@ -14,6 +15,7 @@ import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.RestoreEntry;
 import io.schemafence.repository.catalog.RestorePhase;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +47,17 @@ record DroppedByRestore(
                                     name, restore.id(), restore.progress().safetyBackupId())));
         }
         if (!tables.isEmpty()) {
-            schema.getTablesList().forEach(table -> tables.remove(TableName.of(table)));
+            Map<TableName, TablePlan> plans = new HashMap<>();
+            restores.values().stream()
+                    .flatMap(restore -> listUnreleasedReplacements(restore, start))
+                    .forEach(plan -> plans.put(TableName.of(plan.getTarget()), plan));
+            for (TableDefinition table : schema.getTablesList()) {
+                // The release marks a table that a client has created in place of a replaced one.
+                TablePlan plan = plans.get(TableName.of(table));
+                if (plan == null || !TablePlans.isRecreatedByClient(plan, table)) {
+                    tables.remove(TableName.of(table));
+                }
+            }
         }
         return List.copyOf(tables.values());
     }
@@ -68,10 +80,7 @@ record DroppedByRestore(
             return Stream.empty();
         }
         if (!restore.isReleased()) {
-            return Optional.ofNullable(start.owner()).filter(restore.cluster()::isSameCluster).stream()
-                    .flatMap(
-                            owner -> TablePlans.filterByAction(restore.decodePlan(), TablePlan.Action.REPLACE).stream())
-                    .map(table -> TableName.of(table.getTarget()));
+            return listUnreleasedReplacements(restore, start).map(table -> TableName.of(table.getTarget()));
         }
         // A released entry does not identify its cluster, but only the owner can take a safety backup.
         Optional<BackupEntry> safetyBackup =
@@ -88,8 +97,15 @@ record DroppedByRestore(
                 .filter(name -> !name.endsWith("*"))
                 .distinct()
                 .filter(name -> !wasSavedAfter(restore, name, start))
-                .map(name ->
-                        new TableName(name.substring(0, name.indexOf('.')), name.substring(name.indexOf('.') + 1)));
+                .map(TableName::parse);
+    }
+
+    private static Stream<TablePlan> listUnreleasedReplacements(RestoreEntry restore, CatalogState state) {
+        return Stream.ofNullable(state.owner())
+                .filter(owner -> !restore.isReleased()
+                        && restore.scope().replacedTableCount() > 0
+                        && restore.cluster().isSameCluster(owner))
+                .flatMap(owner -> TablePlans.filterByAction(restore.decodePlan(), TablePlan.Action.REPLACE).stream());
     }
 
     /** Returns whether {@code restore} ended before it had created every table, and has not been undone. */

@@ -1,13 +1,10 @@
 package io.schemafence.manager.restore;
 
-import static java.util.stream.Collectors.joining;
-
 import io.schemafence.manager.restore.plan.TargetChangedException;
 import io.schemafence.repository.catalog.Reason;
 import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.catalog.RestoreEntry;
 import io.schemafence.repository.catalog.RestorePhase;
-import io.schemafence.repository.catalog.RestoreScope;
 import java.util.List;
 import java.util.Optional;
 
@@ -59,7 +56,7 @@ final class RestoreFailures {
                 .map(backupId -> "schemafence restore " + backupId + selection + " --replace");
     }
 
-    /** The undo command excludes {@code undroppedTables}, which may have newer writes than the safety backup. */
+    /** The undo command skips {@code undroppedTables}, which may have newer writes than the safety backup. */
     private static String describeDrops(RestoreEntry restore, List<String> undroppedTables) {
         if (!mayHaveDroppedTables(restore)) {
             return "";
@@ -67,15 +64,12 @@ final class RestoreFailures {
         if (undroppedTables.size() == restore.scope().replacedTableCount()) {
             return " No table was dropped.";
         }
-        List<String> names =
-                undroppedTables.size() > RestoreScope.MAX_NAME_COUNT ? List.of("UNDROPPED_TABLES") : undroppedTables;
-        String excludes = names.stream().map(name -> " --exclude " + name).collect(joining());
         return " The tables that it replaces "
                 + (restore.progress().phase() == RestorePhase.CREATING_SCHEMA ? "may have been" : "have been")
                 + " dropped"
                 + (undroppedTables.isEmpty() ? "" : ", except for " + undroppedTables.size())
                 + findUndoCommand(restore)
-                        .map(command -> "; `" + command + excludes + "` brings them back.")
+                        .map(command -> "; `" + command + "` brings them back.")
                         .orElse(", without a safety backup.");
     }
 }

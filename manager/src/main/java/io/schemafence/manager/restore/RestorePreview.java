@@ -44,15 +44,14 @@ public record RestorePreview(
             RootManifest root, RestorePlan plan, List<Node> nodes, Grants keptGrants, Findings findings) {
         List<Table> tables = new ArrayList<>();
         for (TablePlan table : plan.getTablesList()) {
-            String source = new TableName(table.getSourceKeyspace(), table.getSourceName()).toString();
             tables.add(new Table(
-                    source,
+                    formatSource(table),
                     TableName.of(table.getTarget()).toString(),
                     table.getAction().name().toLowerCase(Locale.ROOT)));
-            table.getViewsList()
-                    .forEach(view ->
-                            tables.add(new Table(source, TableName.of(view).toString(), "build")));
+            tables.addAll(describeViews(table));
         }
+        plan.getKeptTablesList().forEach(table -> tables.addAll(describeViews(table)));
+
         Map<String, List<String>> tokens = new TreeMap<>();
         root.getNodesList()
                 .forEach(saved -> tokens.put(
@@ -74,5 +73,15 @@ public record RestorePreview(
                 findings.getProblems(),
                 findings.getWarnings(),
                 tokens);
+    }
+
+    private static List<Table> describeViews(TablePlan table) {
+        return table.getViewsList().stream()
+                .map(view -> new Table(formatSource(table), TableName.of(view).toString(), "build"))
+                .toList();
+    }
+
+    private static String formatSource(TablePlan table) {
+        return new TableName(table.getSourceKeyspace(), table.getSourceName()).toString();
     }
 }

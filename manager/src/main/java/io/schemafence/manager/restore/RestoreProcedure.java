@@ -117,6 +117,7 @@ final class RestoreProcedure {
             progress.enterPhase(RestorePhase.FINISHING, ByteString.EMPTY);
         }
         schema.unmarkTables();
+        schema.createViewsOfKeptTables();
         RestoreRelease.deleteStagedFiles(nodes, id);
         return progress.publishProgress(RestorePhase.FINISHED);
     }

@@ -28,6 +28,7 @@ final class RestoreRecords {
         plan.getTablesList().stream()
                 .filter(table -> !plan.getSchemaOnly()
                         && !failedTables.contains(table)
+                        && !table.getStaysMarked()
                         && TableName.of(table.getTarget())
                                 .equals(new TableName(table.getSourceKeyspace(), table.getSourceName())))
                 .forEach(table -> request.addTableIds(table.getTarget().getId()));

@@ -1,12 +1,14 @@
 package io.schemafence.manager.restore;
 
 import io.schemafence.manager.eventloop.LoopFutures;
+import io.schemafence.manager.restore.data.ViewLoader;
 import io.schemafence.manager.restore.fill.FillRecordFormat;
 import io.schemafence.manager.restore.node.TargetNodes;
 import io.schemafence.manager.restore.plan.SchemaSteps;
 import io.schemafence.manager.restore.plan.TableName;
 import io.schemafence.manager.restore.plan.TablePlans;
 import io.schemafence.manager.restore.schema.SchemaClient;
+import io.schemafence.manager.restore.schema.TargetSchema;
 import io.schemafence.manager.restore.schema.WriteBlocks;
 import io.schemafence.protocol.agent.EndRestoreRequest;
 import io.schemafence.protocol.fill.FillRecord;
@@ -15,6 +17,7 @@ import io.schemafence.protocol.format.TablePlan;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.repository.catalog.RestoreEntry;
+import io.schemafence.repository.catalog.RestorePhase;
 import java.util.List;
 
 /** Undoes what a failed or cancelled restore holds on the target. It can be repeated. The tables' marks stay. */
@@ -26,11 +29,25 @@ final class RestoreRelease {
         SchemaClient schema = new SchemaClient(nodes);
         deleteStagedFiles(nodes, restore.id());
         removeWriteBlock(nodes, restore);
+        TargetSchema target = new TargetSchema(restore.id(), plan, nodes, new SchemaClient(nodes), () -> {});
+        if (restore.progress().phase() == RestorePhase.CREATING_SCHEMA && !namesDroppedTables(restore)) {
+            target.createDroppedTables();
+        }
         if (ResumptionCodec.decodeGrants(restore).hasGuard()) {
             storeFillRecord(
                     nodes, new RestoreGrants(plan, nodes, schema).finishGrants(restore, schema.readLatestEpoch()));
         }
         remarkTables(nodes, schema, restore, plan);
+        if (restore.progress().phase() != RestorePhase.PREPARING) {
+            target.unmarkCopies();
+            ViewLoader.resumeBuilds(nodes, target.getReplacedTables());
+        }
+    }
+
+    /** Returns whether backups learn from the released entry which tables it may have left dropped. Otherwise they need marks. */
+    private static boolean namesDroppedTables(RestoreEntry restore) {
+        return restore.progress().safetyBackupId() != null
+                && restore.scope().replacedTableCount() <= SafetyBackup.MAX_TABLE_GLOB_COUNT;
     }
 
     /** Sends no request to the store. */

@@ -3,6 +3,7 @@ package io.schemafence.plugin.ddl;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.format.WriteBlock;
 import io.schemafence.protocol.schema.DefinitionDigest;
+import io.schemafence.protocol.schema.FillMark;
 import io.schemafence.protocol.schema.SchemaChange;
 import org.apache.cassandra.cql3.QueryProcessor;
 import org.apache.cassandra.cql3.statements.schema.AlterSchemaStatement;
@@ -66,7 +67,7 @@ final class ChangeRules {
                 || !statement.keyspace().equals(change.getKeyspace())) {
             throw new InvalidRequestException("Not a schema change of keyspace " + change.getKeyspace() + ": " + cql);
         }
-        if (!WriteBlock.isCreatedBy(cql)) {
+        if (!WriteBlock.isCreatedBy(cql) && !FillMark.isColumnMarkedBy(cql)) {
             statement.validate(client);
         }
         return statement;

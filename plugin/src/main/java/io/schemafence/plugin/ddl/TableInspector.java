@@ -19,6 +19,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.apache.cassandra.db.ColumnFamilyStore;
+import org.apache.cassandra.db.SystemKeyspace;
 import org.apache.cassandra.db.memtable.Memtable;
 import org.apache.cassandra.index.Index;
 import org.apache.cassandra.index.IndexStatusManager;
@@ -45,21 +46,21 @@ final class TableInspector {
         LogCatchUp.awaitEpoch(request.getMinimumEpoch(), WAIT_TIMEOUT);
         // Cassandra publishes an epoch before it revokes the grants of dropped tables and adds the indexes of new ones.
         ClusterMetadataService.instance().log().waitForHighestConsecutive();
-        if (ClusterMetadata.current().isCMSMember()) {
-            // A restore inspects every node before and between its schema changes.
+        if (request.getAwaitBuilds() && ClusterMetadata.current().isCMSMember()) {
+            // A restore awaits every node before and between its schema changes. A plan only inspects them.
             ForwardedCommits.shortenBackoff();
             ForwardedCommits.awaitCompletion();
         }
         List<ColumnFamilyStore> stores = findStores(request.getTableIdsList());
         if (request.getAwaitBuilds()) {
-            waitUntil(() -> inspectStores(stores).getPendingBuildsCount() == 0
+            waitUntil(() -> inspectStores(stores, request).getPendingBuildsCount() == 0
                     && stores.stream().allMatch(TableInspector::isEveryIndexKnownToBeBuilt));
         }
         boolean hasLaggingPeer = false;
         for (ByteString hostId : request.getPeerHostIdsList()) {
             hasLaggingPeer = hasLaggingPeer || isLagging(hostId, Epoch.create(request.getMinimumEpoch()));
         }
-        return inspectStores(stores).toBuilder()
+        return inspectStores(stores, request).toBuilder()
                 .setHasLaggingPeer(hasLaggingPeer)
                 .build();
     }
@@ -84,7 +85,7 @@ final class TableInspector {
         }
     }
 
-    private static TableInspection inspectStores(List<ColumnFamilyStore> stores) {
+    private static TableInspection inspectStores(List<ColumnFamilyStore> stores, InspectTablesRequest request) {
         TableInspection.Builder inspection = TableInspection.newBuilder();
         for (ColumnFamilyStore store : stores) {
             org.apache.cassandra.db.lifecycle.View data = store.getTracker().getView();
@@ -101,6 +102,11 @@ final class TableInspector {
                     .ifPresent(timestamp ->
                             inspection.putMinTimestamps(store.getKeyspaceName() + "." + store.name, timestamp));
             store.metadata().indexes.forEach(index -> inspectIndex(store, index, inspection));
+            if (request.getIncludeViewBuilds()) {
+                store.viewManager.stream()
+                        .filter(view -> !SystemKeyspace.isViewBuilt(store.getKeyspaceName(), view.name))
+                        .forEach(view -> inspection.addPendingBuilds(store.getKeyspaceName() + "." + view.name));
+            }
         }
         return inspection.build();
     }

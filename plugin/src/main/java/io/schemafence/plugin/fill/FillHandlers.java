@@ -42,8 +42,12 @@ public final class FillHandlers implements AutoCloseable {
         methods.register(FillMethods.LIST_UNFINISHED_RESTORES, request -> listUnfinishedRestores());
         methods.register(FillMethods.STREAM_RANGES, streams::streamRanges);
         methods.register(FillMethods.STOP_VIEW_BUILDS, request -> {
-            ViewWriter.findStores(request.getBaseTableIdsList()).forEach(ViewBuilds::stopBuilds);
-            ViewBuilds.drainBatchlog();
+            if (request.getResume()) {
+                ViewWriter.findStores(request.getBaseTableIdsList()).forEach(ViewBuilds::resumeBuilds);
+            } else {
+                ViewWriter.findStores(request.getBaseTableIdsList()).forEach(ViewBuilds::stopBuilds);
+                ViewBuilds.drainBatchlog();
+            }
             return Empty.getDefaultInstance();
         });
         methods.register(FillMethods.WRITE_VIEW_ROWS, views::writeViewRows);

@@ -58,7 +58,10 @@ final class RingReader {
             keyspaces.forEach((replication, names) -> {
                 KeyspacePlacement.Builder placement =
                         description.addPlacementsBuilder().addAllKeyspaces(names);
-                rings.forEach(ring -> placement.addAllRanges(computeReplicas(ring, replication, memberIndexes)));
+                for (int index = 0; index < rings.size(); index++) {
+                    List<RangeReplicas> ranges = computeReplicas(rings.get(index), replication, memberIndexes);
+                    placement.addAllRanges(ranges).setFutureRangeCount(index == 0 ? 0 : ranges.size());
+                }
             });
         }
         return description.build();

@@ -48,6 +48,12 @@ final class ViewBuilds {
         }
     }
 
+    /** Continues each unfinished build from its checkpoint. */
+    static void resumeBuilds(ColumnFamilyStore base) {
+        stopBuilds(base);
+        base.viewManager.build();
+    }
+
     /** Keeps Cassandra from building {@code view} again, and has it publish the build status. */
     static void markBuilt(View view) {
         SystemKeyspace.finishViewBuildStatus(view.getDefinition().keyspace(), view.name);

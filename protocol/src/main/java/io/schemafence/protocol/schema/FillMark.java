@@ -23,9 +23,6 @@ public final class FillMark {
 
     private static final String COLUMN_PREFIX = "[incomplete: schemafence]";
 
-    /** Cassandra's default {@code max_comment_length}. */
-    private static final int MAX_COLUMN_COMMENT_LENGTH = 128;
-
     private static final String ENABLED = "enabled";
     private static final String UNSET = "default";
     private static final Pattern PREFIX =
@@ -61,11 +58,9 @@ public final class FillMark {
         return encoded.build();
     }
 
-    /** Returns whether the comment of the first column of {@code table} has room for the prefix. */
-    public static boolean canMarkColumn(TableDefinition table) {
-        return table.getColumnsCount() > 0
-                && table.getColumns(0).getAnnotations().getComment().length() + COLUMN_PREFIX.length()
-                        <= MAX_COLUMN_COMMENT_LENGTH;
+    /** Returns whether {@code cql} sets the prefix of a column's comment, which must not count toward {@code max_comment_length}. */
+    public static boolean isColumnMarkedBy(String cql) {
+        return cql.startsWith("COMMENT ON COLUMN ") && cql.contains(" IS '" + COLUMN_PREFIX);
     }
 
     /** Returns {@link #UNKNOWN_RESTORE_ID} if {@code columnComment}, that of a table's first column, marks the table. */

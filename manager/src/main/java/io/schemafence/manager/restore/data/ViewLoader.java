@@ -43,8 +43,21 @@ public final class ViewLoader {
 
     /** Stops the builds of the views of {@code replacedTables} and drains the batchlogs. Either can harm a node after the drop. */
     public void prepareDrops(List<TablePlan> replacedTables) throws InterruptedException {
-        StopViewBuildsRequest request = StopViewBuildsRequest.newBuilder()
-                .addAllBaseTableIds(replacedTables.stream()
+        stopBuilds(nodes, replacedTables, StopViewBuildsRequest.newBuilder());
+    }
+
+    /** Undoes {@link #prepareDrops} for those of {@code replacedTables} that have not been dropped. */
+    public static void resumeBuilds(TargetNodes nodes, List<TablePlan> replacedTables) throws InterruptedException {
+        stopBuilds(
+                nodes,
+                replacedTables.stream().filter(TablePlan::getHadViews).toList(),
+                StopViewBuildsRequest.newBuilder().setResume(true));
+    }
+
+    private static void stopBuilds(
+            TargetNodes nodes, List<TablePlan> replacedTables, StopViewBuildsRequest.Builder builder)
+            throws InterruptedException {
+        StopViewBuildsRequest request = builder.addAllBaseTableIds(replacedTables.stream()
                         .filter(TablePlan::getHadViews)
                         .map(TablePlan::getReplacedId)
                         .toList())

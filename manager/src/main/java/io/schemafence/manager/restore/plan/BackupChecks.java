@@ -24,12 +24,29 @@ final class BackupChecks {
     private final RestoreRequest request;
     private final Findings findings;
     private final SavedCoverageCache savedCoverage;
+    private final Set<ByteString> unfinishedTableIds;
 
     BackupChecks(RestoreSource source, RestoreRequest request, Findings findings) {
         this.source = source;
         this.request = request;
         this.findings = findings;
         savedCoverage = new SavedCoverageCache(source.root());
+        unfinishedTableIds = source.root().getTableProblemsList().stream()
+                .filter(problem -> problem.getKind() == TableProblem.Kind.RESTORE_IN_PROGRESS)
+                .map(TableProblem::getTableId)
+                .collect(toSet());
+    }
+
+    /** Returns whether the request is an undo that brings {@code table} back as unfinished as it was when it was replaced. */
+    boolean staysUnfinished(TableDefinition table) {
+        return keepsMarks() && unfinishedTableIds.contains(table.getId());
+    }
+
+    private boolean keepsMarks() {
+        return source.isSafetyBackup()
+                && request.hasOption(RestoreOption.REPLACE)
+                && !request.hasOption(RestoreOption.SCHEMA_ONLY)
+                && !request.hasOption(RestoreOption.ALLOW_INCOMPLETE);
     }
 
     void checkCompatibility(RestoreTarget target) {
@@ -103,6 +120,8 @@ final class BackupChecks {
             if (request.schemaFrom() == null) {
                 findings.addProblem(description);
             }
+        } else if (problem.getKind() == TableProblem.Kind.RESTORE_IN_PROGRESS && keepsMarks()) {
+            findings.addWarning(description + "; it stays marked as incomplete");
         } else if (problem.getPreventsRestore()) {
             reportIncomplete(description);
         } else if (request.hasOption(RestoreOption.OWN_FILES)) {

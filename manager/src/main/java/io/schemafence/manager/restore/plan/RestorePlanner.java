@@ -15,6 +15,7 @@ import io.schemafence.protocol.format.TablePlan;
 import io.schemafence.protocol.format.TablePlan.Action;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.TableId;
+import io.schemafence.repository.cql.InitialSchema;
 import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.repository.cql.TableStatements;
 import io.schemafence.repository.cql.TypeResolver;
@@ -33,6 +34,7 @@ import java.util.stream.IntStream;
 /** Decides what happens to each selected keyspace and table on the target. */
 public final class RestorePlanner {
     private static final int MAX_NAMED_TABLE_COUNT = 10;
+    private static final int NAME_BASED_UUID_VERSION = 3;
 
     private final RestoreId id;
     private final RestoreRequest request;
@@ -68,14 +70,16 @@ public final class RestorePlanner {
                                         .findKeyspace(keyspace.getName())
                                         .orElse(KeyspaceDefinition.getDefaultInstance()))));
         resolvers.values().forEach(resolver -> checkMembers(resolver.resolveKeyspace()));
-        List<SelectedTable> tables = skipUndroppedTables(source, selection.getTables());
+        List<SelectedTable> tables = skipUndroppedTables(source, selection.getTables(), plan);
+        BackupChecks checks = new BackupChecks(source, request, findings);
         tables.forEach(table -> plan.addTables(resolveTypes(
-                planTable(table),
+                planTable(table)
+                        .setStaysMarked(checks.staysUnfinished(table.source()))
+                        .build(),
                 Objects.requireNonNull(resolvers.get(table.target().getKeyspace())))));
         resolvers.values().forEach(resolver -> plan.addKeyspaces(planKeyspace(resolver.resolveKeyspace())));
         InitialPlan.derivePlan(plan.build()).checkTypes(plan.build(), targetSchema, findings);
         checkIndexNames(plan.getTablesList());
-        BackupChecks checks = new BackupChecks(source, request, findings);
         checks.checkAbsentTables();
         if (!plan.getSchemaOnly()) {
             checks.checkCompatibility(target);
@@ -93,7 +97,8 @@ public final class RestorePlanner {
     }
 
     /** An undo must not revert a table that was never replaced, because clients have written to it since the safety backup. */
-    private List<SelectedTable> skipUndroppedTables(RestoreSource source, List<SelectedTable> tables) {
+    private List<SelectedTable> skipUndroppedTables(
+            RestoreSource source, List<SelectedTable> tables, RestorePlan.Builder plan) {
         if (!source.isSafetyBackup() || !request.hasOption(RestoreOption.REPLACE)) {
             return tables;
         }
@@ -110,12 +115,38 @@ public final class RestorePlanner {
                         : "")
                 + " have not been dropped since safety backup " + source.id()
                 + ", so they are left as they are; --include KEYSPACE.TABLE reverts one";
-        if (skippedNames.size() == tables.size()) {
+        tables.stream()
+                .filter(this::isUndroppedAndUnnamed)
+                .map(this::planMissingViews)
+                .filter(kept -> kept.getViewsCount() > 0)
+                .forEach(plan::addKeptTables);
+        if (skippedNames.size() == tables.size() && plan.getKeptTablesCount() == 0) {
             findings.addProblem(description);
         } else {
             findings.addWarning(description);
         }
         return tables.stream().filter(table -> !isUndroppedAndUnnamed(table)).toList();
+    }
+
+    /** A {@code --replace} drops a table's views first, and may have ended before it dropped the table. */
+    private TablePlan planMissingViews(SelectedTable selected) {
+        TablePlan.Builder kept = TablePlan.newBuilder()
+                .setSourceKeyspace(selected.source().getKeyspace())
+                .setSourceName(selected.source().getName())
+                .setTarget(selected.target().toBuilder().clearIndexes().clearTriggers());
+        List<TableDefinition> initialViews = InitialSchema.selectViews(selected.target(), selected.views());
+        for (TableDefinition view : selected.views()) {
+            if (targetSchema.findTable(TableName.of(view)).isPresent()) {
+                continue;
+            }
+            if (initialViews.contains(view)) {
+                findings.addProblem("View " + TableName.of(view)
+                        + " cannot be created on the existing table; --exclude it, or revert the table with --include "
+                        + TableName.of(selected.source()));
+            }
+            kept.addViews(assignTargetId(view));
+        }
+        return kept.build();
     }
 
     /** Returns whether the target still has the saved table ID, and no include glob is the table's exact name. */
@@ -212,7 +243,7 @@ public final class RestorePlanner {
         }
     }
 
-    private TablePlan planTable(SelectedTable selected) {
+    private TablePlan.Builder planTable(SelectedTable selected) {
         TableDefinition saved = selected.target();
         TablePlan.Builder plan = TablePlan.newBuilder()
                 .setSourceId(saved.getId())
@@ -249,7 +280,7 @@ public final class RestorePlanner {
                                 + " cannot be created on the existing table; use --replace, or --exclude it"));
             }
         });
-        return plan.build();
+        return plan;
     }
 
     /** Accord runs no triggers, so the write block would let transactions commit after the safety backup. */
@@ -282,6 +313,11 @@ public final class RestorePlanner {
     /** Source IDs derive from an epoch and repeat across clusters, so each restore derives its own. */
     public static ByteString deriveTargetId(RestoreId id, TableName table) {
         return new TableId(UUID.nameUUIDFromBytes((id + "/" + table).getBytes(UTF_8))).toBytes();
+    }
+
+    /** Returns whether some restore has derived {@code tableId}. Cassandra gives no user table a name-based UUID. */
+    static boolean isDerivedId(ByteString tableId) {
+        return TableId.fromBytes(tableId).value().version() == NAME_BASED_UUID_VERSION;
     }
 
     private void warnOfLostViews(TableDefinition replaced, List<TableDefinition> restoredViews) {

@@ -166,19 +166,35 @@ public final class SchemaSteps {
         return createDependents(missing.build(), listMissingViews(plan));
     }
 
-    /** Removes the mark, which turns compaction on. */
+    /** Removes the mark, which turns compaction on. A complete table that a client has dropped since needs no change. */
     public Optional<SchemaChange> unmarkTable(TablePlan plan) {
-        TableDefinition table = getPlannedTable(plan);
-        return List.of(id.value(), FillMark.UNKNOWN_RESTORE_ID).contains(table.getFillingRestoreId())
-                ? withStatements(guardTable(table, Precondition.SAME_DEFINITION), renderMarkRemoval(table))
-                : Optional.empty();
-    }
-
-    /** Marks the planned table again if a client has removed its mark. The client's comment and compaction are kept. */
-    public Optional<SchemaChange> remarkTable(TablePlan plan) {
         return current.findTable(TableName.of(plan.getTarget()))
                 .filter(table -> table.getId().equals(plan.getTarget().getId())
-                        && List.of("", FillMark.UNKNOWN_RESTORE_ID).contains(table.getFillingRestoreId()))
+                        && !plan.getStaysMarked()
+                        && List.of(id.value(), FillMark.UNKNOWN_RESTORE_ID).contains(table.getFillingRestoreId()))
+                .flatMap(SchemaSteps::removeMark);
+    }
+
+    /** Removes this restore's mark from table {@code name}, which is not in the plan. */
+    public Optional<SchemaChange> unmarkCopy(TableName name) {
+        return current.findTable(name)
+                .filter(table -> table.getFillingRestoreId().equals(id.value()))
+                .flatMap(SchemaSteps::removeMark);
+    }
+
+    private static Optional<SchemaChange> removeMark(TableDefinition table) {
+        return withStatements(guardTable(table, Precondition.SAME_DEFINITION), renderMarkRemoval(table));
+    }
+
+    /**
+     * Marks the planned table again if a client has removed its mark, or the table that a client has created in place of a
+     * replaced one. The client's comment and compaction are kept.
+     */
+    public Optional<SchemaChange> remarkTable(TablePlan plan) {
+        return current.findTable(TableName.of(plan.getTarget()))
+                .filter(table ->
+                        (table.getId().equals(plan.getTarget().getId()) || TablePlans.isRecreatedByClient(plan, table))
+                                && List.of("", FillMark.UNKNOWN_RESTORE_ID).contains(table.getFillingRestoreId()))
                 .flatMap(table -> withStatements(
                         guardTable(table, Precondition.SAME_DEFINITION),
                         List.of(TableStatements.renderCommentAndCompaction(markTable(table)))));
@@ -288,7 +304,7 @@ public final class SchemaSteps {
 
     /** Returns the statement that extends the mark of {@code table} to its first column, if {@code plan} asks for that. */
     private List<String> renderColumnMark(TablePlan plan, TableDefinition table) {
-        return plan.getTarget().getFillMarkOnColumn() && FillMark.canMarkColumn(table)
+        return plan.getTarget().getFillMarkOnColumn() && table.getColumnsCount() > 0
                 ? List.of(TableStatements.renderFirstColumnComment(FillMark.encode(table.toBuilder()
                         .setFillingRestoreId(id.value())
                         .setFillMarkOnColumn(true)

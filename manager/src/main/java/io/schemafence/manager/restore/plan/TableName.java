@@ -8,6 +8,12 @@ public record TableName(String keyspace, String table) {
         return new TableName(definition.getKeyspace(), definition.getName());
     }
 
+    /** The inverse of {@link #toString}. Cassandra allows no dot in either name. */
+    public static TableName parse(String qualifiedName) {
+        int dotIndex = qualifiedName.indexOf('.');
+        return new TableName(qualifiedName.substring(0, dotIndex), qualifiedName.substring(dotIndex + 1));
+    }
+
     @Override
     public String toString() {
         return keyspace + "." + table;

@@ -106,6 +106,14 @@ public final class TablePlans {
         return !Set.of("", "off").contains(table.getOptions().getTransactionalMode());
     }
 
+    /** Returns whether a client has created {@code current}, which has the name of the table that {@code plan} replaces. */
+    public static boolean isRecreatedByClient(TablePlan plan, TableDefinition current) {
+        return plan.getAction() == TablePlan.Action.REPLACE
+                && !current.hasView()
+                && !current.getId().equals(plan.getReplacedId())
+                && !RestorePlanner.isDerivedId(current.getId());
+    }
+
     public static List<TableId> getTargetIds(List<TablePlan> tables) {
         return tables.stream()
                 .map(table -> TableId.fromBytes(table.getTarget().getId()))

@@ -187,12 +187,12 @@ public final class FilledRanges {
             ImmutableRangeSet<Long> required = withoutFilledReplica
                     .intersection(group.placement().getRanges(peer))
                     .union(replicasDiffer ? missing.intersection(group.getFilled(peer)) : ImmutableRangeSet.of());
-            if (available.contains(peer)) {
-                sources.put(peer, required.union(withoutSource.intersection(group.getFilled(peer))));
-                withoutSource = withoutSource.difference(group.getFilled(peer));
-            } else {
-                blocked = blocked.union(required);
-            }
+            ImmutableRangeSet<Long> streamable =
+                    available.contains(peer) ? group.placement().getPresentRanges(peer) : ImmutableRangeSet.of();
+            ImmutableRangeSet<Long> offered = group.getFilled(peer).intersection(streamable);
+            sources.put(peer, required.union(withoutSource.intersection(offered)));
+            withoutSource = withoutSource.difference(offered);
+            blocked = blocked.union(required.difference(streamable));
         }
         ImmutableRangeSet<Long> ranges = missing.difference(withoutSource).difference(blocked);
         sources.replaceAll((peer, sourceRanges) -> sourceRanges.intersection(ranges));

@@ -15,7 +15,6 @@ import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.RangeReplicas;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +30,15 @@ public final class Ring {
 
     /** Keyspaces that share their replicas, with each distinct set of replicas. */
     record Placement(
-            Set<String> keyspaces, Map<HostId, ImmutableRangeSet<Long>> rangesByNode, Set<Set<HostId>> replicaSets) {
+            Set<String> keyspaces,
+            Map<HostId, ImmutableRangeSet<Long>> rangesByNode,
+            Map<HostId, ImmutableRangeSet<Long>> presentRangesByNode,
+            Set<Set<HostId>> replicaSets) {
+        /** Omits the ranges that the node gains by a movement in progress. Cassandra refuses to stream those from it. */
+        ImmutableRangeSet<Long> getPresentRanges(HostId hostId) {
+            return presentRangesByNode.getOrDefault(hostId, ImmutableRangeSet.of());
+        }
+
         ImmutableRangeSet<Long> getRanges(HostId hostId) {
             return rangesByNode.getOrDefault(hostId, ImmutableRangeSet.of());
         }
@@ -140,18 +147,28 @@ public final class Ring {
     }
 
     private static Placement convertPlacement(KeyspacePlacement placement, List<HostId> hostIds) {
-        Map<HostId, List<TokenRange>> ranges = new TreeMap<>();
-        Set<Set<HostId>> replicaSets = new HashSet<>();
-        for (RangeReplicas range : placement.getRangesList()) {
-            Set<HostId> replicas =
-                    range.getNodeIndexesList().stream().map(hostIds::get).collect(toSet());
-            replicaSets.add(replicas);
-            replicas.forEach(hostId ->
-                    ranges.computeIfAbsent(hostId, key -> new ArrayList<>()).add(range.getRange()));
-        }
+        List<RangeReplicas> ranges = placement.getRangesList();
         return new Placement(
                 new TreeSet<>(placement.getKeyspacesList()),
-                new TreeMap<>(Maps.transformValues(ranges, TokenRanges::toRangeSet)),
-                replicaSets);
+                groupRangesByNode(ranges, hostIds),
+                groupRangesByNode(ranges.subList(0, ranges.size() - placement.getFutureRangeCount()), hostIds),
+                ranges.stream()
+                        .map(range -> range.getNodeIndexesList().stream()
+                                .map(hostIds::get)
+                                .collect(toSet()))
+                        .collect(toSet()));
+    }
+
+    private static Map<HostId, ImmutableRangeSet<Long>> groupRangesByNode(
+            List<RangeReplicas> ranges, List<HostId> hostIds) {
+        Map<HostId, List<TokenRange>> rangesByNode = new TreeMap<>();
+        for (RangeReplicas range : ranges) {
+            for (int index : range.getNodeIndexesList()) {
+                rangesByNode
+                        .computeIfAbsent(hostIds.get(index), key -> new ArrayList<>())
+                        .add(range.getRange());
+            }
+        }
+        return new TreeMap<>(Maps.transformValues(rangesByNode, TokenRanges::toRangeSet));
     }
 }

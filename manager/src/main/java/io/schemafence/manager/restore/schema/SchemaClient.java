@@ -11,10 +11,12 @@ import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.manager.eventloop.LoopFutures;
 import io.schemafence.manager.restore.node.TargetNodes;
 import io.schemafence.manager.restore.plan.SchemaIndex;
+import io.schemafence.manager.restore.plan.TableName;
 import io.schemafence.manager.restore.plan.TargetChangedException;
 import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
 import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
@@ -97,6 +99,17 @@ public final class SchemaClient {
         return new Epoch(describeSchema(List.of()).getSchema().getEpoch());
     }
 
+    /** Returns the tables of any keyspace that have the mark of restore {@code id}. */
+    List<TableName> listMarkedTables(RestoreId id) throws InterruptedException {
+        DescribeSchemaRequest request =
+                DescribeSchemaRequest.newBuilder().setCatchUp(true).build();
+        SchemaDescription description = LoopFutures.awaitResult(
+                loop, nodes.retryCall(() -> callCoordinator(endpoint -> agents.describeSchema(endpoint, request))));
+        return Maps.filterValues(description.getFillingRestoreIdsMap(), id.value()::equals).keySet().stream()
+                .map(TableName::parse)
+                .toList();
+    }
+
     /** Returns the reasons for which the target would reject {@code changes}. */
     public CompletableFuture<List<String>> validateChanges(List<SchemaChange> changes) {
         return nodes.retryCall(() -> applyChanges(changes, true));
@@ -143,8 +156,16 @@ public final class SchemaClient {
 
     /** Returns the awaited nodes once they have built the indexes that the tables have at {@code epoch}. */
     public CompletableFuture<Set<HostId>> awaitBuilds(Collection<TableId> tableIds, Epoch epoch) {
-        InspectTablesRequest request =
-                createInspection(tableIds, epoch).setAwaitBuilds(true).build();
+        return repeatInspection(createInspection(tableIds, epoch));
+    }
+
+    /** Like {@link #awaitBuilds}, and also waits for Cassandra's own builds of the tables' views. */
+    CompletableFuture<Set<HostId>> awaitViewBuilds(Collection<TableId> tableIds, Epoch epoch) {
+        return repeatInspection(createInspection(tableIds, epoch).setIncludeViewBuilds(true));
+    }
+
+    private CompletableFuture<Set<HostId>> repeatInspection(InspectTablesRequest.Builder builder) {
+        InspectTablesRequest request = builder.setAwaitBuilds(true).build();
         return nodes.callEachAwaitedNode(hostId -> LoopFutures.repeatCall(
                         loop,
                         () -> nodes.callNode(hostId, endpoint -> agents.inspectTables(endpoint, request))
@@ -152,7 +173,7 @@ public final class SchemaClient {
                         inspection -> inspection.getPendingBuildsCount() == 0))
                 .thenApply(inspections -> {
                     if (inspections.keySet().containsAll(nodes.getMembers())) {
-                        agreedEpoch = Math.max(agreedEpoch, epoch.value());
+                        agreedEpoch = Math.max(agreedEpoch, request.getMinimumEpoch());
                     }
                     return inspections.keySet();
                 });

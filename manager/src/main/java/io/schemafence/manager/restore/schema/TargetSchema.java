@@ -21,16 +21,22 @@ import io.schemafence.protocol.schema.ReserveTableCapacityRequest;
 import io.schemafence.protocol.schema.SchemaChange;
 import io.schemafence.protocol.schema.SchemaDescription;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Takes the target's schema through the steps of one restore plan. Every method can be repeated. */
 public final class TargetSchema {
+    private static final Logger LOGGER = LoggerFactory.getLogger(TargetSchema.class);
+
     /** The committing node parses one batch while it applies another. */
     private static final int CONCURRENT_BATCH_COUNT = 2;
 
@@ -238,7 +244,44 @@ public final class TargetSchema {
                 TablePlans.splitIntoLargestBatches(removeFailedTables(userTables)),
                 CONCURRENT_BATCH_COUNT,
                 batch -> runTableStep(batch, SchemaSteps::unmarkTable));
+        unmarkCopies();
         schema.awaitAgreementOfLiveNodes();
+    }
+
+    /** Removes the mark from the tables outside the plan, to which {@code CREATE TABLE ... LIKE} has copied it. */
+    public void unmarkCopies() throws InterruptedException {
+        Set<TableName> copies = new HashSet<>(schema.listMarkedTables(id));
+        userTables.forEach(table -> copies.remove(TableName.of(table.getTarget())));
+        for (TableName copy : copies) {
+            LoopFutures.awaitResult(loop, runStep(List.of(copy.keyspace()), List.of(copy), SchemaSteps::unmarkCopy));
+        }
+    }
+
+    /** Creates the views that the kept tables of an undo lack, and waits until Cassandra has built them. */
+    public void createViewsOfKeptTables() throws InterruptedException {
+        List<TablePlan> tables = plan.getKeptTablesList();
+        if (!tables.isEmpty()) {
+            Epoch epoch = LoopFutures.awaitResult(loop, runTableStep(tables, SchemaSteps::createIndexesAndViews));
+            LoopFutures.awaitResult(loop, schema.awaitViewBuilds(TablePlans.getTargetIds(tables), epoch));
+        }
+    }
+
+    /** Creates each replaced table that is absent, empty and marked, unless the target rejects it. */
+    public void createDroppedTables() throws InterruptedException {
+        SchemaDescription description = describeSchema();
+        chooseCommitMode(description);
+        SchemaIndex current = new SchemaIndex(description.getSchema());
+        List<TablePlan> dropped = getReplacedTables().stream()
+                .filter(table ->
+                        current.findTable(TableName.of(table.getTarget())).isEmpty())
+                .toList();
+        try {
+            for (List<TablePlan> batch : TablePlans.splitIntoBatches(dropped)) {
+                LoopFutures.awaitResult(loop, createBatch(batch, (tables, epoch) -> {}));
+            }
+        } catch (TargetChangedException e) {
+            LOGGER.warn("{} cannot create the tables that it has dropped: {}", id, e.getMessage());
+        }
     }
 
     private List<TablePlan> removeFailedTables(List<TablePlan> tables) {

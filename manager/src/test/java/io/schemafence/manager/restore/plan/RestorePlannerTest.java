@@ -129,6 +129,28 @@ class RestorePlannerTest {
     }
 
     @Test
+    void completeTableThatAClientHasDroppedIsNotUnmarked() {
+        TablePlan plan =
+                planRestore(createRequest(List.of("shop.orders"), Map.of())).getTables(0);
+
+        assertThat(createSteps(ITEMS).unmarkTable(plan)).isEmpty();
+        assertThat(createSteps(ORDERS).unmarkTable(plan)).isEmpty();
+    }
+
+    @Test
+    void failedReplacementMarksAClientsTableButNotThatOfALaterRestore() {
+        TablePlan plan = planRestore(createRequest(List.of("shop.orders"), Map.of(), RestoreOption.REPLACE), ORDERS)
+                .getTables(0);
+        TableDefinition undone = ORDERS.toBuilder()
+                .setId(RestorePlanner.deriveTargetId(RestoreId.parse(ENDED_RESTORE_ID), TableName.of(ORDERS)))
+                .build();
+
+        assertThat(createSteps(createTable("orders", 99)).remarkTable(plan)).isPresent();
+        assertThat(createSteps(ORDERS).remarkTable(plan)).isEmpty();
+        assertThat(createSteps(undone).remarkTable(plan)).isEmpty();
+    }
+
+    @Test
     void fillOfAnAccordTableNeedsAllReplicas() {
         TableDefinition.Builder existing = ORDERS.toBuilder();
         existing.getOptionsBuilder().setTransactionalMode("full");

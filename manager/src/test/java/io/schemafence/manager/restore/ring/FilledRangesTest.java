@@ -62,6 +62,18 @@ class FilledRangesTest {
         assertThat(findSources(filled, 2, getHostIds(0, 1, 3), false)).isEmpty();
     }
 
+    @Test
+    void copiesNoRangeFromANodeThatIsStillGainingIt() {
+        RingDescription.Builder moving = describeRing(1, 2, 3).toBuilder();
+        moving.getPlacementsBuilder(0)
+                .addAllRanges(describeRing(0, 1, 2).getPlacements(0).getRangesList())
+                .setFutureRangeCount(1);
+        FilledRanges filled = createState(new Ring(moving.build(), Set.of()), 0, 1, 3);
+
+        assertThat(findSources(filled, 2, getHostIds(0, 1, 3), false)).contains(getHostIds(1));
+        assertThat(findSources(filled, 2, getHostIds(0), false)).isEmpty();
+    }
+
     private static Optional<Set<HostId>> findSources(
             FilledRanges filled, int target, Set<HostId> available, boolean replicasDiffer) {
         return filled.planTransfers(getHostId(target), available, replicasDiffer).stream()
