@@ -95,7 +95,7 @@ class ManagerTest {
     @Test
     void statusNamesTheNodeThatEveryBackupLacks() throws IOException, InterruptedException {
         ObjectStore store = Repository.openStore(getRepositorySettings());
-        startManager(index -> index == 1 ? new MemoryObjectStore() : store);
+        startManager(index -> index == 1 ? new MemoryObjectStore() : store, false);
 
         BackupView backup = runBackup(TableSelection.ALL);
 
@@ -135,10 +135,11 @@ class ManagerTest {
     }
 
     private void startManager(ObjectStore agentStore) throws IOException {
-        startManager(index -> agentStore);
+        startManager(index -> agentStore, true);
     }
 
-    private void startManager(IntFunction<ObjectStore> storeByAgentIndex) throws IOException {
+    private void startManager(IntFunction<ObjectStore> storeByAgentIndex, boolean requireAllReplicas)
+            throws IOException {
         CertificateAuthority authority = CertificateAuthority.create(directory);
         agentTls = MutualTls.load(authority.issueAgentCertificate(directory, CertificateAuthority.DEFAULT_VALIDITY));
         CaptureSchemaResponse metadata = GeneratedRing.generateMetadata(ADDRESS, AGENT_COUNT, TABLE_COUNT);
@@ -160,7 +161,7 @@ class ManagerTest {
                 "test",
                 getRepositorySettings(),
                 agents,
-                new BackupSettings(TIMEOUT, TIMEOUT, TIMEOUT, true),
+                new BackupSettings(TIMEOUT, TIMEOUT, TIMEOUT, requireAllReplicas),
                 List.of(),
                 null,
                 null));
