@@ -1,13 +1,13 @@
-# A repair in one datacenter closes a gap (open)
+# A repair in one datacenter closed a gap
 
-**Found by** an independent tester of the fixes of 0.3.0.
+**Found by** an independent tester of the fixes of 0.3.0. Both replicas of a datacenter lost `QUORUM` writes in a crash. After
+`nodetool repair --full -local`, a backup without the surviving replica was `restorable` with 0 of 1,000 rows.
 
-**Trigger.** All replicas of a datacenter lose `QUORUM` writes, and `nodetool repair -local` follows (seen once).
+**Cause.** `RepairRecord.hasCurrentReplicas` compared a repair's participants only in the node's datacenter. That suffices for
+`LOCAL_QUORUM` writes, but not for `QUORUM` writes, or in a new datacenter whose replicas are all empty.
 
-**Effect.** A backup that lacks the surviving replica is `restorable` without them.
+**Fix.** A repair closes a gap only if every replica of the range took part.
 
-**Cause,** from reading the code. `RepairRecord.hasCurrentReplicas` compares the participants only in the node's datacenter.
+**Cost.** A cluster that repairs each datacenter separately needs one repair across them after each gap.
 
-**Not fixed,** and no fix was tried. Workaround: repair all datacenters.
-
-**Test.** None yet.
+**Test.** `DatacenterGapIT.onlyARepairOfAllDatacentersClosesAGap`.

@@ -1,14 +1,13 @@
-# A rebuild stops backups and points (open)
+# A rebuild stopped backups and points
 
-**Found by** an independent tester of topology changes.
+**Found by** an independent tester of topology changes. While `nodetool rebuild` ran in a new datacenter, every backup was `incomplete`,
+and no point was taken.
 
-**Trigger.** `nodetool rebuild` runs in a new datacenter.
+**Cause.** `NodeStateReader.isReady` was false during a rebuild, so coverage `all` was impossible, and the node's peers had gaps, so no
+quorum counted either.
 
-**Effect.** Backups are `incomplete`, and no point is taken.
+**Fix.** That condition is deleted. It predates gaps: a rebuild only adds data, and the node's gap stays open until its ranges have arrived.
 
-**Cause,** from reading the code. `NodeStateReader.isReady` is false during a rebuild, so the node is not saved, and its peers
-have `replication_changed` gaps, so no quorum counts.
+**Cost.** None.
 
-**Not fixed,** and no fix was tried. Workaround: back up before it.
-
-**Test.** None yet.
+**Test.** `DatacenterGapIT.backupDuringARebuildIsRestorable`.

@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.db.ColumnFamilyStore;
@@ -28,7 +27,6 @@ import org.apache.cassandra.db.commitlog.CommitLog;
 import org.apache.cassandra.db.commitlog.CommitLogPosition;
 import org.apache.cassandra.schema.KeyspaceMetadata;
 import org.apache.cassandra.schema.TableMetadata;
-import org.apache.cassandra.service.Rebuild;
 import org.apache.cassandra.service.StorageService;
 import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.utils.FBUtilities;
@@ -38,8 +36,6 @@ public final class NodeStateReader {
     private static final Set<String> SERVING_STATES = Set.of("JOINED", "LEAVING", "MOVING");
     /** Bounds the size of a state. An older truncation only makes a backup repeat its snapshots. */
     private static final long RECENT_TRUNCATION_MILLIS = 600_000;
-
-    private static final AtomicBoolean REBUILDING = findRebuildFlag();
 
     private final ByteString fingerprint;
     private final String machineId;
@@ -60,13 +56,12 @@ public final class NodeStateReader {
 
     /**
      * Returns whether the node has finished starting and streaming. A replacement at the same address is JOINED while
-     * it streams, but its setup completes only afterwards.
+     * it streams, but its setup completes only afterwards. A rebuild only adds data, and a gap covers what it has yet to add.
      */
     public static boolean isReady() {
         return StorageService.instance.isDaemonSetupCompleted()
                 && SERVING_STATES.contains(
-                        String.valueOf(ClusterMetadata.current().myNodeState()))
-                && !REBUILDING.get();
+                        String.valueOf(ClusterMetadata.current().myNodeState()));
     }
 
     public NodeState readState(NodeStateRequest request) {
@@ -153,15 +148,5 @@ public final class NodeStateReader {
                         .filter(ColumnFamilyStore::isEmpty)
                         .isPresent())
                 .toList();
-    }
-
-    /** Cassandra has no accessor for whether {@code nodetool rebuild} is streaming to this node. */
-    private static AtomicBoolean findRebuildFlag() {
-        try {
-            return (AtomicBoolean)
-                    FBUtilities.getProtectedField(Rebuild.class, "isRebuilding").get(null);
-        } catch (IllegalAccessException e) {
-            throw new IllegalStateException(e);
-        }
     }
 }

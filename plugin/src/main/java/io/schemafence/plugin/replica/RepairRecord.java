@@ -1,13 +1,11 @@
 package io.schemafence.plugin.replica;
 
 import com.google.common.collect.ImmutableRangeSet;
-import com.google.common.collect.Sets;
 import io.schemafence.protocol.format.TokenRanges;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -60,12 +58,12 @@ record RepairRecord(
     }
 
     /**
-     * Returns whether the repair has sessions, and each had the replicas that its range has in this node's datacenter
-     * today. That rejects a repair of selected hosts, and one under an earlier placement whatever any clock said.
+     * Returns whether the repair has sessions, and each had all replicas that its range has today. A write at QUORUM
+     * can survive in another datacenter alone. That rejects a repair of selected hosts or datacenters,
+     * and one under an earlier placement whatever any clock said.
      */
     boolean hasCurrentReplicas(ClusterMetadata metadata) {
         ReplicationParams replication = metadata.schema.getKeyspaceMetadata(keyspace).params.replication;
-        Predicate<InetAddressAndPort> sharesQuorum = LocalReplica.selectQuorumPeers(metadata, replication);
         boolean hasSession = false;
         for (UntypedResultSet.Row session : QueryProcessor.execute(
                 "SELECT coordinator, coordinator_port, participants_v2, range_end FROM system_distributed.repair_history"
@@ -86,7 +84,7 @@ record RepairRecord(
             Token token = metadata.partitioner.getTokenFactory().fromString(session.getString("range_end"));
             Set<InetAddressAndPort> replicas =
                     metadata.placement(replication).reads.forRange(token).endpoints();
-            if (!Sets.filter(participants, sharesQuorum::test).equals(Sets.filter(replicas, sharesQuorum::test))) {
+            if (!participants.equals(replicas)) {
                 return false;
             }
             hasSession = true;

@@ -1,0 +1,86 @@
+package io.schemafence.acceptance.manager;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.schemafence.acceptance.AcceptanceFixture;
+import io.schemafence.acceptance.TestCluster;
+import io.schemafence.testkit.process.Polling;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Repairs and rebuilds in a cluster whose nodes 1 and 2 are in one datacenter, and node 3 in another. */
+class DatacenterGapIT {
+    @RegisterExtension
+    static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
+
+    private static final int ROW_COUNT = 100;
+
+    private static TestCluster cluster;
+    private static GapChecks checks;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = FIXTURE.startCluster(settings -> GapChecks.configureCluster(settings)
+                .rackCount(1)
+                .cmsCount(1)
+                .configureEachNode((number, node) -> node.datacenter(number == 3 ? "datacenter2" : "datacenter1")
+                        .putYaml("stream_entire_sstables", false)));
+        checks = new GapChecks(cluster);
+    }
+
+    @Test
+    void onlyARepairOfAllDatacentersClosesAGap() {
+        SequenceTable table = new SequenceTable(cluster, "repaired", 1);
+        table.appendRows(ROW_COUNT, 8);
+        replicateToAllNodes("repaired");
+
+        checks.runNodetool(2, "repair", "--full", "-local", "repaired");
+        checks.assertUncounted(checks.backUpWithoutAgent(1, table), 2, "replication_changed");
+
+        checks.runNodetool(2, "repair", "--full", "repaired");
+        GapChecks.assertQuorum(checks.backUpWithoutAgent(1, table));
+    }
+
+    @Test
+    void backupDuringARebuildIsRestorable() {
+        SequenceTable table = new SequenceTable(cluster, "rebuilt", 2);
+        table.appendRows(ROW_COUNT, 128 * 1024);
+        replicateToAllNodes("rebuilt");
+        limitStreams("1");
+        CompletableFuture<Void> rebuild =
+                CompletableFuture.runAsync(() -> checks.runNodetool(3, "rebuild", "-ks", "rebuilt", "datacenter1"));
+        JsonNode backup;
+        try {
+            Polling.waitUntil(
+                    "the rebuild streams",
+                    () -> rebuild.isDone()
+                            || cluster.getNode(3)
+                                    .runNodetool("netstats")
+                                    .stdout()
+                                    .contains("Rebuild"));
+            backup = cluster.runCli("backup", "--json", "--include", table.getName())
+                    .parseJson();
+        } finally {
+            limitStreams("0");
+        }
+        rebuild.join();
+
+        assertThat(backup.path("status").asText()).as("%s", backup).isEqualTo("restorable");
+        table.assertRestoresRows(cluster, backup, ROW_COUNT);
+    }
+
+    private static void replicateToAllNodes(String keyspace) {
+        cluster.executeDdl("ALTER KEYSPACE " + keyspace
+                + " WITH replication = {'class': 'NetworkTopologyStrategy', 'datacenter1': 2, 'datacenter2': 1}");
+    }
+
+    private static void limitStreams(String megabitsPerSecond) {
+        IntStream.of(1, 2)
+                .parallel()
+                .forEach(number -> checks.runNodetool(number, "setinterdcstreamthroughput", megabitsPerSecond));
+    }
+}
