@@ -22,10 +22,13 @@ Tests that asserted the old rule now assert the new one: `CrashIT`, `CoverageChe
 `UnobservedRewriteIT`. The fault campaign runs no repair, so it accepts `insufficient_coverage` when it has killed one node and then
 faults another.
 
+An independent tester of the upgrade then saw a new manager trust the old inference of a node that still had the plugin of 0.2.0.
+Such a node is now `unchecked`, so during the upgrade a backup can need every replica.
+
 ## Cost
 
 Each crash needs a repair. Until then `status` names the node, and a backup needs the range's other replicas.
 
 ## Tests
 
-`CrashIT`, `CrashMonitorTest`, `CoverageCheckTest`.
+`CrashIT`, `CrashMonitorTest`, `CoverageCheckTest`, `SavedReplicaTest`.

@@ -12,6 +12,7 @@ import io.schemafence.protocol.agent.NodeBackupGrpc;
 import io.schemafence.protocol.agent.StartAttemptRequest;
 import io.schemafence.protocol.agent.StartAttemptResponse;
 import io.schemafence.protocol.agent.UploadProgress;
+import io.schemafence.protocol.fill.RestoreProtocol;
 import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.DataGapReport;
 import io.schemafence.protocol.format.NodeManifest;
@@ -49,6 +50,7 @@ final class EmptyNodeAgent extends NodeBackupGrpc.NodeBackupImplBase {
                         .setAddress(metadata.getMembers(0).getAddress())
                         .setNodeFingerprint(hostId)
                         .setReady(true)
+                        .setPluginProtocolVersion(RestoreProtocol.VERSION)
                         .setDataGaps(DataGapReport.newBuilder().setEpoch(metadata.getEpoch()))
                         .setEpoch(GeneratedRing.EPOCH)
                         .addAllMembers(request.getIncludeMembers() ? metadata.getMembersList() : List.of())

@@ -25,8 +25,9 @@ public final class GapAlerts {
         Map<String, RangeSet<Long>> rangesWithoutRepairedData = new HashMap<>();
         List<UncountedReplica> replicas = new ArrayList<>();
         for (NodeState state : states) {
-            for (DataGap gap :
-                    state.hasDataGaps() ? state.getDataGaps().getGapsList() : List.of(SavedReplica.UNCHECKED)) {
+            for (DataGap gap : state.hasDataGaps() && SavedReplica.reportsEveryCrash(state)
+                    ? state.getDataGaps().getGapsList()
+                    : List.of(SavedReplica.UNCHECKED)) {
                 if (gap.getCause() != DataGap.Cause.REPAIRED_DATA_MISSING
                         || addRanges(rangesWithoutRepairedData, gap)) {
                     replicas.add(

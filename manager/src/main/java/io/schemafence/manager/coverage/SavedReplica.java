@@ -29,11 +29,16 @@ public record SavedReplica(Epoch snapshotEpoch, List<DataGap> gaps) {
      */
     public static List<DataGap> findGaps(NodeState state, PlacementHistory history) {
         DataGapReport report = state.getDataGaps();
-        return isChecked(report, history)
+        return isChecked(report, history) && reportsEveryCrash(state)
                 ? report.getGapsList()
                 : Stream.concat(report.getGapsList().stream(), Stream.of(UNCHECKED))
                         .distinct()
                         .toList();
+    }
+
+    /** A plugin without a protocol version, up to 0.2.0, closes the gap of a crash without a repair. */
+    static boolean reportsEveryCrash(NodeState state) {
+        return state.getPluginProtocolVersion() > 0;
     }
 
     /** Returns whether the node may soon report fewer gaps, without an operator's help. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.schemafence.protocol.fill.RestoreProtocol;
 import io.schemafence.protocol.format.BarrierProof;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.ClusterSchema;
@@ -66,6 +67,7 @@ class BackupOutcomeTest {
             ByteString hostId = new HostId(new UUID(0, index)).toBytes();
             AttemptId attemptId = AttemptId.generate();
             NodeState state = NodeState.newBuilder()
+                    .setPluginProtocolVersion(RestoreProtocol.VERSION)
                     .setDataGaps(DataGapReport.newBuilder().setEpoch(1))
                     .setHostId(hostId)
                     .build();

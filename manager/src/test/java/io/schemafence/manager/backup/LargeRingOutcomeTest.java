@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.schemafence.manager.GeneratedRing;
+import io.schemafence.protocol.fill.RestoreProtocol;
 import io.schemafence.protocol.format.BarrierProof;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.ClusterSchema;
@@ -112,6 +113,7 @@ class LargeRingOutcomeTest {
             AttemptId attemptId = AttemptId.generate();
             NodeState state = NodeState.newBuilder()
                     .setHostId(hostId)
+                    .setPluginProtocolVersion(RestoreProtocol.VERSION)
                     .setDataGaps(DataGapReport.newBuilder().setEpoch(1))
                     .setTransactionUse(TransactionUse.getDefaultInstance())
                     .build();

@@ -3,6 +3,7 @@ package io.schemafence.manager.simulation;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.schemafence.protocol.error.AgentException;
+import io.schemafence.protocol.fill.RestoreProtocol;
 import io.schemafence.protocol.format.DataGap;
 import io.schemafence.protocol.format.DataGapReport;
 import io.schemafence.protocol.format.SchemaLayer;
@@ -96,6 +97,7 @@ public final class SimulatedNode {
                 .setEpoch(epoch)
                 .setReady(true)
                 .setCatchingUp(catchingUp)
+                .setPluginProtocolVersion(RestoreProtocol.VERSION)
                 .setDataGaps(describeGaps())
                 .setClockMillis(environment.scheduler.getTimeMillis())
                 .setNodeFingerprint(getHostId().toBytes())
