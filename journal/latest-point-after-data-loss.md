@@ -1,13 +1,14 @@
-# `latest-point` is empty after a data loss (open)
+# `latest-point` was empty after a data loss
 
-**Found by** an independent tester of the fixes of 0.3.0.
+**Found by** an independent tester of the fixes of 0.3.0. A sole replica restarted without its files. Until the next backup `status` was
+clean, and `restore latest-point` completed with 0 of 1,000 rows.
 
-**Trigger.** A range loses its only replica.
+**Cause.** Only a backup's commit evaluated losses. `restore latest` ignored even a recorded one.
 
-**Effect.** Until the next backup, `status` is clean and `latest-point` restores no rows, without a warning.
+**Fix.** `restore` and `download` refuse a `latest` or `latest-point` that follows an unreleased loss in the requested keyspaces, and
+name the sources before and after it. `status` runs the backup's check on the nodes' current states, so it needs neither a backup nor a
+point. A warning was rejected, because a script would still get an empty table and exit code 0.
 
-**Cause,** from reading the code. The point has the loss, but neither `StatusProblems` nor `PointResolver` checks it.
+**Cost.** A restore after a loss needs an ID. From a node's loss to the next backup, each `status` captures the schema.
 
-**Not fixed,** and no fix was tried. Workaround: run `backup`, then follow `status`.
-
-**Test.** None yet.
+**Tests.** `RecoveryRulesTest.latestIsRefusedFromALossUntilItsRelease`, `DataLossIT`.

@@ -1,14 +1,14 @@
-# No recovery point follows an adoption (open)
+# No recovery point followed an adoption
 
-**Found by** an independent tester of installation and upgrades.
+**Found by** an independent tester of installation and upgrades. After the documented recovery, nothing was saved until the schedule's next
+slot, and `status` was clean.
 
-**Trigger.** `repository adopt` after a restore.
+**Cause.** The former cluster's backup filled the current slot, and the log starts only after the owner's first backup.
 
-**Effect.** Nothing is saved until the next slot, and `status` is clean.
+**Fix.** If a former owner's backup fills the slot, the millisecond after it serves as the next, so the new owner backs up at once.
 
-**Cause,** from reading the code. The former cluster's backup fills the current slot, and the log starts only after the new
-owner's first backup.
+**Failed attempt.** Freeing the slots in the catalog gave one slot two restorable backups, which `TwoOwnerSimulationTest` forbids.
 
-**Not fixed,** and no fix was tried. Workaround: run `backup`.
+**Cost.** That first, full backup starts at the adoption, not at the next slot.
 
-**Test.** None yet.
+**Tests.** `SlotSelectionTest.adoptionIsFollowedByOneBackupInTheSameSlot`.

@@ -1,14 +1,13 @@
-# A restore of an older backup ends a recovery (open)
+# A restore of an older backup ended a recovery
 
-**Found by** an independent tester of the fixes of 0.3.0.
+**Found by** an independent tester of the fixes of 0.3.0. After `adopt`, `restore latest` ended `recovery_pending`, although only a point
+had one of the tables. The tester suspected the same of `--rename`, which was right.
 
-**Trigger.** After `adopt`, a restore of a backup that precedes a table.
+**Cause.** `RecoveryRules.canSubstitute` compared only selections, and a renamed restore counted as one of all tables.
 
-**Effect.** `recovery_pending` ends, although only a point has that table.
+**Fix.** Only a restore of the former owner's newest source, without `--rename`, ends the recovery. The catalog has no table names, so it
+cannot tell whether an older source has them all.
 
-**Cause,** from reading the code. `RecoveryRules.canSubstitute` compares selections instead of tables, and ignores the adoption's
-point.
+**Cost.** After a deliberate restore of an older source, the operator runs `repository adopt` again, which checks each table.
 
-**Not fixed,** and no fix was tried. Workaround: restore the point that the warning names.
-
-**Test.** None yet.
+**Tests.** `RecoveryRulesTest`, `PointAdoptionIT`.

@@ -1,14 +1,18 @@
-# A repair before the next backup hides a data loss (open)
+# A repair before the next backup hid a data loss
 
-**Found by** an independent tester of the fixes of 0.3.0.
+**Found by** an independent tester of the fixes of 0.3.0. Both replicas of a table restarted without its files, and the repair that
+`status` advised ran. The next backup had 0 of 1,000 rows; there was no `data_lost`, and nothing was held.
 
-**Trigger.** All replicas of a range lose their files, and the repair that `status` advises runs before the next backup.
+**Cause.** `LossCheck` took each replica without an open gap for intact. A repair among empty replicas closes their gaps too.
 
-**Effect.** No `data_lost`; the last backup with the rows is not held.
+**Fix.** The plugin keeps its closed gaps under random IDs (`ClosedGapHistory`), and each commit lists those IDs. A replica is not intact
+where it had a gap at any time since the keyspace's last backup. If only unsaved replicas can be intact, the backup is `unchecked`:
+retention keeps the one before it, and a later backup decides.
 
-**Cause,** from reading the code. Only a backup records a loss. The repair closes the gaps, so `LossCheck.findUnprotectedHosts`
-sees intact replicas, although each has a new loss ID.
+**Rejected.** Taking every node with a new loss ID for empty: `removenode` gives one to nearly all nodes. Comparing the IDs of the
+repairs that closed the gaps: a node that restarts before it reads a repair's history closes its gap by another.
 
-**Not fixed,** and no fix was tried. Workaround: `hold` it, or run `backup` before the repair.
+**Cost.** A false `data_lost` if all replicas of a range had gaps in turn between two backups, with repairs in between. Each node's
+state and root manifest entry has up to four more lists of ranges.
 
-**Test.** None yet.
+**Tests.** `LossCheckTest`, `ClosedGapHistoryTest`, `DataLossIT`.

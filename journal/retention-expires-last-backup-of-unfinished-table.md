@@ -1,16 +1,16 @@
-# Retention expires the last backup of an unfinished table (open)
+# Retention expired the last backup of an unfinished table
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent tester of the operator's tools. A table was dropped, a backup ran, and the table's restore was cancelled.
+Retention expired the table's only backup, and `status` named the later one, which lacks it.
 
-**Trigger.** A table is dropped, a backup runs, and the table's restore does not finish.
+**Cause.** The catalog records only the tables that a backup cannot restore, so an absent table counts as restorable.
 
-**Effect.** Retention expires its last good backup, and `status` names one that lacks it.
+**Fix.** While a table is `restore_unfinished`, retention keeps every earlier backup that is restorable for its name. It keeps a restore's
+source until the restore completes or a backup follows its end. `status` reads the schemas, and names only a backup that has the table.
 
-**Cause,** from reading the code. `BackupEntry.getRestorableTables` counts an absent table as restorable, and `BackupHistory` and
-`BackupAges` rely on it. A restore's source should be kept while its tables are unfinished.
+Keeping just the source was rejected: a `--read-only` restore has no record, and the catalog keeps only 100 ended restores.
 
-**Not fixed,** and no fix was tried. Workaround: `hold` the backup until the restore completes.
+**Cost.** Those earlier backups stay until the table is restored or dropped. For a table that no backup has, each manager reads every
+backup's schema once.
 
-**Test.**
-[retention_expires_last_backup_of_unfinished_table.py](../cli/src/test/known-issues/retention_expires_last_backup_of_unfinished_table.py),
-which `KnownIssuesIT` expects to fail.
+**Tests.** `RecoveryRulesTest.backupsBeforeAnUnfinishedRestoreStayUntilItsTablesAreSaved`, `DataLossIT`.

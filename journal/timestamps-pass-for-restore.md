@@ -9,7 +9,7 @@ With the former, `restore latest` returned 1 of 1,000 rows.
 A table counts if it has such a record and no mark. `FillRecords` did not fit: they exist only while a node is pending.
 
 **Cost and limits.** One more call and one synced file per node and restore. A restore by 0.2.0 has no record, so a later adoption reports `recovery_pending`.
-Timestamps remain an additional condition for a cluster with the former owner's fingerprint and table IDs. After `clone_detected`, the catalog has no
-fingerprints, so there an unrelated cluster with equal table IDs and old timestamps still passes.
+Timestamps remain an additional condition for a cluster with the former owner's fingerprint and table IDs. `clone_detected` used to erase the
+fingerprints, so that any cluster with equal table IDs and old timestamps passed. The catalog now keeps them until the next adoption.
 
-**Test.** `PointAdoptionIT`.
+**Test.** `PointAdoptionIT`, `RecoveryRulesTest.ownersFingerprintsOutlastTheDetectionOfAClone`.

@@ -42,6 +42,9 @@ class PointAdoptionIT {
                             .stderr())
                     .contains("without restoring", newestId);
 
+            target.runJson("restore", newestId, "--rename", "shop=inspection");
+            assertThat(operator.readProblems("recovery_pending")).contains(newestId);
+
             String[] restore = {"restore", pointId, "--read-only", "--replace", "--skip-safety-backup", "--yes"};
             target.runJson(restore);
             target.getNode(1).flushTables("shop");

@@ -14,6 +14,7 @@ import io.schemafence.repository.backup.BackupViews;
 import io.schemafence.repository.catalog.BackupEvents;
 import io.schemafence.repository.catalog.BackupResult;
 import io.schemafence.repository.catalog.BackupStatus;
+import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.Reason;
 import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.catalog.UnrestorableTables;
@@ -63,7 +64,8 @@ record BackupOutcome(
         return !lacksCoverage(requireAllReplicas) && !unrestorableTables.hasTransientReason();
     }
 
-    BackupEvents.BackupCommitted createCommit(String managerId, BlobReference rootManifest, List<SessionId> sessions) {
+    BackupEvents.BackupCommitted createCommit(
+            CatalogState state, String managerId, BlobReference rootManifest, List<SessionId> sessions) {
         List<SavedNode> nodes = manifest.getNodesList();
         BackupResult result = new BackupResult(
                 rootManifest,
@@ -82,7 +84,7 @@ record BackupOutcome(
                 nodes.stream().mapToLong(SavedNode::getRepackedBytes).sum(),
                 unrestorableTables,
                 lacksRoles(),
-                LossCheck.findLosses(manifest));
+                new LossCheck(state).findLosses(manifest));
         return new BackupEvents.BackupCommitted(
                 BackupId.parse(manifest.getBackupId()),
                 managerId,

@@ -3,6 +3,7 @@ package io.schemafence.manager.backup;
 import io.schemafence.manager.cluster.ClusterUnavailableException;
 import io.schemafence.manager.cluster.ClusterView;
 import io.schemafence.manager.coverage.CoverageCheck;
+import io.schemafence.manager.coverage.LossCheck;
 import io.schemafence.manager.coverage.PendingFills;
 import io.schemafence.manager.coverage.SavedReplica;
 import io.schemafence.manager.eventloop.EventLoop;
@@ -23,6 +24,7 @@ import io.schemafence.repository.backup.BackupView;
 import io.schemafence.repository.backup.BackupViews;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.DataLosses;
 import io.schemafence.repository.coverage.UncountedReplica;
 import java.time.Clock;
 import java.time.Duration;
@@ -129,6 +131,22 @@ public final class BackupService {
                                 .filter(gap -> UncountedReplica.isRelevant(gap, coverage))
                                 .map(gap -> UncountedReplica.describeGap(
                                         HostId.fromBytes(state.getHostId()), state.getAddress(), gap)))
+                        .toList());
+    }
+
+    /** Returns what a backup of the nodes of {@code view} would report, if that may be a loss which {@code state} lacks. */
+    public DataLosses findNewLosses(ClusterView view, CatalogState state) throws InterruptedException {
+        LossCheck check = new LossCheck(state);
+        if (view.getStates().stream().noneMatch(check::mayHaveNewLoss)) {
+            return DataLosses.NONE;
+        }
+        CapturedMetadata metadata = captureMetadata(view);
+        return check.findLosses(
+                view.getStates(),
+                metadata.response().getPlacementHistory(),
+                metadata.streamTables(TableSelection.ALL)
+                        .map(TableDefinition::getKeyspace)
+                        .distinct()
                         .toList());
     }
 

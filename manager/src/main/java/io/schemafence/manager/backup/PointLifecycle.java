@@ -109,7 +109,7 @@ public final class PointLifecycle {
                 context.parameters,
                 start,
                 createHeader(state),
-                outcome.createCommit(managerId, root, List.of()).result(),
+                outcome.createCommit(state, managerId, root, List.of()).result(),
                 reason,
                 null);
         new RecoveryPoints(dependencies.store()).writePoint(series.id(), point);

@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import io.schemafence.manager.coverage.CoverageCheck;
+import io.schemafence.manager.coverage.LossCheck;
 import io.schemafence.manager.coverage.PendingFills;
 import io.schemafence.manager.coverage.SavedReplica;
 import io.schemafence.protocol.format.CoverageLevel;
@@ -12,7 +13,6 @@ import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.RingNode;
 import io.schemafence.protocol.format.RoleCopy;
 import io.schemafence.protocol.format.RootManifest;
-import io.schemafence.protocol.format.SavedNode;
 import io.schemafence.protocol.format.StandaloneTable;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TableProblem;
@@ -131,12 +131,10 @@ final class RootManifestAssembler {
                                 + " is not covered by the backup's barrier and schema");
             }
             ClusterMember member = missingMembers.remove(node.getHostId());
-            root.addNodes(SavedNode.newBuilder()
+            root.addNodes(LossCheck.describeLosses(state)
                     .setNode(member == null ? describeFormerMember(state) : describeMember(member))
                     .setManifest(node.reference())
                     .setRunId(state.getDataGaps().getRunId())
-                    .setLossId(state.getDataGaps().getLossId())
-                    .setRequiresAuthentication(state.getRequiresAuthentication())
                     .addAllDataGaps(SavedReplica.findGaps(
                             state, fenced.metadata().response().getPlacementHistory()))
                     .addAllDataGaps(pendingFills.findGaps(node.getHostId()))

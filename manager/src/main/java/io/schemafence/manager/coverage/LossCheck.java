@@ -5,12 +5,20 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import com.google.protobuf.ByteString;
 import io.schemafence.protocol.format.DataGap;
+import io.schemafence.protocol.format.DataGapReport;
 import io.schemafence.protocol.format.KeyspaceOwnership;
 import io.schemafence.protocol.format.NodeRanges;
+import io.schemafence.protocol.format.RingNode;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.SavedNode;
 import io.schemafence.protocol.format.TokenRange;
 import io.schemafence.protocol.format.TokenRanges;
+import io.schemafence.protocol.plugin.NodeState;
+import io.schemafence.protocol.plugin.PlacementHistory;
+import io.schemafence.protocol.selection.TableSet;
+import io.schemafence.repository.catalog.BackupEntry;
+import io.schemafence.repository.catalog.BackupHistory;
+import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.DataLosses;
 import io.schemafence.repository.cql.SystemKeyspaces;
 import java.util.ArrayList;
@@ -20,6 +28,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Finds the nodes of a backup that have lost data in a range of which no other replica is intact. */
@@ -33,35 +43,114 @@ public final class LossCheck {
             DataGap.Cause.REPLICATION_CHANGED,
             DataGap.Cause.INHERITED);
 
-    private LossCheck() {}
+    private final CatalogState state;
+    private final BackupHistory history;
 
-    public static DataLosses findLosses(RootManifest root) {
+    /** Prepares a comparison with the backups of {@code state}. */
+    public LossCheck(CatalogState state) {
+        this.state = state;
+        history = new BackupHistory(state);
+    }
+
+    /** Returns what {@link #findLosses} needs of a node, except for its identity and its open gaps. */
+    public static SavedNode.Builder describeLosses(NodeState node) {
+        DataGapReport report = node.getDataGaps();
+        return SavedNode.newBuilder()
+                .setLossId(report.getLossId())
+                .addAllClosedGaps(report.getClosedGapsList())
+                .setRoleLossEpoch(report.getRoleLossEpoch())
+                .setRequiresAuthentication(node.getRequiresAuthentication());
+    }
+
+    /** Returns false if the newest backups know all losses of {@code node}. */
+    public boolean mayHaveNewLoss(NodeState node) {
+        long lossId = node.getDataGaps().getLossId();
+        return hasMovedRoles(describeLosses(node).build())
+                || (lossId != 0
+                        && history.listLastBeforeLoss(TableSet.ALL_TABLES).stream()
+                                .anyMatch(backup -> !listsId(backup, lossId)));
+    }
+
+    /** Returns the losses that a backup of {@code keyspaces} on {@code nodes} would report. */
+    public DataLosses findLosses(List<NodeState> nodes, PlacementHistory placements, List<String> keyspaces) {
+        RootManifest.Builder root =
+                RootManifest.newBuilder().addAllOwnership(new CoverageCheck(placements).computeOwnership(keyspaces));
+        nodes.forEach(node -> root.addNodes(describeLosses(node)
+                .setNode(RingNode.newBuilder().setHostId(node.getHostId()))
+                .addAllDataGaps(SavedReplica.findGaps(node, placements))));
+        return findLosses(root.build());
+    }
+
+    public DataLosses findLosses(RootManifest root) {
+        Map<String, List<String>> keyspacesByLossId = new TreeMap<>();
+        root.getNodesList().stream().filter(this::hasMovedRoles).mapToLong(SavedNode::getRoleLossEpoch).max().stream()
+                .filter(epoch -> hasUnreplicatedRoles(root))
+                .forEach(epoch -> keyspacesByLossId.put(formatId(epoch), List.of(SystemKeyspaces.AUTH)));
         List<SavedNode> nodes = root.getNodesList().stream()
-                .filter(node -> node.getLossId() != 0 || isUnchecked(node))
+                .filter(node -> node.getLossId() != 0 || node.getClosedGapsCount() > 0 || isUnchecked(node))
                 .toList();
         if (nodes.isEmpty()) {
-            return DataLosses.NONE;
+            return new DataLosses(keyspacesByLossId, false);
         }
-        Map<ByteString, List<String>> keyspacesByHost = indexUnprotectedKeyspaces(root);
-        Map<String, List<String>> keyspacesByLossId = new TreeMap<>();
-        boolean unchecked = false;
+        Map<String, Map<ByteString, List<TokenRange>>> gapsByKeyspace = indexGaps(root);
+        Map<ByteString, List<String>> keyspacesByHost =
+                indexKeyspaces(root, gapsByKeyspace, LossCheck::findUnprotectedHosts);
+        Set<ByteString> checkedHosts = root.getNodesList().stream()
+                .filter(node -> !isUnchecked(node))
+                .map(node -> node.getNode().getHostId())
+                .collect(Collectors.toSet());
+        boolean unchecked = !indexKeyspaces(
+                        root, gapsByKeyspace, (ownership, gaps) -> findUndecidedHosts(ownership, gaps, checkedHosts))
+                .isEmpty();
         for (SavedNode node : nodes) {
             List<String> keyspaces = keyspacesByHost.getOrDefault(node.getNode().getHostId(), List.of());
             unchecked |= isUnchecked(node) && !keyspaces.isEmpty();
+            node.getClosedGapsList().forEach(closed -> keyspacesByLossId.put(formatId(closed.getId()), List.of()));
             if (node.getLossId() != 0) {
-                keyspacesByLossId.put(HexFormat.of().toHexDigits(node.getLossId()), keyspaces);
+                keyspacesByLossId.put(formatId(node.getLossId()), keyspaces);
             }
         }
         return new DataLosses(keyspacesByLossId, unchecked);
+    }
+
+    /** Epochs compare only within one cluster, so a former owner's backups are ignored. */
+    private boolean hasMovedRoles(SavedNode node) {
+        return node.getRequiresAuthentication()
+                && history.findNewest(backup -> hasCheckedKeyspace(backup, SystemKeyspaces.AUTH))
+                        .filter(backup -> backup.parameters().requestEpoch().value() < node.getRoleLossEpoch())
+                        .filter(backup -> !state.precedesOwner(backup))
+                        .isPresent();
+    }
+
+    private static boolean hasUnreplicatedRoles(RootManifest root) {
+        return root.getOwnershipList().stream()
+                .anyMatch(ownership -> ownership.getKeyspacesList().contains(SystemKeyspaces.AUTH)
+                        && !findUnprotectedHosts(ownership, Map.of()).isEmpty());
+    }
+
+    private static boolean hasCheckedKeyspace(BackupEntry backup, String keyspace) {
+        return backup.isCommitted()
+                && !backup.requireResult().losses().unchecked()
+                && backup.getRestorableTables().mayOverlap(TableSet.of(keyspace + ".*"));
+    }
+
+    private static boolean listsId(BackupEntry backup, long id) {
+        return backup.requireResult().losses().keyspacesByLossId().containsKey(formatId(id));
+    }
+
+    private static String formatId(long id) {
+        return HexFormat.of().toHexDigits(id);
     }
 
     private static boolean isUnchecked(SavedNode node) {
         return node.getDataGapsList().stream().anyMatch(gap -> gap.getCause() == DataGap.Cause.UNCHECKED);
     }
 
-    /** Returns, by host ID, the keyspaces of users or of roles in use in which one of the node's ranges has no other intact replica. */
-    private static Map<ByteString, List<String>> indexUnprotectedKeyspaces(RootManifest root) {
-        Map<String, Map<ByteString, List<TokenRange>>> gapsByKeyspace = indexGaps(root);
+    /** Returns, by host ID, the keyspaces of users or of roles in use for which {@code hostSelector} returns the node. */
+    private static Map<ByteString, List<String>> indexKeyspaces(
+            RootManifest root,
+            Map<String, Map<ByteString, List<TokenRange>>> gapsByKeyspace,
+            BiFunction<KeyspaceOwnership, Map<ByteString, List<TokenRange>>, Set<ByteString>> hostSelector) {
         boolean usesRoles = root.getNodesList().stream().anyMatch(SavedNode::getRequiresAuthentication);
         Map<ByteString, List<String>> keyspacesByHost = new HashMap<>();
         for (KeyspaceOwnership ownership : root.getOwnershipList()) {
@@ -71,7 +160,7 @@ public final class LossCheck {
                     hostsByGaps
                             .computeIfAbsent(
                                     gapsByKeyspace.getOrDefault(keyspace, Map.of()),
-                                    gaps -> findUnprotectedHosts(ownership, gaps))
+                                    gaps -> hostSelector.apply(ownership, gaps))
                             .forEach(host -> keyspacesByHost
                                     .computeIfAbsent(host, key -> new ArrayList<>())
                                     .add(keyspace));
@@ -81,18 +170,60 @@ public final class LossCheck {
         return keyspacesByHost;
     }
 
-    private static Map<String, Map<ByteString, List<TokenRange>>> indexGaps(RootManifest root) {
+    /** Includes the gaps that were closed since the keyspace's last backup, because a repair among empty replicas closes them too. */
+    private Map<String, Map<ByteString, List<TokenRange>>> indexGaps(RootManifest root) {
         Map<String, Map<ByteString, List<TokenRange>>> gapsByKeyspace = new HashMap<>();
         for (SavedNode node : root.getNodesList()) {
-            node.getDataGapsList().stream()
-                    .filter(gap -> LOSS_CAUSES.contains(gap.getCause()))
-                    .forEach(gap -> gap.getKeyspacesList()
-                            .forEach(keyspace -> gapsByKeyspace
-                                    .computeIfAbsent(keyspace, key -> new HashMap<>())
-                                    .computeIfAbsent(node.getNode().getHostId(), key -> new ArrayList<>())
-                                    .addAll(gap.getRangesList())));
+            addGaps(gapsByKeyspace, node, node.getDataGapsList(), keyspace -> true);
+            node.getClosedGapsList()
+                    .forEach(closed -> addGaps(
+                            gapsByKeyspace,
+                            node,
+                            closed.getGapsList(),
+                            keyspace -> history.findNewest(backup ->
+                                            hasCheckedKeyspace(backup, keyspace) && listsId(backup, closed.getId()))
+                                    .isEmpty()));
         }
         return gapsByKeyspace;
+    }
+
+    private static void addGaps(
+            Map<String, Map<ByteString, List<TokenRange>>> gapsByKeyspace,
+            SavedNode node,
+            List<DataGap> gaps,
+            Predicate<String> keyspaceFilter) {
+        gaps.stream()
+                .filter(gap -> LOSS_CAUSES.contains(gap.getCause()))
+                .forEach(gap -> gap.getKeyspacesList().stream()
+                        .filter(keyspaceFilter)
+                        .forEach(keyspace -> gapsByKeyspace
+                                .computeIfAbsent(keyspace, key -> new HashMap<>())
+                                .computeIfAbsent(node.getNode().getHostId(), key -> new ArrayList<>())
+                                .addAll(gap.getRangesList())));
+    }
+
+    /** Returns the nodes with a gap for which only replicas outside {@code checkedHosts} can compensate. */
+    private static Set<ByteString> findUndecidedHosts(
+            KeyspaceOwnership ownership, Map<ByteString, List<TokenRange>> gapsByHost, Set<ByteString> checkedHosts) {
+        RangeSet<Long> undecided = TreeRangeSet.create();
+        RangeSet<Long> intact = TreeRangeSet.create();
+        for (NodeRanges node : ownership.getNodesList()) {
+            (checkedHosts.contains(node.getHostId()) ? intact : undecided)
+                    .addAll(computeIntactRanges(node, gapsByHost));
+        }
+        undecided.removeAll(intact);
+        return gapsByHost.entrySet().stream()
+                .filter(gaps -> !TokenRanges.toRangeSet(gaps.getValue())
+                        .intersection(undecided)
+                        .isEmpty())
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+    }
+
+    private static ImmutableRangeSet<Long> computeIntactRanges(
+            NodeRanges node, Map<ByteString, List<TokenRange>> gapsByHost) {
+        return TokenRanges.toRangeSet(node.getRangesList())
+                .difference(TokenRanges.toRangeSet(gapsByHost.getOrDefault(node.getHostId(), List.of())));
     }
 
     private static Set<ByteString> findUnprotectedHosts(
@@ -101,8 +232,7 @@ public final class LossCheck {
         RangeSet<Long> withOneReplica = TreeRangeSet.create();
         RangeSet<Long> withTwoReplicas = TreeRangeSet.create();
         for (NodeRanges node : ownership.getNodesList()) {
-            ImmutableRangeSet<Long> intact = TokenRanges.toRangeSet(node.getRangesList())
-                    .difference(TokenRanges.toRangeSet(gapsByHost.getOrDefault(node.getHostId(), List.of())));
+            ImmutableRangeSet<Long> intact = computeIntactRanges(node, gapsByHost);
             intactByHost.put(node.getHostId(), intact);
             intact.asRanges().forEach(range -> withTwoReplicas.addAll(withOneReplica.subRangeSet(range)));
             withOneReplica.addAll(intact);

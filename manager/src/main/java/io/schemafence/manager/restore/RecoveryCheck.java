@@ -170,15 +170,11 @@ final class RecoveryCheck {
                 .collect(toSet());
     }
 
-    /** Table IDs repeat across clusters, so they identify the source only with a fingerprint. A clone's detection erases those. */
+    /** Table IDs repeat across clusters, so they identify the source only with a fingerprint. */
     private boolean mayHaveFormerDisks() {
-        ClusterIdentity owner = state.owner();
-        return owner != null
-                && state.recovery().listPendingAdoptions().isEmpty()
-                && (owner.nodes().isEmpty()
-                        || !Collections.disjoint(
-                                owner.indexNodes().keySet(),
-                                adopter.indexNodes().keySet()));
+        return state.recovery().listPendingAdoptions().isEmpty()
+                && !Collections.disjoint(
+                        state.listOwnerFingerprints(), adopter.indexNodes().keySet());
     }
 
     private Optional<BackupEntry> findSource(BackupId id) {

@@ -151,7 +151,9 @@ final class RestorePreparation {
                         plan,
                         view.getIdentity(),
                         readOnly,
-                        !plan.getSchemaOnly() && selection.includesAllTables(),
+                        !plan.getSchemaOnly()
+                                && selection.includesAllTables()
+                                && request.renames().isEmpty(),
                         replicas.stream()
                                 .mapToLong(RestorePreview.Node::restoredBytes)
                                 .sum(),

@@ -33,6 +33,9 @@ final class SlotSelection {
         return schedule.findSlotStart(now)
                 .map(time ->
                         last != null && last.time().isAfter(time) ? followFutureSlot(last.time(), time, now) : time)
+                .map(time -> last != null && last.time().equals(time) && isOfFormerOwner(last, state)
+                        ? time.plusMillis(1)
+                        : time)
                 .filter(time -> last == null || !last.time().equals(time) || isRetryDue(last, state, now))
                 .map(time -> new ScheduleSlot(schedule.name(), time))
                 .filter(state::isSlotAvailable);
@@ -52,6 +55,13 @@ final class SlotSelection {
         return now.isAfter(lastSlotObservedAt.plus(slotLength).plus(FIRST_RETRY_DELAY))
                 ? futureTime.plusMillis(1)
                 : futureTime;
+    }
+
+    /** That backup has saved nothing of this cluster, whose log starts only after its own first backup. */
+    private static boolean isOfFormerOwner(SlotState last, CatalogState state) {
+        return state.findBackup(last.backupId())
+                .filter(backup -> backup.isCommitted() && state.precedesOwner(backup))
+                .isPresent();
     }
 
     /** A backup that failed for a permanent reason, such as a cancellation, is not started again before the next slot. */

@@ -3,17 +3,43 @@ package io.schemafence.manager.coverage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.ClosedGaps;
 import io.schemafence.protocol.format.DataGap;
 import io.schemafence.protocol.format.KeyspaceOwnership;
 import io.schemafence.protocol.format.RootManifest;
+import io.schemafence.protocol.format.SavedNode;
 import io.schemafence.protocol.format.TokenRanges;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.Epoch;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.catalog.BackupEvents;
+import io.schemafence.repository.catalog.BackupParameters;
+import io.schemafence.repository.catalog.BackupResult;
+import io.schemafence.repository.catalog.BackupStatus;
+import io.schemafence.repository.catalog.Catalog;
+import io.schemafence.repository.catalog.ClusterIdentity;
+import io.schemafence.repository.catalog.Coverage;
 import io.schemafence.repository.catalog.DataLosses;
+import io.schemafence.repository.catalog.OwnershipEvents;
+import io.schemafence.repository.catalog.Pins;
+import io.schemafence.repository.catalog.UnrestorableTables;
+import io.schemafence.repository.store.MemoryObjectStore;
+import io.schemafence.repository.store.ObjectKeys;
+import java.time.Clock;
+import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class LossCheckTest {
+    private static final String MANAGER = "manager";
+    private static final ClusterIdentity CLUSTER = ClusterIdentity.ofFingerprints("production", List.of("disk"));
+
     private final RootManifest.Builder root = RootManifest.newBuilder();
+    private final Catalog catalog = new Catalog(new MemoryObjectStore(), Clock.systemUTC(), Runnable::run);
 
     /** Both nodes replicate {@code shared}, and only the first {@code single}. */
     @BeforeEach
@@ -56,6 +82,61 @@ class LossCheckTest {
         assertThat(findLosses().keyspacesByLossId().values()).containsExactly(List.of("system_auth"));
     }
 
+    @Test
+    void repairAmongEmptyReplicasHidesNoLoss() {
+        root.removeOwnership(1);
+        BackupId last = commitBackup();
+        addLoss(0);
+        addLoss(1);
+        repairNodes();
+        commitBackup();
+        assertThat(catalog.read().holds()).containsExactly(last);
+    }
+
+    @Test
+    void repairedLossIsFoundOnceTheOtherReplicaIsSaved() {
+        root.removeOwnership(1);
+        BackupId last = commitBackup();
+        addLoss(0);
+        addLoss(1);
+        repairNodes();
+        SavedNode missing = root.getNodes(1);
+        root.removeNodes(1);
+        commitBackup();
+        assertThat(catalog.read().holds()).isEmpty();
+
+        root.addNodes(missing);
+        commitBackup();
+        assertThat(catalog.read().holds()).contains(last);
+    }
+
+    @Test
+    void replicaThatWasRepairedBeforeTheLastBackupIsIntact() {
+        root.removeOwnership(1);
+        commitBackup();
+        for (int nodeIndex = 0; nodeIndex < 2; nodeIndex++) {
+            addLoss(nodeIndex);
+            repairNodes();
+            commitBackup();
+        }
+        assertThat(catalog.read().holds()).isEmpty();
+    }
+
+    @Test
+    void rolesAreLostOnlyThroughARingChangeAfterTheOwnersLastBackup() {
+        root.getOwnershipBuilder(1).setKeyspaces(0, "system_auth");
+        BackupId last = commitBackup();
+        long epoch = catalog.read().getBackup(last).parameters().requestEpoch().value();
+        root.getNodesBuilder(0).setRequiresAuthentication(true).setRoleLossEpoch(epoch);
+        assertThat(findLosses()).isEqualTo(DataLosses.NONE);
+
+        root.getNodesBuilder(0).setRoleLossEpoch(epoch + 1);
+        assertThat(findLosses().keyspacesByLossId().values()).containsExactly(List.of("system_auth"));
+
+        catalog.append(MANAGER, new OwnershipEvents.RepositoryAdopted(CLUSTER));
+        assertThat(findLosses()).isEqualTo(DataLosses.NONE);
+    }
+
     private void addLoss(int nodeIndex) {
         root.getNodesBuilder(nodeIndex)
                 .setLossId(nodeIndex + 1L)
@@ -66,6 +147,45 @@ class LossCheckTest {
     }
 
     private DataLosses findLosses() {
-        return LossCheck.findLosses(root.build());
+        return new LossCheck(catalog.read()).findLosses(root.build());
+    }
+
+    private BackupId commitBackup() {
+        BackupId id = BackupId.generate();
+        Epoch epoch = new Epoch(5);
+        catalog.append(
+                MANAGER,
+                new BackupEvents.BackupStarted(
+                        id,
+                        new BackupParameters(TableSelection.ALL, false, Duration.ofHours(1), null, epoch),
+                        CLUSTER,
+                        MANAGER,
+                        Pins.NONE));
+        BackupResult result = new BackupResult(
+                BlobReference.newBuilder()
+                        .setKey(ObjectKeys.createBackupKey(id, "root"))
+                        .build(),
+                BackupStatus.RESTORABLE,
+                epoch,
+                Coverage.ALL,
+                List.of(),
+                0,
+                0,
+                0,
+                UnrestorableTables.NONE,
+                false,
+                findLosses());
+        catalog.append(
+                MANAGER,
+                new BackupEvents.BackupCommitted(id, MANAGER, result, null, List.of(new HostId(new UUID(0, 1)))));
+        return id;
+    }
+
+    private void repairNodes() {
+        root.getNodesBuilderList().stream()
+                .filter(node -> node.getDataGapsCount() > 0)
+                .forEach(node -> node.addClosedGaps(
+                                ClosedGaps.newBuilder().setId(-node.getLossId()).addAllGaps(node.getDataGapsList()))
+                        .clearDataGaps());
     }
 }

@@ -3,18 +3,25 @@ package io.schemafence.manager.schedule;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
+import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.catalog.BackupEvents;
 import io.schemafence.repository.catalog.BackupParameters;
+import io.schemafence.repository.catalog.BackupResult;
+import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.ClusterIdentity;
+import io.schemafence.repository.catalog.Coverage;
+import io.schemafence.repository.catalog.OwnershipEvents;
 import io.schemafence.repository.catalog.Pins;
 import io.schemafence.repository.catalog.Reason;
 import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.catalog.ScheduleSlot;
 import io.schemafence.repository.store.MemoryObjectStore;
+import io.schemafence.repository.store.ObjectKeys;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
@@ -22,6 +29,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class SlotSelectionTest {
@@ -55,6 +63,20 @@ class SlotSelectionTest {
         abortBackup(startBackup(), ReasonCode.NO_NODE_SAVED);
         assertThat(findDueTime(Duration.ofSeconds(9))).isEmpty();
         assertThat(findDueTime(Duration.ofSeconds(10))).contains(SLOT_START);
+    }
+
+    @Test
+    void adoptionIsFollowedByOneBackupInTheSameSlot() {
+        commitBackup(startBackup());
+        assertThat(findDueTime(Duration.ofMinutes(1))).isEmpty();
+
+        catalog.append(
+                "test", new OwnershipEvents.RepositoryAdopted(ClusterIdentity.ofFingerprints("test", List.of("node"))));
+        assertThat(findDueTime(Duration.ofMinutes(1))).contains(SLOT_START.plusMillis(1));
+
+        commitBackup(startBackup(SLOT_START.plusMillis(1)));
+        assertThat(findDueTime(Duration.ofMinutes(59))).isEmpty();
+        assertThat(findDueTime(Duration.ofHours(1))).contains(SLOT_START.plus(Duration.ofHours(1)));
     }
 
     @Test
@@ -99,10 +121,31 @@ class SlotSelectionTest {
         return selection.findDueSlot(catalog.read(), SLOT_START.plus(offset)).map(ScheduleSlot::time);
     }
 
+    private void commitBackup(BackupId id) {
+        BackupResult result = new BackupResult(
+                BlobReference.newBuilder()
+                        .setKey(ObjectKeys.createBackupKey(id, "root"))
+                        .build(),
+                BackupStatus.RESTORABLE,
+                new Epoch(1),
+                Coverage.ALL,
+                List.of(),
+                0,
+                0,
+                0);
+        catalog.append(
+                "test",
+                new BackupEvents.BackupCommitted(id, "manager", result, null, List.of(new HostId(new UUID(0, 1)))));
+    }
+
     private BackupId startBackup() {
+        return startBackup(SLOT_START);
+    }
+
+    private BackupId startBackup(Instant slotTime) {
         BackupId id = BackupId.generate();
         BackupParameters parameters = new BackupParameters(
-                TableSelection.ALL, false, Duration.ofHours(1), new ScheduleSlot("hourly", SLOT_START), new Epoch(1));
+                TableSelection.ALL, false, Duration.ofHours(1), new ScheduleSlot("hourly", slotTime), new Epoch(1));
         catalog.append(
                 "test",
                 new BackupEvents.BackupStarted(

@@ -30,15 +30,35 @@ final class GapDescriptions {
         gapsByKeyspace.forEach((keyspace, tableGaps) -> mergeByCause(tableGaps).forEach((cause, ranges) -> {
             ImmutableRangeSet<Long> owned = ownedRanges.apply(keyspace).intersection(ranges);
             if (!owned.isEmpty()) {
-                groups.computeIfAbsent(
-                                cause.toBuilder()
-                                        .addAllRanges(TokenRanges.toRanges(owned))
-                                        .build(),
-                                DataGap::toBuilder)
-                        .addKeyspaces(keyspace);
+                addToGroup(groups, cause.toBuilder(), owned, keyspace);
             }
         }));
         return groups.values().stream().map(DataGap.Builder::build).toList();
+    }
+
+    /** Returns the canonical form of {@code gaps}: each keyspace is in one gap for each of its causes. */
+    static List<DataGap> mergeGaps(Iterable<DataGap> gaps) {
+        Map<String, Map<DataGap.Cause, ImmutableRangeSet<Long>>> rangesByKeyspace = new TreeMap<>();
+        for (DataGap gap : gaps) {
+            ImmutableRangeSet<Long> ranges = TokenRanges.toRangeSet(gap.getRangesList());
+            gap.getKeyspacesList()
+                    .forEach(keyspace -> rangesByKeyspace
+                            .computeIfAbsent(keyspace, name -> new TreeMap<>())
+                            .merge(gap.getCause(), ranges, ImmutableRangeSet::union));
+        }
+        Map<DataGap, DataGap.Builder> groups = new LinkedHashMap<>();
+        rangesByKeyspace.forEach((keyspace, rangesByCause) -> rangesByCause.forEach(
+                (cause, ranges) -> addToGroup(groups, DataGap.newBuilder().setCause(cause), ranges, keyspace)));
+        return groups.values().stream().map(DataGap.Builder::build).toList();
+    }
+
+    private static void addToGroup(
+            Map<DataGap, DataGap.Builder> groups,
+            DataGap.Builder cause,
+            ImmutableRangeSet<Long> ranges,
+            String keyspace) {
+        groups.computeIfAbsent(cause.addAllRanges(TokenRanges.toRanges(ranges)).build(), DataGap::toBuilder)
+                .addKeyspaces(keyspace);
     }
 
     /** A key has neither keyspaces nor ranges. */

@@ -3,6 +3,7 @@ package io.schemafence.plugin.replica;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import io.schemafence.protocol.format.ClosedGaps;
 import io.schemafence.protocol.format.DataGap;
 import io.schemafence.protocol.plugin.GapLedgerFile;
 import io.schemafence.protocol.plugin.LogSummary;
@@ -37,7 +38,11 @@ final class GapLedger {
     private final Interner<TableGap> interner = Interners.newWeakInterner();
 
     private final AtomicInteger lossCount = new AtomicInteger();
+    /** The gaps that were reduced since the last {@link #refreshKeyspaceGaps}, as they were before. */
+    private final Map<TableId, TableGap> reducedGaps = new HashMap<>();
+
     private final Path file;
+    private List<ClosedGaps> closedGaps = List.of();
     private LogSummary log = LogSummary.getDefaultInstance();
     private Optional<DataGap.Cause> pendingDiskLoss = Optional.empty();
     private boolean hasCheckedSources = true;
@@ -67,6 +72,7 @@ final class GapLedger {
             stored.getTableIdsList().forEach(id -> ledger.gaps.put(TableId.fromString(id), gap));
         }
         ledger.lossId = content.get().getLossId();
+        ledger.closedGaps = content.get().getClosedGapsList();
         return ledger;
     }
 
@@ -78,6 +84,10 @@ final class GapLedger {
     synchronized void renewLossId() {
         lossId = new SecureRandom().nextLong();
         changed = true;
+    }
+
+    synchronized List<ClosedGaps> getClosedGaps() {
+        return closedGaps;
     }
 
     synchronized Map<TableId, TableGap> getGaps() {
@@ -130,6 +140,7 @@ final class GapLedger {
 
     /** Returns the gaps in the node's current ranges, and notes the epoch for the keyspaces that no longer have one. */
     synchronized List<DataGap> refreshKeyspaceGaps(ClusterMetadata metadata) {
+        recordClosedGaps(metadata);
         List<DataGap> described = GapDescriptions.describeGaps(gaps, metadata);
         List<String> keyspaces = described.stream()
                 .flatMap(gap -> gap.getKeyspacesList().stream())
@@ -144,6 +155,15 @@ final class GapLedger {
             }
         }
         return described;
+    }
+
+    private void recordClosedGaps(ClusterMetadata metadata) {
+        List<DataGap> reduced = GapDescriptions.describeGaps(reducedGaps, metadata);
+        reducedGaps.clear();
+        if (!reduced.isEmpty()) {
+            closedGaps = ClosedGapHistory.addGaps(closedGaps, reduced, new SecureRandom().nextLong());
+            changed = true;
+        }
     }
 
     /** Returns how often this instance has recorded losses, without waiting for the disk. */
@@ -222,6 +242,9 @@ final class GapLedger {
         if (!remaining.equals(expected) && gaps.remove(tableId, expected)) {
             changed = true;
             openGap(tableId, remaining);
+            if (expected.cause() != DataGap.Cause.CRASHED && !remaining.ranges().equals(expected.ranges())) {
+                reducedGaps.putIfAbsent(tableId, expected);
+            }
         }
     }
 
@@ -238,7 +261,10 @@ final class GapLedger {
             GapLedgerFile.Builder content = GapLedgerFile.newBuilder().setLog(log);
             pendingDiskLoss.ifPresent(content::setPendingDiskLoss);
             groups.values().forEach(content::addGaps);
-            content.setLossId(lossId).putAllLastGapEpochs(lastGapEpochs).setHasCheckedSources(hasCheckedSources);
+            content.setLossId(lossId)
+                    .addAllClosedGaps(closedGaps)
+                    .putAllLastGapEpochs(lastGapEpochs)
+                    .setHasCheckedSources(hasCheckedSources);
             LedgerFiles.writeMessage(file, content.build());
             changed = false;
         }

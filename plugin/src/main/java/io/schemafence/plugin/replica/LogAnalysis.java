@@ -47,6 +47,9 @@ import org.apache.cassandra.utils.FBUtilities;
  * entry and loads no past metadata, so names and addresses are resolved in one current metadata. Not thread-safe.
  */
 final class LogAnalysis {
+    private static final Set<DataGap.Cause> UNSTREAMED_CAUSES =
+            Set.of(DataGap.Cause.REPLACED_NODE, DataGap.Cause.NODE_REMOVED, DataGap.Cause.JOINED_WITHOUT_STREAMING);
+
     private final List<RingEvent> localEvents = new ArrayList<>();
     private final LogSummary.Builder summary;
     private final ClusterMetadata metadata;
@@ -186,11 +189,19 @@ final class LogAnalysis {
 
     /** Returns whether this node took over ranges of existing tables without the data of their former replica. */
     boolean hasUnstreamedRanges() {
-        Set<DataGap.Cause> causes =
-                Set.of(DataGap.Cause.REPLACED_NODE, DataGap.Cause.NODE_REMOVED, DataGap.Cause.JOINED_WITHOUT_STREAMING);
         return localEvents.stream()
-                .anyMatch(event -> causes.contains(event.getCause())
+                .anyMatch(event -> UNSTREAMED_CAUSES.contains(event.getCause())
                         && !findOlderTables(event).isEmpty());
+    }
+
+    /** Returns {@code role_loss_epoch} of a DataGapReport. Unlike a gap, it also shows an event from before the first user table. */
+    static long findRoleLossEpoch(LogSummary log) {
+        return log.getEventsList().stream()
+                .filter(event -> UNSTREAMED_CAUSES.contains(event.getCause())
+                        && event.getKeyspacesList().contains(SchemaConstants.AUTH_KEYSPACE_NAME))
+                .mapToLong(RingEvent::getEpoch)
+                .max()
+                .orElse(0);
     }
 
     /** The nodes of a new cluster join without streaming, before it has a user table or a role of its own. */

@@ -261,6 +261,8 @@ public final class ReplicaMonitor implements AutoCloseable {
                         .map(cause -> DataGap.newBuilder().setCause(cause).build())
                         .toList())
                 .addAllGaps(ledger.refreshKeyspaceGaps(ClusterMetadata.current()))
+                .addAllClosedGaps(ledger.getClosedGaps())
+                .setRoleLossEpoch(LogAnalysis.findRoleLossEpoch(log))
                 .build();
     }
 

@@ -7,6 +7,7 @@ import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupHistory;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.LossPoints;
 import io.schemafence.repository.catalog.RecoveryPoints;
 import io.schemafence.repository.catalog.RecoveryState;
 import io.schemafence.repository.catalog.Refusal;
@@ -55,8 +56,26 @@ public final class BackupResolver {
         return addWarning(complete.orElseThrow(() -> createNotFound(selection)), newer);
     }
 
-    /** Like {@link #resolveBackup(CatalogState, String, TableSelection)}, but {@code name} can also stand for a recovery point. */
+    /** Like {@link #resolveBackup(CatalogState, String, TableSelection)}, but {@code name} can also stand for a recovery point. Only an ID selects a source that follows an unreleased loss of data. */
     public static ResolvedBackup resolveBackup(
+            ObjectStore store, CatalogState state, String name, TableSelection selection) {
+        ResolvedBackup resolved = resolveSource(store, state, name, selection);
+        List<LossPoints.Loss> losses = BackupId.isValid(name)
+                ? List.of()
+                : new LossPoints(store, state).listLossesBefore(resolved.backup(), TableSet.of(selection));
+        if (!losses.isEmpty()) {
+            throw new CatalogRefusalException(
+                    Refusal.AMBIGUOUS_LATEST,
+                    name + " is " + resolved.backup().id() + ", which follows a loss of data. The last from before it: "
+                            + losses.stream()
+                                    .map(loss -> loss.getNewestSource() + " for " + String.join(", ", loss.keyspaces()))
+                                    .collect(Collectors.joining("; "))
+                            + ". Name one by its ID");
+        }
+        return resolved;
+    }
+
+    private static ResolvedBackup resolveSource(
             ObjectStore store, CatalogState state, String name, TableSelection selection) {
         if (!name.equals(BackupViews.LATEST)) {
             return PointResolver.findPoint(store, state, name, selection).orElseGet(() -> resolveId(state, name));

@@ -6,6 +6,7 @@ import io.schemafence.protocol.selection.TableSet;
 import io.schemafence.repository.cql.SystemKeyspaces;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -86,6 +87,44 @@ public final class BackupHistory {
         List<BackupEntry> backups = listNewestOfTables(TableSet.ALL_TABLES, BackupEntry::isCommitted);
         findNewestWithCompleteRoles().ifPresent(backups::add);
         return backups;
+    }
+
+    /**
+     * Returns the backups that can be the last with the rows of a table whose restore is unfinished. The catalog cannot
+     * tell which one that is, since a backup from after a table's drop is restorable for its name too.
+     */
+    public List<BackupEntry> listBeforeUnfinishedRestores() {
+        Set<String> examinedGlobs = new HashSet<>();
+        List<TableSet> unfinished = new ArrayList<>();
+        for (BackupEntry backup : newestFirst) {
+            backup.getUnrestorableTables().reasonsByGlob().forEach((glob, reason) -> {
+                if (reason == ReasonCode.RESTORE_UNFINISHED && examinedGlobs.add(glob)) {
+                    TableSet tables = TableSet.of(glob)
+                            .subtractGlobs(backup.parameters().selection().excludes());
+                    if (!isSavedAfter(tables, backup.start())) {
+                        unfinished.add(tables);
+                    }
+                }
+            });
+        }
+        // Until a backup follows its end, only its own record shows that a restore may leave tables unfinished.
+        Predicate<BackupEntry> isSource = backup -> state.restores().values().stream()
+                .anyMatch(restore -> restore.backupId().equals(backup.id())
+                        && !restore.isCompleted()
+                        && (restore.isRunning()
+                                || !isSavedAfter(TableSet.of(backup.parameters().selection()), restore.lastUpdate())));
+        return newestFirst.stream()
+                .filter(isSource.or(backup -> unfinished.stream()
+                        .anyMatch(tables -> backup.getRestorableTables().mayOverlap(tables))))
+                .toList();
+    }
+
+    private boolean isSavedAfter(TableSet tables, RecordHeader header) {
+        return findNewest(backup -> backup.start().position() > header.position()
+                        && tables.isSubsetOf(
+                                List.of(TableSet.of(backup.parameters().selection())))
+                        && backup.getRestorableTables().mayOverlap(tables))
+                .isPresent();
     }
 
     /** Returns each table's last backups if {@code glob} turns out to have lost rows. One with an unchecked node may lack them already. */

@@ -225,6 +225,19 @@ public record CatalogState(
         return owner == null || owner.isSameCluster(cluster);
     }
 
+    /** Returns the fingerprints of the owner's disks, also after the detection of a clone has removed its nodes. */
+    public List<String> listOwnerFingerprints() {
+        return owner == null || owner.nodes().isEmpty()
+                ? recovery.clonedFingerprints()
+                : List.copyOf(owner.indexNodes().keySet());
+    }
+
+    /** Returns whether {@code backup} ended before the first commit of each of the owner's nodes, as a former owner's has. */
+    public boolean precedesOwner(BackupEntry backup) {
+        RecordHeader end = backup.end();
+        return end != null && reuse.memberSince().values().stream().allMatch(since -> since > end.position());
+    }
+
     /** Returns whether a backup may start for {@code slot}: one at a time per schedule, until one is restorable. */
     public boolean isSlotAvailable(ScheduleSlot slot) {
         SlotState last = slots.get(slot.scheduleName());

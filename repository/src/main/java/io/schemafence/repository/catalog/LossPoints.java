@@ -2,17 +2,33 @@ package io.schemafence.repository.catalog;
 
 import com.google.common.collect.Lists;
 import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.selection.TableSet;
 import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.repository.store.ObjectStore;
+import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Relates recovery points to data losses. */
 public final class LossPoints {
+    /**
+     * A loss of every replica of some range of {@code keyspaces}.
+     *
+     * @param backupId a last backup from before it
+     * @param pointId the last point between that backup and the loss
+     * @param recorded whether a later backup has reported it, which holds {@code backupId}
+     */
+    public record Loss(BackupId backupId, @Nullable BackupId pointId, List<String> keyspaces, boolean recorded) {
+        public BackupId getNewestSource() {
+            return pointId == null ? backupId : pointId;
+        }
+    }
+
     private final RecoveryPoints points;
     private final CatalogState state;
 
@@ -30,15 +46,48 @@ public final class LossPoints {
                 .orElse(true);
     }
 
+    /** Returns the unreleased losses without their points, including those of {@code reported} that no backup has recorded. */
+    public List<Loss> listLosses(DataLosses reported) {
+        List<Loss> losses = new ArrayList<>();
+        state.recovery().lostKeyspaces().forEach((id, keyspaces) -> losses.add(new Loss(id, null, keyspaces, true)));
+        RecoveryRules.findBackupsToHold(state, reported)
+                .forEach((id, keyspaces) -> losses.add(new Loss(id, null, keyspaces, false)));
+        return losses;
+    }
+
     /** Returns, by backup of {@link RecoveryState#lostKeyspaces}, the last point between that backup and the loss. */
     public Map<BackupId, BackupId> findLastPoints() {
-        Map<BackupId, BackupId> pointIds = new HashMap<>();
-        state.recovery()
-                .lostKeyspaces()
-                .forEach((id, keyspaces) -> state.findBackup(id)
-                        .flatMap(backup -> findLastPoint(backup, keyspaces))
-                        .ifPresent(point -> pointIds.put(id, point.id())));
-        return pointIds;
+        return listLosses(DataLosses.NONE).stream()
+                .map(this::addLastPoint)
+                .filter(loss -> loss.pointId() != null)
+                .collect(Collectors.toMap(Loss::backupId, Loss::getNewestSource));
+    }
+
+    /** Returns {@code loss} with its point, if the store has one. */
+    public Loss addLastPoint(Loss loss) {
+        return state.findBackup(loss.backupId())
+                .flatMap(backup -> findLastPoint(backup, loss.keyspaces()))
+                .map(point -> new Loss(loss.backupId(), point.id(), loss.keyspaces(), loss.recorded()))
+                .orElse(loss);
+    }
+
+    /** Returns the unreleased losses through which {@code source} may lack rows of the user tables in {@code tables}. */
+    public List<Loss> listLossesBefore(BackupEntry source, TableSet tables) {
+        return listLosses(source.requireResult().losses()).stream()
+                .filter(loss -> loss.keyspaces().stream()
+                        .anyMatch(keyspace ->
+                                !SystemKeyspaces.contains(keyspace) && tables.mayOverlap(TableSet.of(keyspace + ".*"))))
+                .filter(loss -> state.findBackup(loss.backupId())
+                        .filter(backup ->
+                                backup.start().position() <= source.start().position()
+                                        && !getLossIds(backup).containsAll(getLossIds(source)))
+                        .isPresent())
+                .map(this::addLastPoint)
+                .toList();
+    }
+
+    private static Set<String> getLossIds(BackupEntry backup) {
+        return backup.requireResult().losses().keyspacesByLossId().keySet();
     }
 
     /** A node keeps its loss ID, so a binary search finds the first point that reports it. */
@@ -66,8 +115,7 @@ public final class LossPoints {
     }
 
     private Optional<BackupEntry> readIfBeforeLoss(BackupId pointId, BackupEntry backup, List<String> keyspaces) {
-        Set<String> earlierLossIds =
-                backup.requireResult().losses().keyspacesByLossId().keySet();
+        Set<String> earlierLossIds = getLossIds(backup);
         return points.findReadablePoint(state, pointId)
                 .filter(point -> point.requireResult().losses().keyspacesByLossId().entrySet().stream()
                         .allMatch(loss -> earlierLossIds.contains(loss.getKey())

@@ -8,6 +8,7 @@ import static io.schemafence.repository.catalog.StoredType.listOf;
 import static io.schemafence.repository.catalog.StoredType.mapOf;
 
 import com.google.common.collect.Iterables;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** The stored form of data losses and of {@link RecoveryState}. */
@@ -35,14 +36,19 @@ final class RecoveryFormat {
                             ADOPTION,
                             Iterables.getLast(state.listPendingAdoptions(), Iterables.getLast(state.adoptions(), null)))
                     .put("adoptions", listOf(ADOPTION), state.adoptions().isEmpty() ? null : state.adoptions())
-                    .put("lost_keyspaces", mapOf(BACKUP_ID, listOf(TEXT)), state.lostKeyspaces()),
+                    .put("lost_keyspaces", mapOf(BACKUP_ID, listOf(TEXT)), state.lostKeyspaces())
+                    .put(
+                            "cloned_fingerprints",
+                            listOf(TEXT),
+                            state.clonedFingerprints().isEmpty() ? null : state.clonedFingerprints()),
             fields -> new RecoveryState(
                     fields.getOrDefault(
                             "adoptions",
                             listOf(ADOPTION),
                             Stream.ofNullable(fields.getOrNull("adoption", ADOPTION))
                                     .toList()),
-                    fields.get("lost_keyspaces", mapOf(BACKUP_ID, listOf(TEXT)))));
+                    fields.get("lost_keyspaces", mapOf(BACKUP_ID, listOf(TEXT))),
+                    fields.getOrDefault("cloned_fingerprints", listOf(TEXT), List.of())));
 
     private RecoveryFormat() {}
 }

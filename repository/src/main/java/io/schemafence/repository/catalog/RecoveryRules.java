@@ -38,55 +38,67 @@ final class RecoveryRules {
                         id, idsBeforePoint.contains(id) ? event.pointId() : null, next.header.position(), null));
             }
         }
-        next.recovery = next.recovery.withAdoptions(adoptions);
+        next.recovery = new RecoveryState(adoptions, next.recovery.lostKeyspaces(), List.of());
     }
 
-    /** A restore into another cluster, of the owner's own backup, or of only some tables does not end the recovery. */
+    /** A restore into another cluster, of an older or the owner's own backup, or of only some tables does not end the recovery. */
     static void applyCompletedRestore(Transition next, RestoreEntry restore) {
         if (restore.scope().loadsAllTables() && next.before.acceptsCluster(restore.cluster())) {
             endRecoveries(next, adoption -> canSubstitute(next.before, restore.backupId(), adoption));
         }
     }
 
-    /** A series pins only backups of the cluster that opened it. */
+    /** An older source can lack whole tables, whatever its selection. */
     private static boolean canSubstitute(CatalogState state, BackupId restoredId, Adoption adoption) {
+        if (adoption.pointId() != null && !adoption.pointId().equals(restoredId)) {
+            return false;
+        }
+        // A series pins only backups of the cluster that opened it.
         Optional<PointSeries> series = state.findSeriesOfPoint(restoredId);
         List<BackupId> originIds = series.map(found -> found.pins().backups()).orElse(List.of(restoredId));
         TableSelection selection = series.map(PointSeries::selection)
                 .orElseGet(() ->
                         state.getBackupIncludingExpired(restoredId).parameters().selection());
         BackupHistory history = new BackupHistory(state);
-        return originIds.stream()
+        return state.findBackup(adoption.backupId())
+                .filter(last -> TableSet.of(last.parameters().selection()).isSubsetOf(List.of(TableSet.of(selection))))
+                .filter(last -> originIds.stream()
                         .map(state::getBackupIncludingExpired)
-                        .anyMatch(origin ->
-                                history.findUnrestoredPredecessor(origin).isEmpty())
-                && state.findBackup(adoption.backupId())
-                        .filter(last ->
-                                TableSet.of(last.parameters().selection()).isSubsetOf(List.of(TableSet.of(selection))))
-                        .isPresent();
+                        .anyMatch(origin -> origin.start().position()
+                                        >= last.start().position()
+                                && history.findUnrestoredPredecessor(origin).isEmpty()))
+                .isPresent();
     }
 
     /** Holds the last backups from before each loss that no earlier backup of the keyspace reported. */
     static void applyLosses(Transition next, DataLosses losses) {
-        if (losses.keyspacesByLossId().values().stream().allMatch(List::isEmpty)) {
-            return;
-        }
-        BackupHistory history = new BackupHistory(next.before);
         Map<BackupId, List<String>> lostKeyspaces = new TreeMap<>(next.recovery.lostKeyspaces());
+        findBackupsToHold(next.before, losses).forEach((id, keyspaces) -> {
+            next.holds.add(id);
+            lostKeyspaces.merge(id, keyspaces, RecoveryRules::mergeNames);
+        });
+        next.recovery = next.recovery.withLostKeyspaces(lostKeyspaces);
+    }
+
+    /** Returns what a commit with {@code losses} adds to {@link RecoveryState#lostKeyspaces}. */
+    static Map<BackupId, List<String>> findBackupsToHold(CatalogState state, DataLosses losses) {
+        if (losses.keyspacesByLossId().values().stream().allMatch(List::isEmpty)) {
+            return Map.of();
+        }
+        BackupHistory history = new BackupHistory(state);
+        Map<BackupId, List<String>> lostKeyspaces = new TreeMap<>();
         for (String keyspace : findNewlyLostKeyspaces(history, losses)) {
             for (BackupEntry backup : keyspace.equals(SystemKeyspaces.AUTH)
                     ? history.listLastBeforeRoleLoss()
                     : history.listLastBeforeLoss(keyspace + ".*")) {
-                next.holds.add(backup.id());
-                lostKeyspaces.merge(
-                        backup.id(),
-                        List.of(keyspace),
-                        (known, added) -> Stream.concat(known.stream(), added.stream())
-                                .distinct()
-                                .toList());
+                lostKeyspaces.merge(backup.id(), List.of(keyspace), RecoveryRules::mergeNames);
             }
         }
-        next.recovery = new RecoveryState(next.recovery.adoptions(), lostKeyspaces);
+        return lostKeyspaces;
+    }
+
+    private static List<String> mergeNames(List<String> known, List<String> added) {
+        return Stream.concat(known.stream(), added.stream()).distinct().toList();
     }
 
     /** Returns the keyspaces of {@code losses} for which no listed backup has reported the same loss. */
@@ -104,7 +116,10 @@ final class RecoveryRules {
         List<String> reported = backup.isCommitted()
                 ? backup.requireResult().losses().keyspacesByLossId().get(lossId)
                 : null;
-        return reported != null && (reported.contains(keyspace) || backup.restoresTables(TableSet.of(keyspace + ".*")));
+        return reported != null
+                && (reported.contains(keyspace)
+                        || (!backup.requireResult().losses().unchecked()
+                                && backup.restoresTables(TableSet.of(keyspace + ".*"))));
     }
 
     /** An ended recovery stays, because it identifies the backups from before the restore, even after its own has expired. */
@@ -115,7 +130,8 @@ final class RecoveryRules {
                                 !adoption.isPending() || !adoption.backupId().equals(id))
                         .map(adoption -> setRestoredPosition(next.before, adoption, adoption.restoredPosition()))
                         .toList(),
-                Maps.filterKeys(next.recovery.lostKeyspaces(), other -> !id.equals(other)));
+                Maps.filterKeys(next.recovery.lostKeyspaces(), other -> !id.equals(other)),
+                next.recovery.clonedFingerprints());
     }
 
     private static void endRecoveries(Transition next, Predicate<Adoption> filter) {

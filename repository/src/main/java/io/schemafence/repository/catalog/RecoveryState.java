@@ -11,9 +11,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param adoptions one for each of a former owner's last backups that had not been restored at an adoption, oldest first
  * @param lostKeyspaces by backup, the keyspaces of which a range later lost every replica
+ * @param clonedFingerprints those of the former owner, from the detection of its clone until the next adoption
  */
-public record RecoveryState(List<Adoption> adoptions, Map<BackupId, List<String>> lostKeyspaces) {
-    static final RecoveryState EMPTY = new RecoveryState(List.of(), Map.of());
+public record RecoveryState(
+        List<Adoption> adoptions, Map<BackupId, List<String>> lostKeyspaces, List<String> clonedFingerprints) {
+    static final RecoveryState EMPTY = new RecoveryState(List.of(), Map.of(), List.of());
 
     /**
      * An adoption by a cluster that had not restored {@code backupId}.
@@ -49,6 +51,7 @@ public record RecoveryState(List<Adoption> adoptions, Map<BackupId, List<String>
 
     public RecoveryState {
         adoptions = List.copyOf(adoptions);
+        clonedFingerprints = List.copyOf(clonedFingerprints);
         lostKeyspaces = CatalogState.copyInOrder(lostKeyspaces);
     }
 
@@ -63,6 +66,10 @@ public record RecoveryState(List<Adoption> adoptions, Map<BackupId, List<String>
     }
 
     RecoveryState withAdoptions(List<Adoption> newAdoptions) {
-        return new RecoveryState(newAdoptions, lostKeyspaces);
+        return new RecoveryState(newAdoptions, lostKeyspaces, clonedFingerprints);
+    }
+
+    RecoveryState withLostKeyspaces(Map<BackupId, List<String>> newLostKeyspaces) {
+        return new RecoveryState(adoptions, newLostKeyspaces, clonedFingerprints);
     }
 }

@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param totalBytes the estimated size of the restored data, summed over the target nodes
  * @param replacedTables the qualified names of the first {@link #MAX_NAME_COUNT} of the tables that are replaced
- * @param loadsAllTables whether it loads the rows of every user table of the backup
+ * @param loadsAllTables whether it loads the rows of every user table of the backup, under its own name
  */
 public record RestoreScope(
         int tableCount, long totalBytes, int replacedTableCount, List<String> replacedTables, boolean loadsAllTables) {

@@ -57,6 +57,7 @@ public final class Retention {
         Set<BackupId> keptIds = new HashSet<>(state.holds());
         retention.history.listNewestOfEachTable().forEach(backup -> keptIds.add(backup.id()));
         retention.history.listLastBeforeLoss(TableSet.ALL_TABLES).forEach(backup -> keptIds.add(backup.id()));
+        retention.history.listBeforeUnfinishedRestores().forEach(backup -> keptIds.add(backup.id()));
         retention.history.listLastBeforeRoleLoss().forEach(backup -> keptIds.add(backup.id()));
         for (List<BackupEntry> series : retention.seriesBySelection.values()) {
             policies.forEach(each -> keptIds.addAll(retention.selectKept(each, series)));

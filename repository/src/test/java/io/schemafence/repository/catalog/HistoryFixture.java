@@ -65,6 +65,11 @@ public final class HistoryFixture {
 
     /** Records a completed restore of all tables of {@code backupId} into the owner. */
     public void addRestore(BackupId backupId) {
+        endRestore(startRestore(backupId), null);
+    }
+
+    /** Records the start of such a restore. */
+    public RestoreId startRestore(BackupId backupId) {
         RestoreId id = RestoreId.generate(time, random);
         RestoreProgress progress = RestoreProgress.createInitial(List.of(), List.of());
         appendEvent(new RestoreEvents.RestoreStarted(
@@ -75,7 +80,12 @@ public final class HistoryFixture {
                 ByteString.copyFromUtf8("plan"),
                 new RestoreScope(1, 0, 0, List.of(), true),
                 progress));
-        appendEvent(new RestoreEvents.RestoreEnded(id, CatalogFixture.MANAGER, null, progress, true));
+        return id;
+    }
+
+    public void endRestore(RestoreId id, Reason failure) {
+        appendEvent(new RestoreEvents.RestoreEnded(
+                id, CatalogFixture.MANAGER, failure, RestoreProgress.createInitial(List.of(), List.of()), true));
     }
 
     /** Sets whether the following backups lack roles. */

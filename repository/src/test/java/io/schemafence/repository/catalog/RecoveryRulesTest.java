@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.backup.BackupResolver;
 import io.schemafence.repository.backup.ResolvedBackup;
+import io.schemafence.repository.retention.Retention;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -93,7 +96,9 @@ class RecoveryRulesTest {
         history.addHourly(Map.of());
         assertThat(createLossPoints().hasUnrecordedLoss(emptyPoint)).isFalse();
         assertThat(history.getState().listExpirableSeries()).isEmpty();
-        assertThat(createLossPoints().findLastPoints()).isEqualTo(Map.of(last, intactPoint));
+        assertThat(createLossPoints().listLosses(DataLosses.NONE))
+                .map(createLossPoints()::addLastPoint)
+                .containsExactly(new LossPoints.Loss(last, intactPoint, List.of("shop"), true));
 
         history.appendEvent(new RetentionEvents.HoldChanged(last, false));
         assertThat(history.getState().listExpirableSeries()).hasSize(4);
@@ -109,6 +114,78 @@ class RecoveryRulesTest {
         history.addHourly(Map.of());
 
         assertThat(history.getState().holds()).containsExactly(last);
+    }
+
+    @Test
+    void restoreOfAnOlderSourceDoesNotEndTheRecovery() {
+        BackupId older = history.addHourly(Map.of());
+        BackupId olderPoint = history.addPoint(older);
+        BackupId last = history.addHourly(Map.of());
+        history.appendEvent(new OwnershipEvents.RepositoryAdopted(CatalogFixture.CLUSTER, last));
+        history.addRestore(older);
+        history.addRestore(olderPoint);
+        assertThat(history.getState().recovery().findUnrestoredBackup()).contains(last);
+    }
+
+    @Test
+    void restoreOfTheBackupBeforeTheLastPointDoesNotEndTheRecovery() {
+        BackupId last = history.addHourly(Map.of());
+        history.appendEvent(
+                new OwnershipEvents.RepositoryAdopted(CatalogFixture.CLUSTER, List.of(last), history.addPoint(last)));
+        history.addRestore(last);
+        assertThat(history.getState().recovery().findUnrestoredBackup()).contains(last);
+    }
+
+    @Test
+    void latestIsRefusedFromALossUntilItsRelease() {
+        BackupId last = history.addHourly(Map.of());
+        BackupId intactPoint = history.addPoint(last);
+        history.setLosses(new DataLosses(Map.of("loss", List.of("shop")), false));
+        BackupId emptyPoint = history.addPoint(last);
+        assertThatThrownBy(() -> resolveName("latest-point", SHOP)).hasMessageContaining(intactPoint.value());
+        assertThat(resolveName("latest-point", BILLING).backup().id()).isEqualTo(emptyPoint);
+        assertThat(resolveName(emptyPoint.value(), SHOP).backup().id()).isEqualTo(emptyPoint);
+        assertThat(resolveName("latest", SHOP).backup().id()).isEqualTo(last);
+
+        BackupId empty = history.addHourly(Map.of());
+        for (String name : List.of("latest", "latest-point")) {
+            assertThatThrownBy(() -> resolveName(name, SHOP)).hasMessageContaining(intactPoint.value());
+        }
+        history.appendEvent(new RetentionEvents.HoldChanged(last, false));
+        assertThat(resolveName("latest", SHOP).backup().id()).isEqualTo(empty);
+    }
+
+    @Test
+    void backupsBeforeAnUnfinishedRestoreStayUntilItsTablesAreSaved() {
+        BackupId source = history.addHourly(Map.of());
+        BackupId withoutTable = history.addHourly(Map.of());
+        RestoreId restoreId = history.startRestore(source);
+        assertThat(selectExpired()).isEmpty();
+        history.endRestore(restoreId, new Reason(ReasonCode.CANCELLED, "injected"));
+        for (int index = 0; index < 3; index++) {
+            assertThat(selectExpired()).doesNotContain(source, withoutTable);
+            history.addHourly(Map.of("shop.orders", ReasonCode.RESTORE_UNFINISHED));
+        }
+        assertThat(selectExpired()).hasSize(2).doesNotContain(source, withoutTable);
+
+        history.addHourly(Map.of());
+        assertThat(selectExpired()).contains(source, withoutTable);
+    }
+
+    @Test
+    void ownersFingerprintsOutlastTheDetectionOfAClone() {
+        history.addHourly(Map.of());
+        CatalogState detected = history.getState().previewEvent(new OwnershipEvents.CloneDetected());
+        assertThat(detected.listOwnerFingerprints()).containsExactly("disk-1", "disk-2");
+
+        ClusterIdentity other = ClusterIdentity.ofFingerprints("other", List.of("disk-3"));
+        assertThat(detected.previewEvent(new OwnershipEvents.RepositoryAdopted(other))
+                        .listOwnerFingerprints())
+                .containsExactly("disk-3");
+    }
+
+    private List<BackupId> selectExpired() {
+        return Retention.selectExpired(history.getState(), new RetentionPolicy(1, 0, 0, 0, 0, ZoneOffset.UTC));
     }
 
     private LossPoints createLossPoints() {
