@@ -1,14 +1,15 @@
-# One large update ends the log of every table (open)
+# One large update ended the log of every table
 
-**Found by** an independent tester of storage faults.
+**Found by** an independent tester of storage faults, with one `INSERT` of 17 MB and a raised `max_mutation_size`.
 
-**Trigger.** One update exceeds 16 MiB.
+**Cause.** `RecordBatch` refuses an update above 16 MiB, to bound the agent's heap, and any failed read ends the log.
 
-**Effect.** Every table's log ends on its replicas.
+**Fix.** The plugin skips the update, replaces that table's generation, and names it in the response. The generation alone would not do:
+a cut can have reused the base between the write and its read. So the agent also fails such a cut, and the next attempt takes the table's snapshot.
+It keeps those positions only in memory, since no attempt outlives the agent.
 
-**Cause,** from reading the code. The update exceeds the limit of `RecordBatch`. Only that table's generation should end.
+An oversized update that is not stored when the log is sealed still ends the log, because the sealed generations cannot reflect it.
 
-**Not fixed,** and no fix was tried. Workaround: run `backup`.
+**Cost.** A new base of the table for each such update.
 
-**Test.** [large_update_ends_every_log.py](../cli/src/test/known-issues/large_update_ends_every_log.py), which `KnownIssuesIT`
-expects to fail.
+**Tests.** `LogIsolationIT.oversizedUpdateCostsOnlyItsTableANewBase`, and `ContinuousBackupTest.oversizedUpdateThatIsReadAfterTheCutDiscardsOnlyItsBase` for the race.

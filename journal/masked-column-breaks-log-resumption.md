@@ -1,14 +1,13 @@
-# A masked column keeps the log from resuming (open)
+# A masked column kept the log from resuming
 
-**Found by** an independent tester of data and schemas.
+**Found by** an independent tester of data and schemas. An orderly restart near a schema change gave a gap, with "Index 0 out of bounds for length 0".
 
-**Trigger.** An orderly restart near a schema change, with a masked column in the cluster.
+**Cause.** The seal holds the cluster metadata and the dropped tables in Cassandra's encoding, and `ColumnMask.Serializer.deserialize`
+always throws. A view's filter is stored as text that does not always parse.
 
-**Effect.** Every table's log ends on that node.
+**Fix.** `DecodableMetadata` removes the masks, also of dropped columns and views, and replaces the filters before they are sealed. The copy serves only to split
+mutations and to replay schema changes that Cassandra has already accepted.
 
-**Cause,** from reading the code. `EpochReplay` and `DroppedTables` decode the seal with Cassandra's metadata serializer, which
-cannot read a mask.
+**Cost.** A masked table needs a new base if the node catches up from a metadata snapshot, because the sealed definition differs.
 
-**Not fixed,** and no fix was tried. Workaround: run `backup`.
-
-**Test.** None yet.
+**Test.** `LogIsolationIT.logResumesAfterSchemaChangesBesideMasksAndViewFilters`.

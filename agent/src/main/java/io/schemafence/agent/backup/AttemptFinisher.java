@@ -9,12 +9,12 @@ import io.schemafence.protocol.agent.FinishAttemptRequest;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.NodeManifest;
-import io.schemafence.protocol.format.ObjectSeries;
 import io.schemafence.protocol.format.SchemaLayerReference;
 import io.schemafence.protocol.format.SchemaReference;
 import io.schemafence.protocol.format.StandaloneTable;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TableFinding;
+import io.schemafence.protocol.format.UnusableObjects;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
 import io.schemafence.protocol.plugin.RawSchema;
@@ -81,12 +81,12 @@ final class AttemptFinisher {
                 .build();
         BlobReference reference = writeManifest(attempt, finished);
         // The listing follows the write, so a later rollback of the store that takes an object also takes the manifest.
-        List<ObjectSeries> unlisted = LostObjects.findUnlistedObjects(store, finished);
-        if (unlisted.isEmpty()) {
+        UnusableObjects unusable = LostObjects.findUnusableObjects(store, finished, result.streamNeededLengths());
+        if (unusable.getSeriesCount() == 0) {
             return reference;
         }
         // The manager records the loss, and rejects a manifest that needs its own unusable objects.
-        manifest.getUnusableObjectsBuilder().addAllSeries(unlisted);
+        manifest.getUnusableObjectsBuilder().mergeFrom(unusable);
         return writeManifest(attempt, manifest.build());
     }
 

@@ -3,6 +3,7 @@ package io.schemafence.agent.base;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.schemafence.agent.log.StoredLog;
@@ -170,10 +171,17 @@ final class CutPlan implements SnapshotPlan {
         if (!needed.stream().allMatch(run -> RunRanges.isUsable(run, pinnedObjects))) {
             throw discardBases(positions.keySet(), "the log was stored under a session that the backup has not pinned");
         }
+        Set<TableId> incompleteIds = Set.copyOf(Maps.filterEntries(
+                        positions,
+                        base -> lease.findRuns().orElseThrow().lacksUpdateAfter(base.getKey(), base.getValue()))
+                .keySet());
+        if (!incompleteIds.isEmpty()) {
+            throw discardBases(incompleteIds, "an update is too large for the log");
+        }
         return new UploadedLog(
                 cut,
                 needed.stream().map(StoredLog.StoredRun::run).toList(),
-                RunRanges.listKeys(needed),
+                needed.stream().flatMap(run -> run.objects().stream()).toList(),
                 context.log().getTableUsage(positions));
     }
 

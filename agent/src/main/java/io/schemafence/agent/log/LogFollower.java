@@ -3,6 +3,7 @@ package io.schemafence.agent.log;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Empty;
 import io.schemafence.agent.source.SnapshotClient;
+import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.log.ConfigureLogRequest;
 import io.schemafence.protocol.log.LogStatus;
 import io.schemafence.protocol.log.ReadLogRequest;
@@ -14,8 +15,10 @@ import io.schemafence.protocol.plugin.PluginMethods;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
@@ -56,8 +59,17 @@ final class LogFollower {
     private long gapCount;
     private String lastGapCause = "";
 
-    /** Neither the segments nor the spool are needed up to {@code releasedPosition}. */
-    record Log(String id, RunQueue queue, LogTail tail, AtomicLong releasedPosition) {}
+    /**
+     * Neither the segments nor the spool are needed up to {@code releasedPosition}.
+     *
+     * @param skippedPositions of each table's last oversized update. Only cuts that precede its read need it, so it is not saved
+     */
+    record Log(
+            String id,
+            RunQueue queue,
+            LogTail tail,
+            AtomicLong releasedPosition,
+            Map<TableId, Long> skippedPositions) {}
 
     LogFollower(
             LogContext context,
@@ -280,8 +292,9 @@ final class LogFollower {
     /** Switches to the response's log if that is not the {@code known} one. */
     @CanIgnoreReturnValue
     private ReadLogResponse readPluginRange(ConfigureLogRequest configuration, Optional<Log> known, long after) {
-        ReadLogRequest.Builder request =
-                ReadLogRequest.newBuilder().addAllSelections(configuration.getSelectionsList());
+        ReadLogRequest.Builder request = ReadLogRequest.newBuilder()
+                .addAllSelections(configuration.getSelectionsList())
+                .setAcceptsSkippedUpdates(true);
         minFreeBytes.ifPresent(request::setMinimumFreeBytes);
         known.ifPresent(log -> request.setLogId(log.id()).setAfter(after).setStoredPosition(getDurablePosition(log)));
         isPluginLogStopped = false;
@@ -289,6 +302,9 @@ final class LogFollower {
         if (known.filter(log -> log.id().equals(response.getLogId())).isEmpty()) {
             switchLog(response);
         }
+        known.ifPresent(log -> response.getSkippedUpdatesList()
+                .forEach(update -> log.skippedPositions()
+                        .merge(TableId.fromBytes(update.getTableId()), update.getPosition(), Math::max)));
         return response;
     }
 
@@ -327,6 +343,11 @@ final class LogFollower {
     private static Log createLog(LogContext context, RunList runs) {
         LOG.info("Storing log {} from position {}", runs.logId(), runs.getEnd());
         RunQueue queue = new RunQueue(runs, context.ticker().read());
-        return new Log(runs.logId(), queue, new LogTail(context, queue), new AtomicLong(runs.getEnd()));
+        return new Log(
+                runs.logId(),
+                queue,
+                new LogTail(context, queue),
+                new AtomicLong(runs.getEnd()),
+                new ConcurrentHashMap<>());
     }
 }

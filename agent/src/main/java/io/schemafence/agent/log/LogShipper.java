@@ -218,6 +218,11 @@ public final class LogShipper implements StoredLog {
         }
 
         @Override
+        public boolean lacksUpdateAfter(TableId tableId, LogPosition position) {
+            return log.skippedPositions().getOrDefault(tableId, 0L) > position.value();
+        }
+
+        @Override
         public void close() {
             log.queue().removeSubscriber(laterRuns);
         }

@@ -1,5 +1,6 @@
 package io.schemafence.agent.log;
 
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.schemafence.agent.reuse.UsableObjects;
 import io.schemafence.protocol.format.ObjectSeries;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Converts the packs and segments of a run. A day of log can have 150,000, so each takes a bit and a length, and no key. */
 public final class RunObjects {
@@ -31,25 +33,19 @@ public final class RunObjects {
 
     public static Map<String, Long> decodeLengths(List<SizedSeries> objects) {
         Map<String, Long> lengthsByKey = new HashMap<>();
-        for (SizedSeries series : objects) {
-            List<NumberedKey> keys = listKeys(series);
-            for (int i = 0; i < keys.size(); i++) {
-                lengthsByKey.put(keys.get(i).toString(), series.getLengths(i));
-            }
-        }
+        streamLengths(objects)
+                .forEach(object -> lengthsByKey.put(object.getKey().toString(), object.getValue()));
         return lengthsByKey;
     }
 
     public static boolean areUsable(List<SizedSeries> objects, UsableObjects usable) {
-        for (SizedSeries series : objects) {
-            List<NumberedKey> keys = listKeys(series);
-            for (int i = 0; i < keys.size(); i++) {
-                if (!usable.containsObject(keys.get(i), series.getLengths(i))) {
-                    return false;
-                }
-            }
-        }
-        return true;
+        return streamLengths(objects).allMatch(object -> usable.containsObject(object.getKey(), object.getValue()));
+    }
+
+    public static Stream<Map.Entry<NumberedKey, Long>> streamLengths(List<SizedSeries> objects) {
+        return objects.stream()
+                .flatMap(
+                        series -> Streams.zip(listKeys(series).stream(), series.getLengthsList().stream(), Map::entry));
     }
 
     private static SizedSeries encodeSeries(String prefix, SortedMap<Integer, Long> lengthsByNumber) {

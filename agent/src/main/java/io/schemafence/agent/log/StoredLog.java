@@ -36,6 +36,9 @@ public interface StoredLog {
          */
         List<StoredRun> awaitRuns(LogCut cut) throws IOException, InterruptedException;
 
+        /** After {@link #awaitRuns}, returns whether the runs lack an oversized update of {@code tableId} after {@code position}. */
+        boolean lacksUpdateAfter(TableId tableId, LogPosition position);
+
         @Override
         void close();
     }

@@ -1,5 +1,8 @@
 package io.schemafence.agent.upload;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import io.schemafence.agent.log.RunObjects;
 import io.schemafence.agent.reuse.EntrySummary;
 import io.schemafence.agent.reuse.StoredEntry;
 import io.schemafence.agent.reuse.TableHeader;
@@ -8,11 +11,15 @@ import io.schemafence.protocol.format.PackCopy;
 import io.schemafence.protocol.format.TableFinding;
 import io.schemafence.protocol.format.UnusableObjects;
 import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.log.SizedSeries;
+import io.schemafence.repository.manifest.NumberedKey;
 import io.schemafence.repository.manifest.ReferencedObjects;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** A snapshot whose files and segments are all stored. */
 public record UploadResult(
@@ -70,6 +77,20 @@ public record UploadResult(
                 .toList();
     }
 
+    /** Returns the end offset of each reference to a pack or segment. */
+    public Stream<Map.Entry<NumberedKey, Long>> streamNeededLengths() {
+        return Streams.concat(
+                entries.stream()
+                        .map(StoredEntry::segment)
+                        .distinct()
+                        .map(segment ->
+                                Map.entry(NumberedKey.parse(segment.getIndex().getKey()), segment.getSize())),
+                entries.stream()
+                        .flatMap(entry -> entry.getSummary().packs().stream())
+                        .map(usage -> Map.entry(usage.getPack(), (long) usage.endOffset())),
+                log.stream().flatMap(uploadedLog -> RunObjects.streamLengths(uploadedLog.objects())));
+    }
+
     /** Returns the fields of the node manifest that describe the data. */
     public NodeManifest toManifest() {
         NodeManifest.Builder manifest = NodeManifest.newBuilder()
@@ -91,7 +112,7 @@ public record UploadResult(
         }
         if (!logTableIds.isEmpty()) {
             UploadedLog uploadedLog = log.orElseThrow();
-            objects.addSeries(uploadedLog.objectKeys());
+            objects.addSeries(Lists.transform(uploadedLog.objects(), SizedSeries::getKeys));
             manifest.setCut(uploadedLog.cut())
                     .addAllLogRuns(uploadedLog.runs())
                     .setTotalBytes(manifest.getTotalBytes() + uploadedLog.sumBytes(logTableIds));

@@ -2,19 +2,18 @@ package io.schemafence.agent.upload;
 
 import io.schemafence.protocol.format.LogCut;
 import io.schemafence.protocol.format.LogRun;
-import io.schemafence.protocol.format.ObjectSeries;
 import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.log.SizedSeries;
 import java.util.List;
 import java.util.Map;
 
 /**
  * The stored log from the earliest base of a manifest to its cut.
  *
- * @param objectKeys the packs and segments of {@code runs}
+ * @param objects the packs and segments of {@code runs}
  * @param bytesByTable the uncompressed bytes of each table in the runs that end after its base
  */
-public record UploadedLog(
-        LogCut cut, List<LogRun> runs, List<ObjectSeries> objectKeys, Map<TableId, Long> bytesByTable) {
+public record UploadedLog(LogCut cut, List<LogRun> runs, List<SizedSeries> objects, Map<TableId, Long> bytesByTable) {
     long sumBytes(List<TableId> tableIds) {
         return tableIds.stream()
                 .mapToLong(tableId -> bytesByTable.getOrDefault(tableId, 0L))

@@ -79,6 +79,17 @@ class ContinuousBackupTest {
     }
 
     @Test
+    void oversizedUpdateThatIsReadAfterTheCutDiscardsOnlyItsBase() throws Exception {
+        node.first.writeRow();
+        fixture.log.skipLastRecord();
+
+        BaseFixture.Backup backup = fixture.backUp();
+
+        assertThat(backup.attemptCount()).isEqualTo(2);
+        assertThat(fixture.listLogTables(backup)).containsExactly(node.second);
+    }
+
+    @Test
     void fallbackYieldsABase() throws Exception {
         node.first.importRow();
 

@@ -31,6 +31,7 @@ import java.util.stream.Stream;
 final class ModelLog implements StoredLog {
     private final ObjectStore store;
     private final NavigableMap<Long, TableId> records = new TreeMap<>();
+    private final NavigableMap<Long, TableId> skippedRecords = new TreeMap<>();
     private final List<StoredRun> runs = new ArrayList<>();
     private final Map<String, KeySeries> keySeries = new HashMap<>();
     private ConfigureLogRequest configuration = ConfigureLogRequest.getDefaultInstance();
@@ -52,6 +53,10 @@ final class ModelLog implements StoredLog {
     synchronized long appendRecord(TableId tableId) {
         records.put(++end, tableId);
         return end;
+    }
+
+    synchronized void skipLastRecord() {
+        skippedRecords.put(end, records.remove(end));
     }
 
     synchronized void startNewLog() {
@@ -179,6 +184,13 @@ final class ModelLog implements StoredLog {
                                 initialRuns.stream(),
                                 runs.stream().filter(run -> run.run().getEnd() > initialEnd))
                         .toList();
+            }
+        }
+
+        @Override
+        public boolean lacksUpdateAfter(TableId tableId, LogPosition position) {
+            synchronized (ModelLog.this) {
+                return skippedRecords.tailMap(position.value(), false).containsValue(tableId);
             }
         }
 

@@ -15,7 +15,10 @@ import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoredObject;
 import io.schemafence.testkit.cluster.ClusterSettings;
 import io.schemafence.testkit.process.CommandResult;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Random;
@@ -61,6 +64,24 @@ class LostObjectIT {
         store.delete(listLogPackKeys());
 
         assertRestoresTable(cluster, writeRowAndAwaitPoint(2), "shop.orders");
+    }
+
+    @Test
+    @Order(1)
+    void pointAfterTheTruncationOfALogPackRestores() throws IOException {
+        ContinuousBackups.awaitBases(cluster);
+        Set<String> earlierKeys = listLogPackKeys();
+        writeRowAndAwaitPoint(11);
+        Set<String> packKeys = Sets.difference(listLogPackKeys(), earlierKeys);
+        assertThat(packKeys).isNotEmpty();
+        for (String key : packKeys) {
+            try (FileChannel file =
+                    FileChannel.open(cluster.getRepositoryDirectory().resolve(key), StandardOpenOption.WRITE)) {
+                file.truncate(1);
+            }
+        }
+
+        assertRestoresTable(cluster, writeRowAndAwaitPoint(12), "shop.orders");
     }
 
     @Test

@@ -43,7 +43,10 @@ record StoredNode(BlobReference reference, NodeManifest manifest) {
                 .filter(ReferencedObjects.of(manifest)::contains)
                 .forEach(needed::add);
         List<String> lostKeys = new DamageRecorder(context.dependencies.store(), context.dependencies.catalog())
-                .recordLostObjects(context.writerId.value(), needed);
+                .recordLostObjects(
+                        context.writerId.value(),
+                        needed,
+                        manifest.getUnusableObjects().getNeededLengthsMap());
         if (!lostKeys.isEmpty()) {
             throw new StoreException(
                     StoreErrorKind.TRANSIENT,

@@ -1,5 +1,6 @@
 package io.schemafence.plugin.log;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import io.schemafence.plugin.node.PluginThreads;
 import io.schemafence.protocol.format.LogCut;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.tcm.listeners.ChangeListener;
 import org.jspecify.annotations.Nullable;
@@ -29,10 +31,22 @@ public final class CommitLogArchive implements MutationLog {
     private static final int POLLS_PER_MARK = 10;
 
     private final LinkDirectory directory = new LinkDirectory();
+    private final Consumer<ByteString> baseInvalidator;
     private volatile @Nullable RetainedLog currentLog;
     private volatile long minimumFreeBytes;
     private String lastEndCause = "Cassandra or its plugin was restarted";
     private boolean isClosed;
+    private boolean areGenerationsSealed;
+
+    /** {@code baseInvalidator} gets the ID of each table of which a read skips an update, before the agent gets the response. */
+    public CommitLogArchive(Consumer<ByteString> baseInvalidator) {
+        this.baseInvalidator = baseInvalidator;
+    }
+
+    /** Must precede the sealing of the generations, which would miss a later invalidation. */
+    public synchronized void stopSkippingUpdates() {
+        areGenerationsSealed = true;
+    }
 
     /** Returns the directory that is deleted when the log ends. */
     public Path getDirectory() {
@@ -158,7 +172,13 @@ public final class CommitLogArchive implements MutationLog {
             if (!log.getSelections().equals(selections)) {
                 log.endLog("The selection of tables changed");
             }
-            return log.readRange(request.getAfter(), request.getStoredPosition());
+            Optional<ReadLogResponse.Builder> response = log.readRange(
+                    request.getAfter(),
+                    request.getStoredPosition(),
+                    request.getAcceptsSkippedUpdates() && !areGenerationsSealed);
+            response.ifPresent(range ->
+                    range.getSkippedUpdatesList().forEach(update -> baseInvalidator.accept(update.getTableId())));
+            return response;
         });
     }
 
@@ -171,7 +191,7 @@ public final class CommitLogArchive implements MutationLog {
             throw new PluginException(CallStatus.Code.RESOURCE_EXHAUSTED, "Cannot retain the commit log: " + e, e);
         }
         startMaintenance(log);
-        return log.readRange(log.getStoredPosition(), 0).orElseThrow(() -> {
+        return log.readRange(log.getStoredPosition(), 0, false).orElseThrow(() -> {
             stopLog("The log could not start");
             return new PluginException(
                     CallStatus.Code.RESOURCE_EXHAUSTED, "Cannot retain the commit log: " + lastEndCause);

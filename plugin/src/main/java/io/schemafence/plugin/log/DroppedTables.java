@@ -1,6 +1,7 @@
 package io.schemafence.plugin.log;
 
 import com.google.common.collect.LinkedListMultimap;
+import io.schemafence.plugin.metadata.DecodableMetadata;
 import io.schemafence.plugin.metadata.MetadataEncoding;
 import io.schemafence.protocol.log.SealedDrop;
 import java.io.IOException;
@@ -45,7 +46,8 @@ final class DroppedTables {
                     table.keyspace, KeyspaceParams.simple(1), Tables.of(table), Views.none(), types, functions);
             return SealedDrop.newBuilder()
                     .setEpoch(epoch)
-                    .setKeyspace(MetadataEncoding.encodeValue(KeyspaceMetadata.serializer, keyspace))
+                    .setKeyspace(MetadataEncoding.encodeValue(
+                            KeyspaceMetadata.serializer, DecodableMetadata.reduceKeyspace(keyspace)))
                     .build();
         }
     }

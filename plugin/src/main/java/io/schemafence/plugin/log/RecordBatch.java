@@ -3,6 +3,7 @@ package io.schemafence.plugin.log;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.schemafence.protocol.log.LogRecords;
+import io.schemafence.protocol.log.SkippedUpdate;
 import io.schemafence.protocol.log.TableRecords;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -23,10 +24,24 @@ final class RecordBatch implements MutationSplitter.UpdateConsumer {
     private static final int TABLE_OVERHEAD_BYTES = 400;
 
     private final Map<TableId, TableOutput> outputs = new LinkedHashMap<>();
+    private final List<SkippedUpdate> skippedUpdates = new ArrayList<>();
+    private final long lastRequiredPosition;
     private long byteCount;
+
+    /** An oversized update is skipped if it is after {@code lastRequiredPosition}, and refused otherwise. */
+    RecordBatch(long lastRequiredPosition) {
+        this.lastRequiredPosition = lastRequiredPosition;
+    }
 
     @Override
     public void acceptUpdate(TableId tableId, long position, byte[] bytes, int offset, int length) throws IOException {
+        if (length > MAX_UPDATE_BYTES && position > lastRequiredPosition) {
+            skippedUpdates.add(SkippedUpdate.newBuilder()
+                    .setTableId(encodeId(tableId))
+                    .setPosition(position)
+                    .build());
+            return;
+        }
         if (length > MAX_UPDATE_BYTES) {
             throw new IOException("An update of table %s has %d bytes; the limit is %d"
                     .formatted(tableId.asUUID(), length, MAX_UPDATE_BYTES));
@@ -42,10 +57,18 @@ final class RecordBatch implements MutationSplitter.UpdateConsumer {
     List<TableRecords> buildTables() {
         List<TableRecords> tables = new ArrayList<>();
         outputs.forEach((id, output) -> tables.add(TableRecords.newBuilder()
-                .setTableId(new io.schemafence.protocol.id.TableId(id.asUUID()).toBytes())
+                .setTableId(encodeId(id))
                 .setRecords(output.finishBytes())
                 .build()));
         return tables;
+    }
+
+    List<SkippedUpdate> getSkippedUpdates() {
+        return skippedUpdates;
+    }
+
+    private static ByteString encodeId(TableId id) {
+        return new io.schemafence.protocol.id.TableId(id.asUUID()).toBytes();
     }
 
     /** A sequence of chunks of increasing size. A large update, which has an array of its own, becomes a chunk itself. */

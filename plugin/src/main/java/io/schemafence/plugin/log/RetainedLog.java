@@ -49,6 +49,10 @@ final class RetainedLog implements ChangeListener, AutoCloseable {
     private final LogPositions positions;
     private final LogMarks marks;
     private final LogReader reader;
+
+    /** The end of the resumed seal. A rollback of the disk would bring back its generations, so no update up to it is skipped. */
+    private final long sealedPosition;
+
     private volatile long storedPosition;
 
     /** An agent that has read further has followed another continuation of the seal, so the disk was rolled back. */
@@ -58,6 +62,7 @@ final class RetainedLog implements ChangeListener, AutoCloseable {
     private RetainedLog(SealedLog state, Path directory) throws IOException {
         boolean isNew = state.getSegmentsCount() == 0;
         id = state.getLogId();
+        sealedPosition = state.getMaxReadPosition();
         pluginInstances = Stream.concat(
                         Stream.of(ThreadLocalRandom.current().nextLong()), state.getPluginInstancesList().stream())
                 .limit(MAX_INSTANCE_COUNT)
@@ -202,7 +207,7 @@ final class RetainedLog implements ChangeListener, AutoCloseable {
     }
 
     /** Releases the log up to {@code newStoredPosition}, and reads it. Returns empty if it has ended. One call at a time. */
-    Optional<ReadLogResponse.Builder> readRange(long after, long newStoredPosition) {
+    Optional<ReadLogResponse.Builder> readRange(long after, long newStoredPosition, boolean maySkipUpdates) {
         ReadLogResponse.Builder response = ReadLogResponse.newBuilder();
         runStep(() -> {
             long logEnd = positions.readEnd();
@@ -215,7 +220,7 @@ final class RetainedLog implements ChangeListener, AutoCloseable {
             storedPosition = Math.max(getStoredPosition(), newStoredPosition);
             marks.releaseMarks(storedPosition);
             links.linkNewSegments();
-            RecordBatch batch = new RecordBatch();
+            RecordBatch batch = new RecordBatch(maySkipUpdates ? sealedPosition : Long.MAX_VALUE);
             long end = hasSupportedEncoding() ? reader.readRecords(after, logEnd, batch) : logEnd;
             response.setLogId(id)
                     .setStart(after)
@@ -225,6 +230,7 @@ final class RetainedLog implements ChangeListener, AutoCloseable {
                             DatabaseDescriptor.getEncryptionContext().isEnabled())
                     .setMessagingVersion(MessagingService.current_version)
                     .addAllTables(batch.buildTables())
+                    .addAllSkippedUpdates(batch.getSkippedUpdates())
                     .addAllMarks(marks.listMarks(after, end));
         });
         return findEndCause().isPresent() ? Optional.empty() : Optional.of(response);

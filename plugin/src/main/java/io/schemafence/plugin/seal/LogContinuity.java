@@ -1,13 +1,16 @@
 package io.schemafence.plugin.seal;
 
 import com.google.common.base.Stopwatch;
+import com.google.protobuf.ByteString;
 import io.schemafence.plugin.base.BasePlanner;
 import io.schemafence.plugin.base.OnlineReplay;
 import io.schemafence.plugin.log.CommitLogArchive;
+import io.schemafence.plugin.metadata.DecodableMetadata;
 import io.schemafence.plugin.metadata.MetadataEncoding;
 import io.schemafence.plugin.node.DrainHook;
 import io.schemafence.plugin.node.OrphanedIndexFiles;
 import io.schemafence.plugin.node.PluginThreads;
+import io.schemafence.plugin.node.TableStores;
 import io.schemafence.protocol.log.Seal;
 import io.schemafence.protocol.log.SealedLog;
 import io.schemafence.protocol.log.SealedTable;
@@ -29,7 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class LogContinuity implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LogContinuity.class);
 
-    private final CommitLogArchive log = new CommitLogArchive();
+    private final CommitLogArchive log = new CommitLogArchive(this::invalidateBases);
     private final BasePlanner planner;
     private final DrainHook drainHook = new DrainHook(() -> writeSeal(log::sealLog));
     private final SealFile file;
@@ -60,6 +63,11 @@ public final class LogContinuity implements AutoCloseable {
         log.register(methods);
     }
 
+    private void invalidateBases(ByteString tableId) {
+        TableStores.findStore(ClusterMetadata.current(), tableId)
+                .ifPresent(store -> planner.getGenerations().invalidateBases(store.getTracker()));
+    }
+
     /** Links the segments before it lists SSTables, so each write since the seal is in one or the other. */
     private void resumeSeal() throws IOException, InterruptedException, TimeoutException {
         Stopwatch stopwatch = Stopwatch.createStarted();
@@ -84,6 +92,7 @@ public final class LogContinuity implements AutoCloseable {
         }
         Stopwatch stopwatch = Stopwatch.createStarted();
         try {
+            log.stopSkippingUpdates();
             // First, so that the log and the generations reflect every epoch up to this one.
             ClusterMetadata metadata = ClusterMetadata.current();
             // Before the log, so that it has every write of these SSTables.
@@ -93,7 +102,8 @@ public final class LogContinuity implements AutoCloseable {
             if (sealedLog.isPresent()) {
                 file.writeSeal(Seal.newBuilder()
                         .setEpoch(metadata.epoch.getEpoch())
-                        .setClusterMetadata(MetadataEncoding.encodeValue(ClusterMetadata.serializer, metadata))
+                        .setClusterMetadata(MetadataEncoding.encodeValue(
+                                ClusterMetadata.serializer, DecodableMetadata.reduceMetadata(metadata)))
                         .setLog(sealedLog.get())
                         .addAllTables(tables));
                 LOG.info("Sealed log {} with {} tables in {}", sealedLog.get().getLogId(), tables.size(), stopwatch);

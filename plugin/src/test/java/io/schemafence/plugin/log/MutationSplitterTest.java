@@ -45,7 +45,7 @@ class MutationSplitterTest {
     private final Map<TableId, TableMetadata> definitions = new HashMap<>();
     private final MutationSplitter splitter =
             new MutationSplitter((id, epoch) -> definitions.get(id), table -> !table.name.equals("table0"));
-    private final RecordBatch batch = new RecordBatch();
+    private final RecordBatch batch = new RecordBatch(Long.MAX_VALUE);
 
     @BeforeAll
     static void initializeCassandra() {

@@ -51,7 +51,7 @@ public final class ObjectListing {
     private final Map<String, int[]> sizesByPrefix = new HashMap<>();
 
     private final Map<String, Instant> firstWritesByPrefix = new HashMap<>();
-    private final Set<String> copiedKeys = new HashSet<>();
+    private final Map<String, Long> copySizesByKey = new HashMap<>();
 
     private ObjectListing() {}
 
@@ -99,7 +99,7 @@ public final class ObjectListing {
         sizes.forEach((key, size) -> {
             listing.putSize(key, size);
             if (MetadataCopies.isCopiedKind(key.prefix())) {
-                listing.copiedKeys.add(key.toString());
+                listing.copySizesByKey.put(key.toString(), size);
             }
         });
         return listing;
@@ -167,9 +167,14 @@ public final class ObjectListing {
         return getSize(key) == 0 && !hasCopy(key.toString());
     }
 
+    /** Returns whether the object {@code key} or its copy is listed, but neither has {@code length} bytes. */
+    public boolean isTruncated(NumberedKey key, long length) {
+        return getSize(key) < length && copySizesByKey.getOrDefault(key.toString(), 0L) < length && !lacksObject(key);
+    }
+
     /** Returns whether the copy of the segment {@code key} exists. */
     public boolean hasCopy(String key) {
-        return copiedKeys.contains(key);
+        return copySizesByKey.containsKey(key);
     }
 
     /** Returns the objects whose keys start with {@code prefix}. */
@@ -184,7 +189,7 @@ public final class ObjectListing {
     private synchronized void addObject(StoredObject object) {
         String originalKey = MetadataCopies.getOriginalKey(object.key());
         if (!originalKey.equals(object.key())) {
-            copiedKeys.add(originalKey);
+            copySizesByKey.put(originalKey, object.size());
         }
         NumberedKey.tryParse(object.key()).ifPresent(key -> {
             putSize(key, object.size());

@@ -106,7 +106,12 @@ public final class DamageRecorder {
     /** Records and returns those of {@code needed} that are lost, even if only an unfinished backup or point needs them. */
     @CanIgnoreReturnValue
     public List<String> recordLostObjects(String actor, ReferencedObjects needed) {
-        List<String> lostKeys = findLostKeys(needed.streamKeys());
+        return recordLostObjects(actor, needed, Map.of());
+    }
+
+    /** Like {@link #recordLostObjects(String, ReferencedObjects)}. An object is also lost if it is shorter than its entry in {@code neededLengths}. */
+    public List<String> recordLostObjects(String actor, ReferencedObjects needed, Map<String, Long> neededLengths) {
+        List<String> lostKeys = findLostKeys(needed.streamKeys(), neededLengths);
         recordDamage(actor, ReferencedObjects.ofKeys(lostKeys), List.of(), lostKeys);
         return lostKeys;
     }
@@ -116,13 +121,15 @@ public final class DamageRecorder {
                 .flatMap(series -> Stream.concat(Stream.of(series.id()), series.pins().sessions().stream()))
                 .map(SessionId::value)
                 .collect(Collectors.toSet());
-        return findLostKeys(suspects.streamKeys()
-                .filter(key -> Splitter.on('/').splitToStream(key).anyMatch(writerIds::contains)));
+        return findLostKeys(
+                suspects.streamKeys()
+                        .filter(key -> Splitter.on('/').splitToStream(key).anyMatch(writerIds::contains)),
+                Map.of());
     }
 
-    private List<String> findLostKeys(Stream<String> keys) {
+    private List<String> findLostKeys(Stream<String> keys, Map<String, Long> neededLengths) {
         return LostObjects.findLostKeys(
-                store, keys.limit(SuspectObjects.MAX_RECORDED_MISSING_COUNT).toList());
+                store, keys.limit(SuspectObjects.MAX_RECORDED_MISSING_COUNT).toList(), neededLengths);
     }
 
     private Stream<BackupEntry> readRestoredPoints(CatalogState state) {

@@ -3,12 +3,13 @@ package io.schemafence.repository.verify;
 import com.google.common.collect.Streams;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.NodeManifest;
-import io.schemafence.protocol.format.ObjectSeries;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.SavedNode;
 import io.schemafence.protocol.format.SchemaLayerReference;
+import io.schemafence.protocol.format.UnusableObjects;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.repository.backup.RootManifests;
+import io.schemafence.repository.manifest.NumberedKey;
 import io.schemafence.repository.manifest.ObjectListing;
 import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.store.CorruptObjectException;
@@ -18,17 +19,24 @@ import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoreTasks;
 import io.schemafence.repository.store.StoredObject;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Asks the store whether objects that were acknowledged still exist. An object whose copy exists is not lost. */
 public final class LostObjects {
     private LostObjects() {}
 
-    /** Returns the packs and segments that {@code manifest} needs and that a new listing lacks. */
-    public static List<ObjectSeries> findUnlistedObjects(ObjectStore store, NodeManifest manifest) {
+    /**
+     * Returns the packs and segments that {@code manifest} needs and that a new listing lacks or shows as too short.
+     *
+     * @param neededLengths the end offsets of the manifest's references, in which a key may occur several times
+     */
+    public static UnusableObjects findUnusableObjects(
+            ObjectStore store, NodeManifest manifest, Stream<Map.Entry<NumberedKey, Long>> neededLengths) {
         ReferencedObjects needed = ReferencedObjects.of(manifest);
         Executor executor = store.getRequestExecutor();
         Predicate<StoredObject> isUsable = object -> !object.archived();
@@ -44,9 +52,16 @@ public final class LostObjects {
                         executor)
                 : ObjectListing.read(
                         store, HostId.fromBytes(manifest.getHostId()), List.of(manifest), Set.of(), isUsable, executor);
-        ReferencedObjects unlisted = new ReferencedObjects();
-        needed.streamNumberedKeys().filter(listing::lacksObject).forEach(unlisted::add);
-        return unlisted.toSeries();
+        ReferencedObjects unusable = new ReferencedObjects();
+        needed.streamNumberedKeys().filter(listing::lacksObject).forEach(unusable::add);
+        Map<String, Long> truncatedLengths = neededLengths
+                .filter(reference -> listing.isTruncated(reference.getKey(), reference.getValue()))
+                .collect(Collectors.toMap(reference -> reference.getKey().toString(), Map.Entry::getValue, Math::max));
+        truncatedLengths.keySet().forEach(unusable::add);
+        return UnusableObjects.newBuilder()
+                .addAllSeries(unusable.toSeries())
+                .putAllNeededLengths(truncatedLengths)
+                .build();
     }
 
     /** Returns the keys of the lost node manifests, schema layers and role copies of {@code root}. */
@@ -64,16 +79,25 @@ public final class LostObjects {
 
     /** Returns those of {@code keys} whose first byte is absent or corrupt, with one request for each. */
     public static List<String> findLostKeys(ObjectStore store, List<String> keys) {
+        return findLostKeys(store, keys, Map.of());
+    }
+
+    /** Like {@link #findLostKeys(ObjectStore, List)}, but reads the last needed byte of the keys in {@code neededLengths}. */
+    static List<String> findLostKeys(ObjectStore store, List<String> keys, Map<String, Long> neededLengths) {
         return StoreTasks.mapConcurrently(
-                        store.getRequestExecutor(), keys, key -> isLost(store, key) ? List.of(key) : List.<String>of())
+                        store.getRequestExecutor(),
+                        keys,
+                        key -> isLost(store, key, neededLengths.getOrDefault(key, 1L) - 1)
+                                ? List.of(key)
+                                : List.<String>of())
                 .stream()
                 .flatMap(List::stream)
                 .toList();
     }
 
-    private static boolean isLost(ObjectStore store, String key) {
+    private static boolean isLost(ObjectStore store, String key, long offset) {
         try {
-            var unused = MetadataCopies.readWithFallback(key, candidate -> store.readRange(candidate, 0, 1));
+            var unused = MetadataCopies.readWithFallback(key, candidate -> store.readRange(candidate, offset, 1));
             return false;
         } catch (ObjectNotFoundException | CorruptObjectException e) {
             return true;

@@ -1,0 +1,80 @@
+package io.schemafence.acceptance.continuous;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemafence.acceptance.AcceptanceFixture;
+import io.schemafence.acceptance.TestCluster;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** One table's writes or definition do not end the log of the others. */
+class LogIsolationIT {
+    @RegisterExtension
+    static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
+
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = FIXTURE.startCluster(settings -> settings.nodeCount(1)
+                .continuous(true)
+                .configureNodes(node -> node.pluginEnabled(false)
+                        .heap("1g")
+                        .putYaml("commitlog_segment_size", "64MiB")
+                        .putYaml("native_transport_max_frame_size", "30MiB")));
+        cluster.executeDdl(
+                "CREATE KEYSPACE shop WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}",
+                "CREATE TABLE shop.orders (k int PRIMARY KEY)",
+                "CREATE TABLE shop.documents (k int PRIMARY KEY, v list<blob>)");
+        ContinuousBackups.takeBackup(cluster);
+    }
+
+    @Test
+    void oversizedUpdateCostsOnlyItsTableANewBase() {
+        ContinuousBackups.awaitBases(cluster);
+        String expectedLogId = readLogId();
+        ByteBuffer element = ByteBuffer.allocate(1 << 20);
+        cluster.executeCql("INSERT INTO shop.orders (k) VALUES (1)");
+        cluster.executeCql("INSERT INTO shop.documents (k, v) VALUES (1, ?)", Collections.nCopies(17, element));
+
+        String backupId = ContinuousBackups.takeBackup(cluster);
+
+        assertThat(readLogId()).isEqualTo(expectedLogId);
+        ContinuousBackups.assertUsedLog(cluster, backupId, "shop.orders");
+        cluster.runJson("restore", backupId, "--include", "shop.documents", "--rename", "shop=copy");
+        assertThat(cluster.executeCql("SELECT k FROM copy.documents")).hasSize(1);
+    }
+
+    @Test
+    void logResumesAfterSchemaChangesBesideMasksAndViewFilters() {
+        cluster.executeDdl(
+                "CREATE TABLE shop.users (k text PRIMARY KEY, email text MASKED WITH mask_inner(1, 1), phone text MASKED WITH DEFAULT, name text)",
+                "ALTER TABLE shop.users DROP phone",
+                "CREATE MATERIALIZED VIEW shop.names AS SELECT * FROM shop.users WHERE name IS NOT NULL AND k = 'O''Brien' PRIMARY KEY (name, k)",
+                "CREATE TABLE shop.former (k int PRIMARY KEY, email text MASKED WITH DEFAULT)");
+        ContinuousBackups.awaitBases(cluster);
+        String expectedLogId = readLogId();
+        cluster.executeCql("INSERT INTO shop.orders (k) VALUES (2)");
+        cluster.executeCql("DROP TABLE shop.former");
+        cluster.getAgent(1).stop();
+        cluster.getNode(1).stop();
+        cluster.getNode(1).start();
+        cluster.awaitConnectivity();
+        // No plugin is attached, so the next one replays this epoch on the sealed metadata.
+        cluster.executeCql("ALTER TABLE shop.users ADD note text");
+        cluster.getAgent(1).start();
+        ContinuousBackups.awaitBases(cluster);
+
+        String backupId = ContinuousBackups.takeBackup(cluster);
+
+        assertThat(readLogId()).isEqualTo(expectedLogId);
+        ContinuousBackups.assertRestoresTable(cluster, backupId, "shop.orders");
+    }
+
+    private static String readLogId() {
+        return ContinuousBackups.readLogStatus(cluster, cluster.getAgent(1)).getLogId();
+    }
+}
