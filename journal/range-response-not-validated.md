@@ -1,14 +1,15 @@
-# Responses to range requests are not validated (open)
+# Responses to range requests were not validated
 
-**Found by** an independent tester of storage faults.
+**Found by** an independent tester of storage faults. A chunked response failed a restore with a `NullPointerException`. A short one,
+or the whole object with status 200, marked an intact backup `damaged`.
 
-**Trigger.** A proxy answers a range request chunked or short.
+**Cause.** The S3 client relied on `Content-Length`, and took the end of the body for the end of the object.
 
-**Effect.** The restore fails, or an intact backup becomes `damaged`.
+**Fix.** `RangeResponse` takes the offset and the object's size from `Content-Range`. A body that ends early is resumed, and a response
+for another range is retried and then fails as an outage. Status 200 counts only for a range that covers the object, and with an `ETag`.
+Skipping to the offset in a whole object was rejected: it would download a pack for each extent.
 
-**Cause,** from reading the code. The S3 client relies on `Content-Length`, and does not compare it with `Content-Range`.
+**Cost.** None with a server that follows the HTTP standard.
 
-**Not fixed,** and no fix was tried. Workaround: fix the proxy; `verify --read-data`.
-
-**Test of the open bug.** [range_response_not_validated.py](../cli/src/test/known-issues/range_response_not_validated.py),
-which `KnownIssuesIT` expects to fail.
+**Tests.** `S3RangeTest`. `brokenDownloadResumesAtTheNextByte` now sends the
+`Content-Range` that status 206 requires.

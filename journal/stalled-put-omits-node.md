@@ -1,14 +1,13 @@
-# A stalled upload leaves out a healthy node (open)
+# A stalled upload left out a healthy node
 
-**Found by** an independent tester of storage faults.
+**Found by** an independent tester of storage faults. A slow store answered one `PUT` with 503 and stopped reading its body.
 
-**Trigger.** A `PUT` stalls after a 503.
+**Cause.** The send blocks without reading the response. Its timeout was 286 s, and its hedge came after four times the mean latency plus
+up to 30 s for the socket buffers. The manager waits 20 s.
 
-**Effect.** The backup omits a healthy node.
+**Fix.** A large write that is in the middle of its body is hedged once no large write has sent a byte for 10 s. A write that has sent everything keeps the
+longer delay, since its buffers may be draining. Aborting the write was rejected: on a slow link, that would discard progress.
 
-**Cause,** from reading the code. The send blocks without reading the response, and both its timeout and its hedge come after the
-20 s that the manager waits. The tester's script depends on the sizes and timing of packs.
+**Cost.** At most one duplicate pack at a time, on a link that has sent nothing for 10 s.
 
-**Not fixed,** and no fix was tried. Workaround: run `backup` again.
-
-**Test.** None yet.
+**Test.** `HedgingObjectStoreTest.slowWriteThatBlocksInItsBodyIsHedgedBeforeTheManagersTimeout`.

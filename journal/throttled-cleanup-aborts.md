@@ -1,14 +1,12 @@
-# A throttled cleanup aborts (open)
+# A throttled cleanup aborted
 
-**Found by** a review of the dependencies and the store.
+**Found by** a review of the dependencies and the store. Against a mock that accepts 3,500 keys a second, it stopped after 73,000 of 720,000 keys.
 
-**Trigger.** S3 throttles a large cleanup.
+**Cause.** Sixteen sweeps compete for the rate, and a batch that loses twelve times in a row fails the cleanup.
 
-**Effect.** It aborts.
+**Fix.** A throttled batch starts its retries again if the server has deleted any key of this process meanwhile. The backoff then sets the pace,
+and a store that accepts nothing still fails the cleanup.
 
-**Cause,** from reading the code. `Sweep` does not slow down, so `S3Retries` runs out of attempts. Against a mock it stopped after
-73,000 of 720,000 keys; that run depends on the machine's speed.
+**Cost.** None.
 
-**Not fixed,** and no fix was tried. Workaround: run it again.
-
-**Test.** None yet.
+**Test.** `S3FailureTest.throttledDeletionContinuesWhileTheServerDeletesKeys`.

@@ -1,14 +1,12 @@
-# Heartbeats leave delete markers in a versioned bucket (open)
+# Heartbeats left delete markers in a versioned bucket
 
-**Found by** an independent tester of clients and connectors.
+**Found by** an independent tester of clients and connectors. Each manager left 17,280 a day, and every listing of the heartbeats had to skip them.
 
-**Trigger.** A versioned bucket.
+**Cause.** `Heartbeats.sendHeartbeat` writes a new key and deletes the old one, without a version ID.
 
-**Effect.** Each manager leaves 17,280 delete markers a day, which slow takeovers.
+**Fix.** The S3 store remembers the version ID of each heartbeat that it writes, and deletes that version. `manager.json` allows this for heartbeats only.
+With an older policy or an object lock, the manager warns once and deletes as before. Overwriting one key was rejected: it leaves as many noncurrent versions.
 
-**Cause,** from reading the code. `Heartbeats.sendHeartbeat` writes a new key and deletes the old one without a version ID. The
-test counts those requests.
+**Cost.** None. The last heartbeat of a killed manager still leaves one marker.
 
-**Not fixed,** and no fix was tried. Workaround: expire them with a lifecycle rule.
-
-**Test.** None yet.
+**Test.** `S3FailureTest.heartbeatIsDeletedByItsVersionUntilThatIsDenied`.

@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
  * <p>An observer considers a sender dead when its version has not changed for some time on the observer's own clock.
  */
 public final class Heartbeats {
-    private static final String PREFIX = ObjectKeys.CATALOG_PREFIX + "heartbeats/";
+    private static final String PREFIX = ObjectKeys.HEARTBEATS_PREFIX;
     private static final char VERSION_SEPARATOR = '.';
 
     private final ObjectStore store;

@@ -3,6 +3,7 @@ package io.schemafence.repository.s3;
 import com.google.common.base.Strings;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Iterables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.failsafe.function.CheckedSupplier;
 import io.schemafence.repository.store.ObjectContent;
 import io.schemafence.repository.store.ObjectKeys;
@@ -30,6 +31,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -46,6 +48,7 @@ import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.ObjectStorageClass;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -57,6 +60,8 @@ public final class S3ObjectStore implements ObjectStore {
 
     private final UploadLimiter uploadLimiter = new UploadLimiter(Ticker.systemTicker());
     private final ArchiveTiers archiveTiers = new ArchiveTiers();
+    private final AtomicLong deletedKeyCount = new AtomicLong();
+    private final HeartbeatVersions heartbeatVersions = new HeartbeatVersions();
     private final S3Client client;
     private final S3Settings settings;
     private final String bucket;
@@ -79,7 +84,8 @@ public final class S3ObjectStore implements ObjectStore {
 
     private void putOnce(String key, PutObjectRequest request, ObjectContent content) {
         try {
-            sendPut(request, content);
+            heartbeatVersions.recordWrite(
+                    key, request, sendPut(request, content).versionId());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw createException("write", key, e);
@@ -209,10 +215,16 @@ public final class S3ObjectStore implements ObjectStore {
 
     @Override
     public void delete(Collection<String> keys) {
-        for (List<String> batch : Iterables.partition(keys, MAX_KEYS_PER_DELETE)) {
+        List<String> ordinaryKeys = keys.stream()
+                .filter(key -> !heartbeatVersions.tryDeleteVersion(client, key))
+                .toList();
+        for (List<String> batch : Iterables.partition(ordinaryKeys, MAX_KEYS_PER_DELETE)) {
             Set<String> remainingKeys =
                     batch.stream().map(this::resolveKey).collect(Collectors.toCollection(TreeSet::new));
-            execute("delete", batch.get(0), () -> deleteBatch(remainingKeys));
+            boolean isDeleted;
+            do {
+                isDeleted = tryDeleteBatch(batch.get(0), remainingKeys);
+            } while (!isDeleted);
         }
     }
 
@@ -249,14 +261,16 @@ public final class S3ObjectStore implements ObjectStore {
     }
 
     /** Sends one request within the concurrency limit. */
-    private void sendPut(PutObjectRequest request, ObjectContent content) throws InterruptedException {
+    @CanIgnoreReturnValue
+    private PutObjectResponse sendPut(PutObjectRequest request, ObjectContent content) throws InterruptedException {
         RequestBody body =
                 RequestBody.fromContentProvider(content::openStream, content.getLength(), "application/octet-stream");
         UploadLimiter.Permit permit = uploadLimiter.acquirePermit(content.getLength());
         UploadLimiter.Outcome outcome = UploadLimiter.Outcome.ABORTED;
         try {
-            client.putObject(request, body);
+            PutObjectResponse response = client.putObject(request, body);
             outcome = UploadLimiter.Outcome.STORED;
+            return response;
         } catch (SdkException e) {
             if (S3Retries.shouldRetry(e)) {
                 outcome = UploadLimiter.Outcome.OVERLOADED;
@@ -267,8 +281,7 @@ public final class S3ObjectStore implements ObjectStore {
         }
     }
 
-    private Optional<ResponseInputStream<GetObjectResponse>> openResponse(
-            String key, long firstOffset, long lastOffset) {
+    private Optional<RangeResponse> openResponse(String key, long firstOffset, long lastOffset) {
         if (firstOffset > lastOffset) {
             return Optional.empty();
         }
@@ -277,7 +290,7 @@ public final class S3ObjectStore implements ObjectStore {
                 ResponseInputStream<GetObjectResponse> response = client.getObject(request ->
                         request.bucket(bucket).key(resolveKey(key)).range("bytes=" + firstOffset + "-" + lastOffset));
                 archiveTiers.recordRead(resolveKey(key));
-                return Optional.of(response);
+                return Optional.of(RangeResponse.validateResponse(response, firstOffset, lastOffset));
             } catch (NoSuchKeyException e) {
                 throw new ObjectNotFoundException(key);
             } catch (S3Exception e) {
@@ -338,6 +351,19 @@ public final class S3ObjectStore implements ObjectStore {
         return page;
     }
 
+    /** Returns false if every attempt was throttled, but the server has accepted other deletions of this store meanwhile. */
+    private boolean tryDeleteBatch(String firstKey, Set<String> remainingKeys) {
+        long previousCount = deletedKeyCount.get();
+        try {
+            return execute("delete", firstKey, () -> deleteBatch(remainingKeys));
+        } catch (StoreException e) {
+            if (e.getKind() != StoreErrorKind.THROTTLED || deletedKeyCount.get() == previousCount) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
     /** A response with status 200 reports errors per key. The keys that failed stay in {@code remainingKeys}. */
     private boolean deleteBatch(Set<String> remainingKeys) {
         List<ObjectIdentifier> objects = remainingKeys.stream()
@@ -350,6 +376,7 @@ public final class S3ObjectStore implements ObjectStore {
                 .stream()
                 .filter(error -> !"NoSuchKey".equals(error.code()))
                 .toList();
+        deletedKeyCount.addAndGet(objects.size() - errors.size());
         if (errors.isEmpty()) {
             return true;
         }

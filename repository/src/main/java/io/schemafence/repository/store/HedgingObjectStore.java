@@ -4,13 +4,17 @@ import com.google.common.base.Ticker;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -25,6 +29,9 @@ public final class HedgingObjectStore extends ForwardingObjectStore {
     private static final Duration SMALL_WRITE_DELAY = Duration.ofMillis(300);
     /** An S3 request fails if its response takes longer. */
     private static final Duration MAX_DRAIN_TIME = Duration.ofSeconds(30);
+
+    /** Half of the time after which a manager leaves out a node that sends nothing. */
+    private static final Duration SEND_TIMEOUT = Duration.ofSeconds(10);
 
     private final ExecutorService executor = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
             .setDaemon(true)
@@ -41,6 +48,10 @@ public final class HedgingObjectStore extends ForwardingObjectStore {
 
     private final AtomicLong slowWriteEndNanos;
     private final AtomicLong activeWriteCount = new AtomicLong();
+    private final AtomicLong lastSendNanos = new AtomicLong();
+
+    /** The threads that have sent a part of a large write's content, but not all of it. */
+    private final Set<Thread> sendingThreads = ConcurrentHashMap.newKeySet();
 
     public HedgingObjectStore(ObjectStore delegate) {
         this(delegate, Ticker.systemTicker());
@@ -62,7 +73,21 @@ public final class HedgingObjectStore extends ForwardingObjectStore {
     public void put(String key, ObjectContent content) {
         boolean isLarge = content.getLength() >= UploadLimiter.LARGE_WRITE_BYTES;
         long startNanos = ticker.read();
-        super.put(key, isLarge ? new ObservedContent(content, byteCount -> recordSend(startNanos)) : content);
+        AtomicLong sentBytes = new AtomicLong();
+        Thread thread = Thread.currentThread();
+        IntConsumer listener = byteCount -> {
+            recordSend(startNanos);
+            if (sentBytes.addAndGet(byteCount) < content.getLength()) {
+                sendingThreads.add(thread);
+            } else {
+                sendingThreads.remove(thread);
+            }
+        };
+        try {
+            super.put(key, isLarge ? new ObservedContent(content, listener) : content);
+        } finally {
+            sendingThreads.remove(thread);
+        }
     }
 
     /** Hedges a large write only after a time in which none has sent a byte. A second copy of a slow write only adds load. */
@@ -73,11 +98,25 @@ public final class HedgingObjectStore extends ForwardingObjectStore {
             if (byteCount < UploadLimiter.LARGE_WRITE_BYTES) {
                 return hedgeSmallWrite(firstKey, byteCount, write);
             }
-            recordSend(ticker.read());
-            return largeWrites.executeWrite(firstKey, write::get, drainedNanos::get);
+            return hedgeLargeWrite(firstKey, write);
         } finally {
             activeWriteCount.decrementAndGet();
         }
+    }
+
+    /** A write whose server has stopped reading cannot see the response, so it is hedged whatever the usual latency is. */
+    private String hedgeLargeWrite(String firstKey, Supplier<String> write) {
+        recordSend(ticker.read());
+        Set<Thread> attemptThreads = ConcurrentHashMap.newKeySet();
+        return largeWrites.executeWrite(
+                firstKey,
+                () -> {
+                    attemptThreads.add(Thread.currentThread());
+                    return write.get();
+                },
+                drainedNanos::get,
+                () -> !Collections.disjoint(sendingThreads, attemptThreads)
+                        && ticker.read() - lastSendNanos.get() >= SEND_TIMEOUT.toNanos());
     }
 
     /**
@@ -104,6 +143,7 @@ public final class HedgingObjectStore extends ForwardingObjectStore {
     /** Socket buffers can hold half of a pack, so they may need as long to drain as the write has taken since {@code startNanos}. */
     private void recordSend(long startNanos) {
         long nowNanos = ticker.read();
+        lastSendNanos.set(nowNanos);
         drainedNanos.accumulateAndGet(nowNanos + Math.min(nowNanos - startNanos, MAX_DRAIN_TIME.toNanos()), Math::max);
     }
 

@@ -10,6 +10,7 @@ import java.util.regex.Pattern;
 public final class ObjectKeys {
     public static final String CATALOG_PREFIX = "catalog/";
     public static final String POINTS_PREFIX = CATALOG_PREFIX + "points/";
+    public static final String HEARTBEATS_PREFIX = CATALOG_PREFIX + "heartbeats/";
     public static final String NODES_PREFIX = "nodes/";
     public static final String BACKUPS_PREFIX = "backups/";
 

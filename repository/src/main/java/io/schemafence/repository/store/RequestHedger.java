@@ -15,6 +15,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +43,7 @@ final class RequestHedger {
     <T> T executeRead(String key, Callable<T> request) {
         long startNanos = ticker.read();
         try {
-            return execute(key, request, () -> startNanos);
+            return execute(key, request, () -> startNanos, () -> false);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new StoreException(StoreErrorKind.TRANSIENT, "Interrupted while reading " + key);
@@ -56,15 +57,21 @@ final class RequestHedger {
 
     /** Measures the delay from {@code lastProgressNanos}, a time of the ticker, which may be in the future. */
     <T> T executeWrite(String key, Callable<T> request, LongSupplier lastProgressNanos) {
+        return executeWrite(key, request, lastProgressNanos, () -> false);
+    }
+
+    /** Also hedges, before the delay has passed, as soon as {@code isStalled} holds. */
+    <T> T executeWrite(String key, Callable<T> request, LongSupplier lastProgressNanos, BooleanSupplier isStalled) {
         try {
-            return execute(key, request, lastProgressNanos);
+            return execute(key, request, lastProgressNanos, isStalled);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new UnknownOutcomeException(key, new InterruptedException("the thread was interrupted"));
         }
     }
 
-    private <T> T execute(String key, Callable<T> request, LongSupplier lastProgressNanos) throws InterruptedException {
+    private <T> T execute(String key, Callable<T> request, LongSupplier lastProgressNanos, BooleanSupplier isStalled)
+            throws InterruptedException {
         long startNanos = ticker.read();
         CompletionService<T> completions = new ExecutorCompletionService<>(executor);
         List<Future<T>> attempts = new ArrayList<>(List.of(completions.submit(request)));
@@ -73,7 +80,8 @@ final class RequestHedger {
             while ((first = completions.poll(minDelayNanos / 4, TimeUnit.NANOSECONDS)) == null) {
                 // The average may have risen during the wait, in which case this request is no outlier.
                 if (attempts.size() == 1
-                        && ticker.read() - lastProgressNanos.getAsLong() >= getDelayNanos()
+                        && (ticker.read() - lastProgressNanos.getAsLong() >= getDelayNanos()
+                                || isStalled.getAsBoolean())
                         && hedgePermits.tryAcquire()) {
                     LOGGER.info(
                             "Hedging the request for {} after {} ms",

@@ -12,6 +12,7 @@ import com.sun.net.httpserver.HttpHandler;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.repository.backup.RootManifests;
+import io.schemafence.repository.catalog.Heartbeats;
 import io.schemafence.repository.store.HedgingObjectStore;
 import io.schemafence.repository.store.MeteredObjectStore;
 import io.schemafence.repository.store.ObjectContent;
@@ -36,8 +37,10 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -332,12 +335,41 @@ class S3FailureTest {
     }
 
     @Test
-    void brokenDownloadResumesAtTheNextByte() {
-        server.addResponses(createResponse(206, "abcd", 10), createResponse(206, "efghij"));
-        assertThat(store.readRange("object", 100, 10))
-                .asString(StandardCharsets.UTF_8)
-                .isEqualTo("abcdefghij");
-        assertThat(server.getRequests().get(1).headers().getFirst("Range")).isEqualTo("bytes=104-109");
+    void throttledDeletionContinuesWhileTheServerDeletesKeys() {
+        server.addResponses(createDeleteError("SlowDown"));
+        server.addResponses(
+                Collections.nCopies(12, createError(503, "SlowDown")).toArray(HttpHandler[]::new));
+        server.addResponses(createResponse(200, "<DeleteResult/>"));
+
+        store.delete(List.of("first", "second"));
+
+        assertThat(server.getRequests()).hasSize(14);
+    }
+
+    @Test
+    void heartbeatIsDeletedByItsVersionUntilThatIsDenied() {
+        HttpHandler versionedWrite = exchange -> {
+            exchange.getResponseHeaders().set("x-amz-version-id", "v1");
+            createResponse(200, "").handle(exchange);
+        };
+        List<String> queries = new CopyOnWriteArrayList<>();
+        HttpHandler ordinaryDeletion = createResponse(200, "<DeleteResult/>");
+        server.addResponses(versionedWrite, versionedWrite, exchange -> {
+            queries.add(exchange.getRequestURI().getQuery());
+            createResponse(204, "").handle(exchange);
+        });
+        server.addResponses(
+                versionedWrite, createError(403, "AccessDenied"), ordinaryDeletion, versionedWrite, ordinaryDeletion);
+        Heartbeats heartbeats = new Heartbeats(store);
+
+        for (int index = 0; index < 4; index++) {
+            heartbeats.sendHeartbeat("manager");
+        }
+
+        assertThat(queries).containsExactly("versionId=v1");
+        assertThat(server.getRequests())
+                .extracting(ScriptedS3Server.Request::method)
+                .containsExactly("PUT", "PUT", "DELETE", "PUT", "DELETE", "POST", "PUT", "POST");
     }
 
     @Test

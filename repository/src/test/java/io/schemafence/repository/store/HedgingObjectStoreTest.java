@@ -6,7 +6,9 @@ import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.schemafence.repository.encryption.EncryptingObjectStore;
 import io.schemafence.repository.encryption.Keysets;
+import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -35,7 +37,7 @@ class HedgingObjectStoreTest {
         }
     }
 
-    /** Takes {@code sendDuration} to read the content of the key "stalled", and never acknowledges it. */
+    /** Takes {@code sendDuration} to read the content of the key "stalled", or half of that of "blocked", and acknowledges neither. */
     private static final class StallingStore extends ForwardingObjectStore {
         final ManualTicker ticker = new ManualTicker();
         final CountDownLatch contentSent = new CountDownLatch(1);
@@ -52,6 +54,15 @@ class HedgingObjectStoreTest {
             if (key.equals("stalled")) {
                 ticker.advanceTime(sendDuration);
                 super.put(key, content);
+                contentSent.countDown();
+                Uninterruptibles.awaitUninterruptibly(closed);
+            } else if (key.equals("blocked")) {
+                ticker.advanceTime(sendDuration);
+                try (InputStream input = content.openStream()) {
+                    input.skipNBytes(content.getLength() / 2);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
                 contentSent.countDown();
                 Uninterruptibles.awaitUninterruptibly(closed);
             } else {
@@ -100,6 +111,19 @@ class HedgingObjectStoreTest {
             stalling.ticker.advanceTime(INITIAL_HEDGE_DELAY);
 
             assertThat(key.get()).isEqualTo("stalled-hedge");
+        }
+    }
+
+    @Test
+    void slowWriteThatBlocksInItsBodyIsHedgedBeforeTheManagersTimeout() throws InterruptedException {
+        StallingStore stalling = new StallingStore(Duration.ofSeconds(7));
+        try (ObjectStore store = new HedgingObjectStore(stalling, stalling.ticker)) {
+            Future<String> key = CompletableFuture.supplyAsync(() -> writeLargeObject(store, "blocked"));
+            stalling.contentSent.await();
+
+            stalling.ticker.advanceTime(Duration.ofSeconds(10));
+
+            assertThat(key).succeedsWithin(Duration.ofSeconds(60)).isEqualTo("blocked-hedge");
         }
     }
 
