@@ -1,14 +1,16 @@
-# A full store keeps its recovery window (open)
+# A full store kept its recovery window
 
-**Found by** an independent tester of an earlier release.
+**Found by** an independent tester of an earlier release. `expire` and `cleanup` freed 28 KB of 97 MB.
 
-**Trigger.** The store fills.
+**Cause.** `PointService` expires points only after a new one, which fails in a full store. The series pinned the log and the expired backups.
 
-**Effect.** `expire` and `cleanup` free nothing of the recovery window.
+**Fix.** An operator's `cleanup` that leaves no room for a pack expires the oldest series, one at a time, until there is room. It closes the
+sessions last, because that costs new bases, but before it expires the open series, whose successor would pin them again. Holds, a pause,
+a restore, a data loss and a catalog repair protect points as they do from the window. Managers never do this by themselves: only the operator
+knows whether space is about to be added.
 
-**Cause,** from reading the code. `PointService` expires points only after a new one, which fails in a full store.
+An `expire POINT` was rejected: points expire in series, so it would remove points that it does not name.
 
-**Not fixed,** and no fix was tried. Workaround: add space.
+**Cost.** The window shrinks, and is lost if other files have filled the store. The report has `expired_series_count`.
 
-**Test of the open bug.** [full_store_keeps_window.py](../cli/src/test/known-issues/full_store_keeps_window.py),
-which `KnownIssuesIT` expects to fail.
+**Tests.** `PinnedBackupCleanupTest.fullStore*`, and `FullRepositoryIT`, which now runs with recovery points.

@@ -34,12 +34,16 @@ final class CleanupCommand extends Subcommand {
 
     private String renderReport(JsonNode report) {
         long unknownCount = report.path("unknown_object_count").asLong();
+        long seriesCount = report.path("expired_series_count").asLong();
         return (dryRun ? "Would delete " : "Deleted ")
                 + report.path("deleted_object_count").asLong() + " objects ("
                 + (report.path("unmeasured_object_count").asLong() > 0 ? "at least " : "")
                 + Formats.formatBytes(report.path("deleted_bytes")) + ")."
                 + (unknownCount > 0
                         ? "\nKept " + unknownCount + " objects whose writer the catalog does not know."
+                        : "")
+                + (seriesCount > 0
+                        ? "\nThe repository was full, so " + seriesCount + " series of recovery points expired."
                         : "");
     }
 }

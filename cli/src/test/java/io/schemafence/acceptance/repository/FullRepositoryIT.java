@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
-import io.schemafence.acceptance.SnapshotMode;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.acceptance.continuous.ContinuousBackups;
 import io.schemafence.protocol.id.BackupId;
@@ -35,7 +34,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Frees a repository that accepts no further byte. It needs MinIO, {@code mc}, and the right to create a mount namespace. */
 @Tag("external")
-@SnapshotMode
 class FullRepositoryIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
@@ -89,14 +87,12 @@ class FullRepositoryIT {
         }
     }
 
-    /** With recovery points, cleanup frees nothing: the known issue {@code full_store_keeps_window}. */
     @Test
     void cleanupFreesWhatTheLogHasFilled() throws IOException {
         Path repository = mountFileSystem("12m").resolve("repository");
-        try (TestCluster cluster = FIXTURE.startCluster(settings -> settings.nodeCount(1)
-                .continuous(true)
-                .putConfig("continuous.window", 0)
-                .repository(repository.toUri()))) {
+        try (TestCluster cluster = FIXTURE.startCluster(
+                settings -> settings.nodeCount(1).continuous(true).repository(repository.toUri()))) {
+
             Orders.createTable(cluster);
             Orders.takeBackup(cluster);
             ContinuousBackups.awaitBases(cluster);

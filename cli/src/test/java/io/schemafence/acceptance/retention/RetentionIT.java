@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
-import io.schemafence.acceptance.SnapshotMode;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.cluster.ServiceProcess;
 import java.io.IOException;
@@ -20,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Retention and cleanup with two managers. */
-@SnapshotMode
 class RetentionIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
@@ -33,6 +31,7 @@ class RetentionIT {
         cluster = FIXTURE.startCluster(
                 settings -> settings.nodeCount(1).managerCount(2).putConfig("retention.last", 1));
         operator = new ClusterOperator(cluster);
+        cluster.pauseRenewals();
     }
 
     @BeforeEach

@@ -3,7 +3,6 @@ package io.schemafence.repository.cleanup;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.RootManifest;
-import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.catalog.BackupEntry;
@@ -11,9 +10,11 @@ import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.store.CorruptObjectException;
 import io.schemafence.repository.store.ObjectNotFoundException;
 import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.store.StoreException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -22,18 +23,30 @@ import java.util.stream.Collectors;
  *
  * @param isProtected whether a missing or corrupt manifest stops the cleanup. Those of a released backup are skipped:
  *     another cleanup deletes them only after everything that they name.
+ * @param failureFactory creates the exception with which it stops
  */
 record BackupReferences(
-        BackupId id,
+        Function<StoreException, UnreadableManifestException> failureFactory,
         boolean isProtected,
         String rootKey,
         List<String> schemaKeys,
         Map<HostId, BlobReference> nodeManifests) {
     static Optional<BackupReferences> read(ObjectStore store, BackupEntry backup, boolean isProtected) {
-        BlobReference reference = backup.requireResult().rootManifest();
-        return readManifest(backup.id(), isProtected, () -> RootManifests.read(store, reference))
+        return read(
+                store,
+                backup.requireResult().rootManifest(),
+                isProtected,
+                cause -> new UnreadableManifestException(backup.id(), cause));
+    }
+
+    static Optional<BackupReferences> read(
+            ObjectStore store,
+            BlobReference reference,
+            boolean isProtected,
+            Function<StoreException, UnreadableManifestException> failureFactory) {
+        return readManifest(failureFactory, isProtected, () -> RootManifests.read(store, reference))
                 .map(root -> new BackupReferences(
-                        backup.id(),
+                        failureFactory,
                         isProtected,
                         reference.getKey(),
                         RootManifests.getReferencedKeys(root),
@@ -49,7 +62,8 @@ record BackupReferences(
     void markNode(ObjectStore store, HostId hostId, Sweep sweep) {
         BlobReference reference = nodeManifests.get(hostId);
         if (reference != null) {
-            Optional<NodeManifest> manifest = readManifest(id, isProtected, () -> NodeManifests.read(store, reference));
+            Optional<NodeManifest> manifest =
+                    readManifest(failureFactory, isProtected, () -> NodeManifests.read(store, reference));
             manifest.ifPresent(present ->
                     sweep.markManifest(reference.getKey(), isProtected).addAll(present));
         }
@@ -61,12 +75,15 @@ record BackupReferences(
                         node -> HostId.fromBytes(node.getNode().getHostId()), node -> node.getManifest()));
     }
 
-    private static <T> Optional<T> readManifest(BackupId id, boolean isProtected, Supplier<T> reader) {
+    private static <T> Optional<T> readManifest(
+            Function<StoreException, UnreadableManifestException> failureFactory,
+            boolean isProtected,
+            Supplier<T> reader) {
         try {
             return Optional.of(reader.get());
         } catch (ObjectNotFoundException | CorruptObjectException e) {
             if (isProtected) {
-                throw new UnreadableManifestException(id, e);
+                throw failureFactory.apply(e);
             }
             return Optional.empty();
         }

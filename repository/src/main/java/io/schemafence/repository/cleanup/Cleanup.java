@@ -1,10 +1,17 @@
 package io.schemafence.repository.cleanup;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.SessionId;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.LossPoints;
+import io.schemafence.repository.catalog.ManagerPolicy;
+import io.schemafence.repository.catalog.PointEvents;
+import io.schemafence.repository.catalog.PointSeries;
+import io.schemafence.repository.catalog.RecoveryPoints;
 import io.schemafence.repository.catalog.RetentionEvents;
 import io.schemafence.repository.catalog.SessionEvents;
 import io.schemafence.repository.catalog.SpaceReserve;
@@ -15,13 +22,16 @@ import io.schemafence.repository.store.StoreErrorKind;
 import io.schemafence.repository.store.StoreException;
 import io.schemafence.repository.store.StoreTasks;
 import io.schemafence.repository.verify.DamageRecorder;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 
 /**
  * Deletes each object whose writer has ended and that no listed or pinned backup references, judged at one catalog
@@ -50,11 +60,22 @@ public final class Cleanup {
      * @throws StoreException if the store fails, or a manifest of a retained backup is unreadable
      */
     public CleanupReport run(String actor, CleanupOptions options) {
+        return run(actor, options, Set.of());
+    }
+
+    /** {@code unreadableIds} are expired backups in whose place the recovery points that pin them are read. */
+    private CleanupReport run(String actor, CleanupOptions options, Set<BackupId> unreadableIds) {
         CatalogState state = catalog.confirmState();
         catalog.checkOwner(state);
         try {
-            CleanupReport report =
-                    executePlan(CleanupPlan.create(state, options), createDeleter(state, () -> {}), true);
+            List<BackupReferences> points = unreadableIds.stream()
+                    .flatMap(id -> new PinningSeries(state, id).readReferences(store, executor).stream())
+                    .toList();
+            CleanupReport report = executePlan(
+                    CleanupPlan.create(state, options).skipBackups(unreadableIds),
+                    points,
+                    createDeleter(state, () -> {}),
+                    true);
             if (!options.dryRun()
                     && (report.deletedObjectCount() > 0
                             || !state.getWritersAwaitingCleanup().isEmpty())) {
@@ -65,35 +86,86 @@ public final class Cleanup {
             }
             return report;
         } catch (UnreadableManifestException e) {
-            if (catalog.read().getProtectedBackups().contains(e.getBackupId())) {
-                if (!options.dryRun()) {
-                    new DamageRecorder(store, catalog).recordCause(actor, e);
-                }
+            BackupId id = e.getBackupId();
+            CatalogState current = catalog.read();
+            if (!current.getProtectedBackups().contains(id)) {
+                // The backup has expired since, and a concurrent cleanup has deleted it.
+                return run(actor, options, Sets.difference(unreadableIds, Set.of(id)));
+            }
+            if (!options.dryRun()) {
+                new DamageRecorder(store, catalog).recordCause(actor, e);
+            }
+            if (unreadableIds.contains(id) || !new PinningSeries(current, id).areOnlyProtection()) {
                 throw e;
             }
-            // The backup has expired since, and a concurrent cleanup has deleted it.
-            return run(actor, options);
+            if (!options.dryRun()) {
+                SessionId successorId = SessionId.generate(Instant.now(), new SecureRandom());
+                catalog.appendIfPresent(
+                        actor, newest -> new PinningSeries(newest, id).findSuccessorOpening(successorId));
+            }
+            // An incremental cleanup relies on the manifests of the nearest protected backups.
+            return run(actor, new CleanupOptions(options.dryRun(), true), Sets.union(unreadableIds, Set.of(id)));
         }
     }
 
     /**
-     * Runs an operator's cleanup. If the store then has no space for a pack, it closes every upload session and runs another.
-     * No session would close by itself: the agents need it until a backup references its objects, and no backup fits.
+     * Runs an operator's cleanup. While the store then has no space for a pack, it expires the oldest series of recovery points,
+     * and at last closes every upload session. Neither would happen by itself: that takes a new point or backup, and none fits.
      */
     public CleanupReport runOnRequest(String actor, CleanupOptions options) {
         CleanupReport report = run(actor, options);
-        Set<SessionId> openIds = catalog.getCachedState().sessions().open().keySet();
-        if (options.dryRun() || openIds.isEmpty() || new SpaceReserve(store).hasFreeSpace(Extents.MAX_LENGTH)) {
+        CatalogState state = catalog.getCachedState();
+        Set<SessionId> openIds = state.sessions().open().keySet();
+        if (options.dryRun() || (openIds.isEmpty() && state.pointSeries().isEmpty()) || hasFreeSpace()) {
             return report;
+        }
+        for (PointSeries series : state.pointSeries()) {
+            if (!series.open() && expireSeries(actor, series.id()::equals) > 0) {
+                report = run(actor, options).addDeletions(report).addExpiredSeries(1);
+                if (hasFreeSpace()) {
+                    return report;
+                }
+            }
         }
         for (SessionId id : openIds) {
             catalog.appendIfPresent(
                     actor,
-                    state -> Optional.of(id)
-                            .filter(state.sessions().open()::containsKey)
+                    current -> Optional.of(id)
+                            .filter(current.sessions().open()::containsKey)
                             .map(SessionEvents.SessionClosed::new));
         }
-        return run(actor, options).addDeletions(report);
+        // Only now, because the successor of the open series would pin the open sessions again.
+        int seriesCount = expireSeries(actor, id -> true);
+        return run(actor, options).addDeletions(report).addExpiredSeries(seriesCount);
+    }
+
+    private boolean hasFreeSpace() {
+        return new SpaceReserve(store).hasFreeSpace(Extents.MAX_LENGTH);
+    }
+
+    /** Expires the series that pass {@code filter} and that only their age keeps, and returns their number. */
+    private int expireSeries(String actor, Predicate<SessionId> filter) {
+        List<SessionId> ids = new ArrayList<>();
+        catalog.appendIfPresent(actor, state -> {
+            ids.clear();
+            if (!isPointExpirySuspended(state)) {
+                state.listExpirableSeries().stream()
+                        .map(PointSeries::id)
+                        .filter(filter)
+                        .forEach(ids::add);
+            }
+            return ids.isEmpty() ? Optional.empty() : Optional.of(new PointEvents.SeriesExpired(List.copyOf(ids)));
+        });
+        return ids.size();
+    }
+
+    private boolean isPointExpirySuspended(CatalogState state) {
+        return state.schedulePaused()
+                || state.managerPolicies().containsKey(ManagerPolicy.REPAIR_NAME)
+                || new RecoveryPoints(store)
+                        .findNewestPoint(state)
+                        .filter(point -> new LossPoints(store, state).hasUnrecordedLoss(point.id()))
+                        .isPresent();
     }
 
     /**
@@ -126,7 +198,10 @@ public final class Cleanup {
             }
         };
         return executePlan(
-                CleanupPlan.create(expired, CleanupOptions.DEFAULT), createDeleter(state, precondition), false);
+                CleanupPlan.create(expired, CleanupOptions.DEFAULT),
+                List.of(),
+                createDeleter(state, precondition),
+                false);
     }
 
     /** A quota may count deleted objects for some time. The next cleanup then writes the record. */
@@ -147,8 +222,10 @@ public final class Cleanup {
         });
     }
 
-    private CleanupReport executePlan(CleanupPlan plan, Consumer<List<String>> deleter, boolean isExpiryRecorded) {
-        List<BackupReferences> backups = Stream.concat(
+    private CleanupReport executePlan(
+            CleanupPlan plan, List<BackupReferences> points, Consumer<List<String>> deleter, boolean isExpiryRecorded) {
+        List<BackupReferences> backups = Streams.concat(
+                        points.stream().map(Optional::of),
                         StoreTasks.mapConcurrently(
                                 executor, plan.protectedBackups(), backup -> BackupReferences.read(store, backup, true))
                                 .stream(),

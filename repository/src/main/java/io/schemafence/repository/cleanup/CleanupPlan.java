@@ -77,6 +77,19 @@ record CleanupPlan(
                 state.reuse().getProtectedUploads());
     }
 
+    /** Returns this plan, except that it reads no manifest of the backups {@code ids}, and keeps all that they wrote. */
+    CleanupPlan skipBackups(Set<BackupId> ids) {
+        return new CleanupPlan(
+                options,
+                endedWriters,
+                Set.copyOf(Sets.union(runningWriters, ids)),
+                releasedBackups,
+                protectedBackups.stream()
+                        .filter(backup -> !ids.contains(backup.id()))
+                        .toList(),
+                protectedUploads);
+    }
+
     /** Returns the writers under whose prefix nothing of this node may be deleted. */
     Set<WriterId> getProtectedWriters(HostId hostId) {
         Set<WriterId> ids = new HashSet<>(runningWriters);

@@ -7,6 +7,7 @@ package io.schemafence.repository.cleanup;
  * @param deletedBytes the size of the deleted objects, except for {@code unmeasuredObjectCount} of them
  * @param unmeasuredObjectCount deleted objects whose sizes would have cost too many requests
  * @param unknownObjectCount objects that were kept because the catalog does not know their writer
+ * @param expiredSeriesCount the series of recovery points that it expired because the store was full
  */
 public record CleanupReport(
         boolean dryRun,
@@ -14,11 +15,32 @@ public record CleanupReport(
         long deletedObjectCount,
         long deletedBytes,
         long unmeasuredObjectCount,
-        long unknownObjectCount) {
+        long unknownObjectCount,
+        int expiredSeriesCount) {
+    CleanupReport(
+            boolean dryRun,
+            boolean full,
+            long deletedObjectCount,
+            long deletedBytes,
+            long unmeasuredObjectCount,
+            long unknownObjectCount) {
+        this(dryRun, full, deletedObjectCount, deletedBytes, unmeasuredObjectCount, unknownObjectCount, 0);
+    }
+
+    CleanupReport addExpiredSeries(int seriesCount) {
+        return add(new CleanupReport(dryRun, full, 0, 0, 0, 0, seriesCount));
+    }
+
     /** Adds an earlier cleanup of the same objects, which has counted the same unknown ones. */
     CleanupReport addDeletions(CleanupReport earlier) {
         return add(new CleanupReport(
-                dryRun, full, earlier.deletedObjectCount, earlier.deletedBytes, earlier.unmeasuredObjectCount, 0));
+                dryRun,
+                full,
+                earlier.deletedObjectCount,
+                earlier.deletedBytes,
+                earlier.unmeasuredObjectCount,
+                0,
+                earlier.expiredSeriesCount));
     }
 
     CleanupReport add(CleanupReport other) {
@@ -28,6 +50,7 @@ public record CleanupReport(
                 deletedObjectCount + other.deletedObjectCount,
                 deletedBytes + other.deletedBytes,
                 unmeasuredObjectCount + other.unmeasuredObjectCount,
-                unknownObjectCount + other.unknownObjectCount);
+                unknownObjectCount + other.unknownObjectCount,
+                expiredSeriesCount + other.expiredSeriesCount);
     }
 }

@@ -1,6 +1,7 @@
 package io.schemafence.repository.cleanup;
 
 import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.SessionId;
 import io.schemafence.repository.store.StoreException;
 
 /** Cleanup cannot tell what a retained backup references. */
@@ -9,8 +10,17 @@ final class UnreadableManifestException extends StoreException {
 
     UnreadableManifestException(BackupId backupId, StoreException cause) {
         super(
-                "Cleanup stopped at a manifest of backup " + backupId
-                        + "; recover the object or expire that backup, which recovery points can pin until continuous.window has passed",
+                "Cleanup stopped at a manifest of backup " + backupId + "; recover the object or expire that backup",
+                cause);
+        this.backupId = backupId;
+    }
+
+    /** For a manifest of a recovery point that is read in place of the expired backup {@code backupId}. */
+    UnreadableManifestException(BackupId backupId, SessionId seriesId, StoreException cause) {
+        super(
+                "Cleanup stopped at a manifest of the recovery points of series " + seriesId
+                        + ", which build on the unreadable backup " + backupId
+                        + "; recover the object or wait until those points have expired",
                 cause);
         this.backupId = backupId;
     }
