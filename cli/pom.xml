@@ -146,6 +146,22 @@
         <configuration>
           <outputDirectory>${schemafence.home}/lib</outputDirectory>
         </configuration>
+        <executions>
+          <!-- A library that is unpacked at run time cannot be loaded from a noexec temporary directory. -->
+          <execution>
+            <id>native-libraries</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>unpack-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeArtifactIds>zstd-jni</includeArtifactIds>
+              <includes>linux/amd64/*,linux/aarch64/*</includes>
+              <outputDirectory>${schemafence.home}/native</outputDirectory>
+              <markersDirectory>${schemafence.home}/native</markersDirectory>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
       <plugin>
         <groupId>org.codehaus.mojo</groupId>

@@ -1,14 +1,10 @@
-# The agent does not start with a `noexec` temporary directory (open)
+# The agent did not start with a `noexec` temporary directory
 
-**Found by** a review of the dependencies and the store.
+**Found by** a review of the dependencies and the store. The agent exited with "Unsupported OS/arch".
 
-**Trigger.** The temporary directory is `noexec`.
+**Cause.** zstd-jni unpacks its native library there and cannot load it. Managers and commands use the same library.
 
-**Effect.** The agent exits with "Unsupported OS/arch".
+**Fix.** The build unpacks it for Linux on x86-64 and ARM64 into the installation's `native/`, and every process loads it from there.
+Unpacking into the state directory was rejected, because only agents have one.
 
-**Cause,** from reading the code. zstd-jni unpacks its native library there and cannot load it.
-
-**Not fixed,** and no fix was tried. Workaround: set `-Djava.io.tmpdir` in `SCHEMAFENCE_JAVA_OPTS`.
-
-**Test.** [noexec_temporary_directory.py](../cli/src/test/known-issues/noexec_temporary_directory.py), which `KnownIssuesIT`
-expects to fail.
+**Test.** `HostEnvironmentIT.servicesWorkWithANoexecTemporaryDirectory`.

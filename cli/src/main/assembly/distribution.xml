@@ -10,6 +10,7 @@
       <outputDirectory/>
       <includes>
         <include>**/*.jar</include>
+        <include>native/**/*.so</include>
       </includes>
     </fileSet>
     <fileSet>

@@ -1,5 +1,6 @@
 package io.schemafence.cli;
 
+import com.github.luben.zstd.util.ZstdVersion;
 import io.schemafence.cli.command.ArgumentTypes;
 import io.schemafence.cli.command.FailureReporter;
 import io.schemafence.cli.command.RootCommand;
@@ -8,9 +9,11 @@ import io.schemafence.cli.output.Output;
 import io.schemafence.cli.startup.Preloader;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Supplier;
 import picocli.CommandLine;
 
@@ -22,10 +25,28 @@ public final class Main {
         // picocli would search every jar for Groovy, and load JDBC and time classes that no option has.
         System.setProperty("picocli.disable.closures", "true");
         System.setProperty("picocli.converters.excludes", "java.(sql|time).*");
+        selectNativeLibrary();
         System.exit(executeCommand(
                 new PrintWriter(System.out, true, StandardCharsets.UTF_8),
                 new PrintWriter(System.err, true, StandardCharsets.UTF_8),
                 arguments));
+    }
+
+    /** Otherwise zstd-jni unpacks its library into the temporary directory, which may be mounted noexec. */
+    private static void selectNativeLibrary() {
+        String homeDirectory = System.getProperty("schemafence.home");
+        if (homeDirectory != null) {
+            Path library = Path.of(
+                    homeDirectory,
+                    "native",
+                    System.getProperty("os.name").toLowerCase(Locale.ROOT),
+                    System.getProperty("os.arch"),
+                    "libzstd-jni-" + ZstdVersion.VERSION + ".so");
+            if (Files.isReadable(library)) {
+                System.getProperties()
+                        .putIfAbsent("ZstdNativePath", library.toAbsolutePath().toString());
+            }
+        }
     }
 
     /** Runs a command in this JVM and returns its exit code. */

@@ -57,6 +57,26 @@ class HostEnvironmentIT {
     }
 
     @Test
+    @Tag("external")
+    void servicesWorkWithANoexecTemporaryDirectory() {
+        try (TestCluster cluster = FIXTURE.createCluster(settings -> settings.nodeCount(1))) {
+            List<String> prefix = List.of(
+                    "unshare",
+                    "--mount",
+                    "sh",
+                    "-ec",
+                    "mount -t tmpfs -o noexec tmpfs \"$0\"; java=$1; shift; exec \"$java\" -Djava.io.tmpdir=\"$0\" \"$@\"",
+                    FIXTURE.createDirectory().toString());
+            Stream.of(cluster.getAgent(1), cluster.getManager(1))
+                    .forEach(service -> service.setCommandMapper(command ->
+                            Stream.concat(prefix.stream(), command.stream()).toList()));
+            cluster.start();
+
+            checkBackupAndRestore(cluster);
+        }
+    }
+
+    @Test
     void namesRemedyAndSendsNoSignalWhenAttachMechanismIsDisabled() {
         try (TestCluster cluster = createCluster("-XX:+DisableAttachMechanism")) {
             startProcesses(cluster);
