@@ -22,3 +22,6 @@ before it is durable. The next append gives it an acknowledged mirror if it has 
 
 **Tests.** `S3FailureTest.objectOfOwnUnacknowledgedAttemptIsWrittenAgain`, which replaces a test that demanded the former behavior, and
 `conditionalWriteThatIsNeverAcknowledgedHasAnUnknownOutcome`.
+
+**Test of the open bug.** `UnacknowledgedRecordTest`, which is expected to fail. Hiding a record without a mirror would hide a confirmed one whose mirror is lost,
+and a reader with read-only credentials cannot write the mirror.
