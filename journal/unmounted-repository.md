@@ -13,10 +13,6 @@ restart after a repository is emptied on purpose.
 
 **Cost.** Two `stat` calls for each request, which are round trips on NFS without attribute caching.
 
-**What remains.** A process without state that starts on a bare mount point cannot tell it from a new repository. A manager
-then creates one, and `list` warns that nothing has been written. An agent refuses to write, as before.
-
 **Test.** `RepositoryTest.directoryThatIsUnmountedAfterUseFailsEveryRequestUntilItReturns`.
 
-**Test of the open bug.** [manager_restart_while_unmounted.py](../cli/src/test/known-issues/manager_restart_while_unmounted.py),
-which `KnownIssuesIT` expects to fail.
+A manager that [started on the bare mount point](second-repository-on-mount-point.md) was a separate bug.

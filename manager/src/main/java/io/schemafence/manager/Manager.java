@@ -11,6 +11,7 @@ import io.schemafence.manager.cluster.Cluster;
 import io.schemafence.manager.cluster.GrpcAgentClient;
 import io.schemafence.manager.cluster.GrpcRestoreAgentClient;
 import io.schemafence.manager.cluster.OwnerRecorder;
+import io.schemafence.manager.cluster.RepositoryCreationGuard;
 import io.schemafence.manager.continuous.LogController;
 import io.schemafence.manager.continuous.PointService;
 import io.schemafence.manager.continuous.SessionService;
@@ -63,6 +64,7 @@ public final class Manager implements AutoCloseable {
     private final Supplier<Duration> monotonicClock = new SystemTaskQueue()::getTime;
     private final ManagerSettings settings;
     private final AgentChannels channels;
+    private final RepositoryCreationGuard creationGuard;
     private final Repository repository;
     private final Cluster cluster;
     private final ManagerLiveness liveness;
@@ -79,8 +81,10 @@ public final class Manager implements AutoCloseable {
     private Manager(ManagerSettings settings) {
         this.settings = settings;
         channels = new AgentChannels(settings.agents());
-        repository = Repository.openForWriting(settings.repository());
+
         GrpcAgentClient agents = new GrpcAgentClient(channels);
+        creationGuard = new RepositoryCreationGuard(settings.agents().seeds(), agents, settings.repository());
+        repository = Repository.openForWriting(settings.repository(), creationGuard::checkCreation);
         cluster = new Cluster(settings.agents().seeds(), agents, SystemTaskQueue::new);
         liveness = new ManagerLiveness(new Heartbeats(repository.getStore()), settings.name());
         runner = new OperationRunner(repository.getCatalog(), liveness);
@@ -184,6 +188,7 @@ public final class Manager implements AutoCloseable {
     /** Gives the repository to this manager's cluster, and returns the catalog's state after that. */
     public CatalogState adoptRepository(String actor) throws InterruptedException {
         ClusterIdentity identity = cluster.discoverNodes().getIdentity();
+        creationGuard.createRepository(repository);
         CatalogState adopted = repository.getCatalog().append(actor, restoreService.planAdoption(identity));
         retentionService.forgetFormerManagers(adopted);
         return adopted;

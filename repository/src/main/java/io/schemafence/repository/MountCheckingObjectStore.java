@@ -28,23 +28,26 @@ final class MountCheckingObjectStore extends ForwardingObjectStore {
             List.of(RepositoryDescriptor.KEY, RepositoryDescriptor.COPY_KEY, ValidatingObjectStore.PROBE_KEY);
 
     private final Path root;
+    private final Runnable creationCheck;
     private volatile boolean hasSeenRepository;
 
-    MountCheckingObjectStore(Path root) {
+    /** {@code creationCheck} precedes each write to a directory without a repository, and throws to refuse it. */
+    MountCheckingObjectStore(Path root, Runnable creationCheck) {
         super(new FileObjectStore(root));
         this.root = root;
+        this.creationCheck = creationCheck;
     }
 
     @Override
     public void put(String key, ObjectContent content) {
-        checkMounted();
+        checkMountedBeforeWrite();
         super.put(key, content);
         checkMountedAfterWrite(key);
     }
 
     @Override
     public boolean createIfAbsent(String key, byte[] content) {
-        checkMounted();
+        checkMountedBeforeWrite();
         boolean isCreated = super.createIfAbsent(key, content);
         checkMountedAfterWrite(key);
         return isCreated;
@@ -99,6 +102,13 @@ final class MountCheckingObjectStore extends ForwardingObjectStore {
         return result;
     }
 
+    private void checkMountedBeforeWrite() {
+        checkMounted();
+        if (!hasSeenRepository) {
+            creationCheck.run();
+        }
+    }
+
     private void checkMountedAfterWrite(String key) {
         try {
             checkMounted();
@@ -117,7 +127,7 @@ final class MountCheckingObjectStore extends ForwardingObjectStore {
             throw new StoreException(
                     StoreErrorKind.TRANSIENT,
                     "The repository has disappeared from " + root
-                            + ". Mount it, or restart the managers if it was emptied on purpose");
+                            + ". Mount it, or, if it was emptied on purpose, restart the managers and run `schemafence repository adopt`");
         }
     }
 }

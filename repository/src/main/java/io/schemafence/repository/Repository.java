@@ -52,12 +52,17 @@ public final class Repository implements AutoCloseable {
 
     /** Opens a repository for a manager, without a request. The first write calls {@link #checkWritable}. */
     public static Repository openForWriting(RepositorySettings settings) {
-        return new Repository(openRawStore(settings), settings);
+        return openForWriting(settings, () -> {});
+    }
+
+    /** Like {@link #openForWriting(RepositorySettings)}. {@code creationCheck} throws if a directory without a repository may be a bare mount point. */
+    public static Repository openForWriting(RepositorySettings settings, Runnable creationCheck) {
+        return new Repository(openRawStore(settings, creationCheck), settings);
     }
 
     /** Opens only the store, for an agent, without a request. Writes fail until a manager has created the repository. */
     public static ObjectStore openStore(RepositorySettings settings) {
-        return new ValidatingObjectStore(openRawStore(settings), settings, false);
+        return new ValidatingObjectStore(openRawStore(settings, () -> {}), settings, false);
     }
 
     /**
@@ -98,9 +103,9 @@ public final class Repository implements AutoCloseable {
         store.close();
     }
 
-    private static ObjectStore openRawStore(RepositorySettings settings) {
+    private static ObjectStore openRawStore(RepositorySettings settings, Runnable creationCheck) {
         return settings.uri().getScheme().equals("file")
-                ? new MountCheckingObjectStore(Path.of(settings.uri()))
+                ? new MountCheckingObjectStore(Path.of(settings.uri()), creationCheck)
                 : new HedgingObjectStore(new S3ObjectStore(settings.uri(), settings.s3()));
     }
 }

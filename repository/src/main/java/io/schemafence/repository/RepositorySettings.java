@@ -29,7 +29,7 @@ public record RepositorySettings(
     }
 
     /** Returns the repository's address. It includes the endpoint, since a replica on another server may have the same URI. */
-    String formatLocation() {
+    public String formatLocation() {
         String path = uri.normalize().getPath().replaceFirst("/+$", "");
         URI endpoint = s3.endpoint();
         return uri.getScheme().equals("file")

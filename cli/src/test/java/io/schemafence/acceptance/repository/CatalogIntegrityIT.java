@@ -14,6 +14,8 @@ import io.schemafence.acceptance.TestCluster;
 import io.schemafence.acceptance.continuous.ContinuousBackups;
 import io.schemafence.agent.reuse.LocalCache;
 import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.repository.Repository;
+import io.schemafence.repository.RepositorySettings;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogMarks;
 import io.schemafence.repository.store.FileObjectStore;
@@ -26,6 +28,7 @@ import io.schemafence.testkit.process.Directories;
 import io.schemafence.testkit.process.JvmProfile;
 import io.schemafence.testkit.process.ManagedProcess;
 import io.schemafence.testkit.process.Unchecked;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,6 +67,10 @@ class CatalogIntegrityIT {
     void emptyRepository() {
         cluster.getManagers().forEach(ManagedProcess::kill);
         Directories.deleteRecursively(cluster.getRepositoryDirectory());
+        try (Repository repository =
+                Repository.openForWriting(RepositorySettings.forDirectory(cluster.getRepositoryDirectory()))) {
+            repository.checkWritable();
+        }
         startManagers();
     }
 
@@ -112,26 +119,40 @@ class CatalogIntegrityIT {
     }
 
     @Test
+    void managerOnABareMountPointCreatesNoRepositoryUntilItIsAdopted() throws IOException {
+        Path directory = cluster.getRepositoryDirectory();
+        String backupId = addRowsAndTakeBackup();
+        Path unmounted = restartManagersWithoutRepository();
+
+        assertThat(cluster.runCli("backup").stderr()).contains("Mount it");
+        assertThat(listProblems()).contains("repository_unusable");
+        assertThat(directory).doesNotExist();
+
+        Files.move(unmounted, directory);
+        assertRestores(backupId, rowCount);
+        restartManagersWithoutRepository();
+        cluster.runJson("repository", "adopt", "--yes");
+        assertRestores(addRowsAndTakeBackup(), rowCount);
+    }
+
+    @CanIgnoreReturnValue
+    private static Path restartManagersWithoutRepository() throws IOException {
+        awaitCurrentMark();
+        cluster.getManagers().forEach(ManagedProcess::kill);
+        Path unmounted = Files.move(
+                cluster.getRepositoryDirectory(), FIXTURE.createDirectory().resolve("unmounted"));
+        startManagers();
+        return unmounted;
+    }
+
+    @Test
     void rollbackWhileNoManagerRunsIsNoticed() {
         String held = addRowsAndTakeBackup();
         cluster.getManagers().forEach(ManagedProcess::kill);
         Path older = copyRepository();
         startManagers();
         cluster.runJson("hold", held);
-        Catalog catalog = new Catalog(store, Clock.systemUTC(), Runnable::run);
-        long holdPosition = catalog.read().position();
-        // The agent may still have the mark of an earlier test's catalog, with a higher position.
-        String holdMark = new CatalogMarks(store, catalog).createMark(catalog.read());
-        LocalCache agentFiles =
-                new LocalCache(cluster.getAgent(1).getStateDirectory().resolve("catalog"));
-        await("the agent has the mark of the hold")
-                .atMost(Duration.ofMinutes(2))
-                .until(() -> agentFiles
-                        .findValue("mark")
-                        .map(bytes -> Splitter.on(' ').splitToList(new String(bytes, StandardCharsets.UTF_8)))
-                        .filter(fields -> holdMark.startsWith(fields.get(0)))
-                        .filter(fields -> Long.parseLong(fields.get(1)) >= holdPosition)
-                        .isPresent());
+        awaitCurrentMark();
         cluster.getManagers().forEach(ManagedProcess::kill);
         cluster.getAgent(1).kill();
         replaceDirectory(cluster.getRepositoryDirectory(), older);
@@ -303,5 +324,22 @@ class CatalogIntegrityIT {
             Files.move(replacement, directory);
         });
         cluster.getManagers().forEach(ManagedProcess::resume);
+    }
+
+    private static void awaitCurrentMark() {
+        Catalog catalog = new Catalog(store, Clock.systemUTC(), Runnable::run);
+        long position = catalog.read().position();
+        // The agent may still have the mark of an earlier test's catalog, with a higher position.
+        String mark = new CatalogMarks(store, catalog).createMark(catalog.read());
+        LocalCache agentFiles =
+                new LocalCache(cluster.getAgent(1).getStateDirectory().resolve("catalog"));
+        await("the agent has the current mark")
+                .atMost(Duration.ofMinutes(2))
+                .until(() -> agentFiles
+                        .findValue("mark")
+                        .map(bytes -> Splitter.on(' ').splitToList(new String(bytes, StandardCharsets.UTF_8)))
+                        .filter(fields -> mark.startsWith(fields.get(0)))
+                        .filter(fields -> Long.parseLong(fields.get(1)) >= position)
+                        .isPresent());
     }
 }

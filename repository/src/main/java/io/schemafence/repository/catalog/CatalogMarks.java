@@ -1,6 +1,7 @@
 package io.schemafence.repository.catalog;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import io.schemafence.repository.store.ObjectStore;
 import java.nio.charset.StandardCharsets;
@@ -10,7 +11,8 @@ import java.util.stream.Stream;
 
 /**
  * A mark names a catalog and its newest record. Kept outside the repository, it shows a rollback that leaves no evidence
- * inside. It consists of the catalog's ID, the record's position and hash, and the hashes of the repairs before it.
+ * inside. It consists of the catalog's ID, the record's position and hash, the hashes of the repairs before it, and the
+ * hash of its address.
  */
 public final class CatalogMarks {
     private final ObjectStore store;
@@ -23,12 +25,13 @@ public final class CatalogMarks {
 
     /** Returns the mark of {@code state}, with one request. */
     public String createMark(CatalogState state) {
-        return Stream.concat(
+        return Streams.concat(
                         Stream.of(
                                 readCatalogId(state),
                                 Long.toString(state.position()),
                                 state.log().sha256()),
-                        state.repairs().recordHashes().stream())
+                        state.repairs().recordHashes().stream(),
+                        Stream.of(hashText(String.valueOf(state.log().location()))))
                 .collect(Collectors.joining(" "));
     }
 
@@ -55,11 +58,18 @@ public final class CatalogMarks {
         }
     }
 
+    /** Returns whether {@code mark} is that of a repository at the address {@code location}. */
+    public static boolean hasLocation(String mark, String location) {
+        return mark.endsWith(" " + hashText(location));
+    }
+
     /** Differs for a repository that was emptied, and for a copy to which the owner has moved. */
     private String readCatalogId(CatalogState state) {
         String firstSha256 = catalog.findRecord(1).map(CatalogRecord::sha256).orElse("");
-        return Hashing.sha256()
-                .hashString(firstSha256 + state.log().location(), StandardCharsets.UTF_8)
-                .toString();
+        return hashText(firstSha256 + state.log().location());
+    }
+
+    private static String hashText(String text) {
+        return Hashing.sha256().hashString(text, StandardCharsets.UTF_8).toString();
     }
 }
