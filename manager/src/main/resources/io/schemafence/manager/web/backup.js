@@ -39,19 +39,38 @@ function renderNodes(nodes) {
   ];
 }
 
+/** Roles do not decide a backup's status, so a restorable one can lack them. */
+export function listRoleProblems(backup) {
+  const lacksQuorum = backup.keyspace_coverage?.some(
+    entry => entry.coverage === 'insufficient' && entry.keyspaces.includes('system_auth'));
+  const lacksTable = backup.table_problems?.some(problem => problem.prevents_restore && problem.table.startsWith('system_auth.'));
+  return lacksQuorum || lacksTable ? ['Its roles are incomplete, so a restore with --roles is refused'] : [];
+}
+
 function listProblems(backup) {
   return [
     ...(backup.reason ? [`${backup.reason} (${backup.reason_code})`] : []),
     ...backup.missing_nodes.map(node => `Missing node ${node.address}: ${node.reason ?? 'not saved'}`),
     ...(backup.table_problems ?? []).map(problem => `${problem.table}: ${problem.detail}`),
+    ...listRoleProblems(backup),
+    ...(backup.uncounted_replicas ?? []).map(replica => `${replica.message}. ${replica.remedy}`),
+    ...backup.warnings ?? [],
   ];
+}
+
+function createNewestLink() {
+  return createHtml('a', { href: '#newest' }, 'Follow the newest backup');
+}
+
+export function renderMissingBackup(id) {
+  return [createHtml('h2', { class: 'status failed' }, `Backup ${id} does not exist or has expired`), createNewestLink()];
 }
 
 export function renderBackup(backup, isChosenByUser) {
   const proof = renderProof(backup);
   return [
     createHtml('h2', {}, `Backup ${backup.id} `, createHtml('span', { class: `status ${backup.status}` }, backup.status)),
-    ...(isChosenByUser ? [createHtml('a', { href: '#newest' }, 'Follow the newest backup')] : []),
+    ...(isChosenByUser ? [createNewestLink()] : []),
     createDefinitionList({
       'Started': formatTime(backup.started_at),
       'Duration': formatSeconds(getElapsedSeconds(backup)),

@@ -1,8 +1,8 @@
 // Signs in, polls the API and updates the page. The token stays in this tab's session storage.
 
-import { renderBackup } from './backup.js';
+import { renderBackup, renderMissingBackup } from './backup.js';
 import { renderChart, renderTimeline } from './charts.js';
-import { updateChildren } from './elements.js';
+import { createHtml, updateChildren } from './elements.js';
 import { formatBytes, formatSeconds, getElapsedSeconds } from './formats.js';
 import { renderSummary } from './summary.js';
 
@@ -28,6 +28,18 @@ async function fetchJson(path, signal) {
   return body;
 }
 
+/** Returns the backup or recovery point, or undefined if there is none with that name. */
+async function findBackup(name, signal) {
+  try {
+    return name ? await fetchJson(`backups/${encodeURIComponent(name)}`, signal) : undefined;
+  } catch (error) {
+    if ([400, 404].includes(error.httpStatus)) {
+      return undefined;
+    }
+    throw error;
+  }
+}
+
 function showError(message) {
   Object.assign(document.getElementById('error'), { textContent: message, hidden: !message });
   document.getElementById('dashboard').classList.toggle('stale', Boolean(message));
@@ -39,13 +51,22 @@ function showSignIn(visible) {
   document.getElementById('dashboard').hidden = visible;
 }
 
-function showBackups(backups, selected, isChosenByUser) {
+function showBackups(backups, selected, chosenId) {
   const committed = backups.filter(backup => !['running', 'failed'].includes(backup.status));
   updateChildren('timeline', renderTimeline(backups, selected?.id));
   updateChildren('duration-chart', renderChart(committed, getElapsedSeconds, formatSeconds));
   updateChildren('size-chart', renderChart(committed, backup => backup.total_bytes, formatBytes));
   updateChildren('upload-chart', renderChart(committed, backup => backup.uploaded_bytes, formatBytes));
-  updateChildren('backup', selected ? renderBackup(selected, isChosenByUser) : []);
+  if (selected) {
+    updateChildren('backup', renderBackup(selected, Boolean(chosenId)));
+  } else {
+    updateChildren('backup', chosenId ? renderMissingBackup(chosenId) : []);
+  }
+}
+
+function showUnreachableRepository() {
+  updateChildren('timeline', [createHtml('p', { class: 'note' }, 'The backups cannot be listed while the repository is unreachable.')]);
+  ['duration-chart', 'size-chart', 'upload-chart', 'backup'].forEach(id => updateChildren(id, []));
 }
 
 /** A status request calls every agent, so it is repeated only after an interval or when a backup changes its status. */
@@ -57,21 +78,32 @@ async function loadOverview(signal) {
       return { ...overview, backups };
     }
   }
-  // The list is read after the status, so it has the backup that the status names.
   const status = await fetchJson('status', signal);
-  return { status, backups: status.repository.reachable ? await fetchJson('backups', signal) : [], time: Date.now() };
+  if (!status.repository.reachable) {
+    return { status, backups: [], sources: {}, time: Date.now() };
+  }
+  const [backups, backup, point] = await Promise.all([
+    fetchJson('backups', signal),
+    // The status names no backup of another cluster, from which a replacement cluster restores.
+    findBackup(status.repository.foreign ? 'latest' : status.repository.newest_usable_id, signal),
+    findBackup(status.recovery_window?.latest_id, signal),
+  ]);
+  return { status, backups, sources: { backup, point }, time: Date.now() };
 }
 
 /** Returns whether a backup is running. */
 async function loadDashboard(signal) {
   overview = await loadOverview(signal);
-  const { status, backups } = overview;
-  const chosen = backups.find(backup => `#${backup.id}` === location.hash);
+  const { status, backups, sources } = overview;
   const running = backups.findLast(backup => backup.status === 'running');
-  const selectedId = (chosen ?? running ?? backups.at(-1))?.id;
-  showBackups(backups, selectedId && await fetchJson(`backups/${selectedId}`, signal), Boolean(chosen));
+  if (status.repository.reachable) {
+    const chosenId = location.hash === '#newest' ? '' : location.hash.slice(1);
+    showBackups(backups, await findBackup(chosenId || (running ?? backups.at(-1))?.id, signal), chosenId);
+  } else {
+    showUnreachableRepository();
+  }
   document.getElementById('cluster-name').textContent = status.cluster_name;
-  updateChildren('summary', renderSummary(status, backups));
+  updateChildren('summary', renderSummary(status, sources));
   return Boolean(running);
 }
 
