@@ -79,8 +79,12 @@ final class RepairCommand extends Subcommand {
         report.path("damaged_points").forEach(id -> table.addRow("Damaged point", id));
         report.path("unlisted_writers")
                 .forEach(id -> table.addRow(discardUnlisted && !dryRun ? "Discarded" : "Unlisted, kept", id));
+        if (report.hasNonNull("fault") && dryRun) {
+            return table
+                    + "\nHolds and settings in the lost records cannot be recovered. An unlisted backup returns only if its records are intact.";
+        }
         return table
-                + (report.hasNonNull("fault") && !dryRun
+                + (report.hasNonNull("fault")
                         ? "\nBackups and cleanup resume. Holds and settings in the lost records are not in effect, so no policy expires a backup until you have set them again and run `schemafence retention forget "
                                 + ManagerPolicy.REPAIR_NAME + "`."
                         : "");

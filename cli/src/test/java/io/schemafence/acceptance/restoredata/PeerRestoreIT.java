@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.acceptance.operations.RestClient;
+import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.manager.api.ApiJson;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.testkit.cluster.NodeSettings;
@@ -97,6 +98,21 @@ class PeerRestoreIT {
         assertStatus(first.join(), "running", "completed");
         assertStatus(second, "running", "completed");
         Restores.assertCompleted(Restores.awaitEnd(cluster, id.value()));
+    }
+
+    @Test
+    @ExpectedFailure("the answer to the repeated start")
+    void repeatedStartOfAReadOnlyRestoreOutlastsItsManager() {
+        RestoreId id = RestoreId.generate();
+        String body = createBody(id, Restores.createAndBackUpItems(cluster, "restarted", 1), "restarted", "read_only");
+        callApi(1, "POST", "restores", body);
+        Restores.assertCompleted(Restores.awaitEnd(cluster, id.value()));
+        cluster.getManager(1).stop();
+        cluster.getManager(1).start();
+
+        assertThat(callApi(2, "POST", "restores", body).path("status").asText())
+                .as("the answer to the repeated start")
+                .isEqualTo("completed");
     }
 
     private static String createBody(RestoreId id, String backupId, String keyspace, String... options) {

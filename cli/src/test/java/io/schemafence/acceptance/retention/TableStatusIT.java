@@ -83,6 +83,9 @@ class TableStatusIT {
         assertThat(operator.readProblems("table_not_restorable")).contains("shop.orders", lastGoodId);
         assertThat(operator.readProblems("corrupt_source_file")).contains("shop.orders", newestIds.get(1));
         assertThat(operator.readProblems("backup_overdue")).isEmpty();
+        assertThat(cluster.runCli("verify", "latest").stdout())
+                .containsPattern("Status\\W+incomplete")
+                .contains("shop.orders");
 
         assertLatestIsRefused("shop.orders", lastGoodId, newestIds.get(1));
         cluster.runJson("restore", "latest", "--include", "shop.items", "--rename", "shop=copy");

@@ -87,17 +87,21 @@ public final class CatalogRepair {
 
     /** Appends the record that lets writers continue. After {@link #relinkRecords}, the caller must have recorded all damage. */
     public void acceptLoss(String actor, String fault) {
-
-        CatalogLoader loader = new CatalogLoader(store);
-        Set<WriterId> writers = Stream.concat(
-                        StoreTasks.listHostIds(store).stream().map(ObjectKeys::getNodePrefix),
-                        Stream.of(ObjectKeys.BACKUPS_PREFIX))
-                .flatMap(prefix -> loader.listWriters(prefix).stream())
-                .collect(Collectors.toCollection(TreeSet::new));
+        Set<WriterId> writers = listStoredWriters();
         catalog.append(
                 actor,
                 state -> new RepairEvents.CatalogRepaired(
                         fault, witnesses, List.copyOf(Sets.difference(writers, state.getKnownWriters()))));
+    }
+
+    /** Returns the backups and sessions that have stored objects, whether or not the catalog knows them. */
+    public Set<WriterId> listStoredWriters() {
+        CatalogLoader loader = new CatalogLoader(store);
+        return Stream.concat(
+                        StoreTasks.listHostIds(store).stream().map(ObjectKeys::getNodePrefix),
+                        Stream.of(ObjectKeys.BACKUPS_PREFIX))
+                .flatMap(prefix -> loader.listWriters(prefix).stream())
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     /** Skips an object that is absent or cannot be decrypted. */

@@ -95,9 +95,19 @@ public final class RepositoryRepair {
                 lostPositions,
                 damaged.stream().filter(current.backups()::containsKey).toList(),
                 damagedPoints.stream().map(BackupEntry::id).toList(),
-                catalog.read().repairs().unlistedWriters().stream()
-                        .map(WriterId::value)
-                        .toList());
+                listUnlistedWriters(dryRun && fault.isPresent()));
+    }
+
+    /** With {@code includesUnrecorded}, it adds the writers whose records are lost or follow the break in the log. */
+    private List<String> listUnlistedWriters(boolean includesUnrecorded) {
+        Set<WriterId> stored = includesUnrecorded ? catalogRepair.listStoredWriters() : Set.of();
+        CatalogState state = catalogRepair.getCatalog().read();
+        return Stream.concat(
+                        state.repairs().unlistedWriters().stream(),
+                        Sets.difference(stored, state.getKnownWriters()).stream())
+                .distinct()
+                .map(WriterId::value)
+                .toList();
     }
 
     /** Marks all tables of each backup whose missing object no entry attributes to a table. */

@@ -286,7 +286,8 @@ public final class SourceSelection {
         }
         return selection.findUnmatchedIncludes(allNames).isEmpty() && saved.isWholeCluster()
                 ? "; a view is restored with its base table, and system_auth with --roles"
-                : "";
+                : "; if the table was dropped or excluded, `schemafence list --table "
+                        + (glob.matches("\\w+\\.\\w+") ? glob : "KEYSPACE.TABLE") + "` names the backups that have it";
     }
 
     private boolean isRestorable(TableDefinition table) {
