@@ -1,4 +1,4 @@
-# Some errors omit their cause or remedy (open)
+# Some errors omit their cause or remedy
 
 **Found by** an independent tester of an earlier release.
 
@@ -6,10 +6,15 @@
 
 **Effect.** The message omits the cause or the remedy.
 
-**Cause,** from reading the code. `PluginAttacher` says only "Cannot load the plugin", and `SourceSelection` "matches no table",
-which the test covers. `repository repair --dry-run` names no lost backup or hold, and a restore on a damaged catalog does not
+**Cause.** `SourceSelection` says only "matches no table".
+`repository repair --dry-run` names no lost backup or hold, and a restore on a damaged catalog does not
 mention `--read-only`.
 
-**Not fixed,** and no fix was tried. Workaround: see `list --table` and [Repair](../docs/repair.md).
+**Fix.** The refusal names `list --table`, which finds the table's backups. Searching in the refusal itself would read every
+backup's schema for each mistyped name. The dry run of a repair lists the backups that have objects but no readable record, and
+says that holds in lost records are gone; nothing stored can name them. A restore that cannot record its start names `--read-only`.
 
-**Test.** [errors_omit_cause.py](../cli/src/test/known-issues/errors_omit_cause.py), which `KnownIssuesIT` expects to fail.
+**A wrong guess.** `PluginAttacher` needed no change. Its message goes on to say that no process listens on the node's port,
+and to start Cassandra, which `AttachIT` checks.
+
+**Test.** `ErrorRemediesIT`.

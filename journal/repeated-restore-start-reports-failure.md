@@ -16,4 +16,4 @@ no catalog record.
 restarted, or both managers finish planning within one request's time, the repeated start counts as new. Refusing while a
 manager is silent was rejected: after a disaster, `client.managers` may name a lost host, and no read-only restore could start.
 
-**Tests.** `PeerRestoreIT`.
+**Tests.** `PeerRestoreIT`. Its `repeatedStartOfAReadOnlyRestoreOutlastsItsManager` is expected to fail.

@@ -1,4 +1,4 @@
-# The web page differs from the commands (open)
+# The web page differs from the commands
 
 **Found by** an independent tester of the web page, in a browser.
 
@@ -6,9 +6,13 @@
 
 **Effect.** It names an older or another backup, or none.
 
-**Cause,** from reading the code. `summary.js` ignores `recovery_window`, `backup.js` ignores `keyspace_coverage`, and `page.js`
+**Cause.** `summary.js` ignores `recovery_window`, `backup.js` ignores `keyspace_coverage`, and `page.js`
 substitutes the newest backup and an empty list.
 
-**Not fixed,** and no fix was tried. Workaround: use `status`, `show` and `list`.
+**Fix.** The page asks the API for each backup that it names, as `show` does. It offers a newer point before the backup, warns of
+incomplete roles, and on a replacement cluster offers the owner's `latest`. A link opens that backup or point, or says that it
+does not exist. During a store outage the page says that it cannot list the backups.
 
-**Test.** None yet.
+**Cost.** Two more requests with each status that the page reads.
+
+**Test.** `WebPagePointsIT`. No test opens the page of a replacement cluster.
