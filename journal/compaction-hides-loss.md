@@ -17,13 +17,23 @@ Cassandra's record of its deletion, or the input bytes.
 
 Requiring that record for every file was rejected: `nodetool flush` and `compact` purge it, which would report all tables.
 
-Still open: the bytes of an anticompaction are an estimate, and can cover a lost file. A lost commit log is only `crashed`
-if the compaction included older files.
+The bytes of an anticompaction are an estimate, so they count only for files with such a record. After a `scrub`, which its snapshot shows,
+each recorded file needs a copy with as many partitions.
+
+## Still open
+
+- `scrub --no-snapshot` leaves the same files and records as a `cleanup`, or as one with a compaction after it. Reporting all of those
+  would report [false losses](false-files-lost.md), which `UnobservedRewriteIT` forbids.
+- Without UUID identifiers, a new file can reuse a lost file's number, and its deletion record then passes for the lost one's.
+- No fix is possible for the two rollbacks in [Coverage](../docs/coverage.md#how-gaps-are-found): every reachable disk is as after an ordinary restart.
+
+A lost commit log is only `crashed` if the compaction included older files.
 
 ## Cost
 
-A false `files_lost` if the newest file was streamed, and is compacted with several new flushes before the attach.
+A false `files_lost` if the newest file was streamed, and is compacted with several new flushes before the attach. Likewise after a
+scrub and a compaction, or an incremental repair and a flush of the system tables, before the attach.
 
 ## Tests
 
-`TableInventoryTest`, `DiskLossIT`.
+`TableInventoryTest`, `DiskLossIT`. `TableInventoryTest.scrubWithoutASnapshotDoesNotPassForACleanup` is expected to fail.

@@ -9,6 +9,8 @@
 **Cause,** from reading the code. `TableInventory` cannot tell these from a loss. A looser rule would bring back [a hidden
 loss](compaction-hides-loss.md).
 
-**Not fixed,** and no fix was tried. Workaround: `nodetool repair --full`.
+**Not fixed.** Cassandra keeps no history of either operation. Its deletion records name files by number, and a restarted node reuses the
+numbers of lost files, so the records prove nothing for a table's newest files. `uuid_sstable_identifiers_enabled` or `-javaagent` avoids it.
+Workaround: `nodetool repair --full`.
 
-**Test.** None yet.
+**Test.** `TableInventoryTest.anticompactionThatMergesOverlappingFilesIsNoLoss`, which is expected to fail.

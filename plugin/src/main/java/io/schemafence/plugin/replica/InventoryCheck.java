@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,10 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.cassandra.cql3.QueryProcessor;
 import org.apache.cassandra.cql3.UntypedResultSet;
 import org.apache.cassandra.db.ColumnFamilyStore;
@@ -50,8 +54,9 @@ import org.slf4j.LoggerFactory;
 /** Compares the SSTable inventory that the previous plugin instance left with the node's live SSTables. */
 final class InventoryCheck {
     private static final int PAGE_ROW_COUNT = 1_000;
+    private static final Pattern SCRUB_SNAPSHOT = Pattern.compile("(\\d{1,18})-pre-scrub-.*");
 
-    private record TableState(TableId id, TableInventory recorded, TableInventory.LiveTable live) {}
+    private record TableState(TableId id, TableInventory recorded, TableInventory.LiveTable live, long scrubMillis) {}
 
     private InventoryCheck() {}
 
@@ -91,7 +96,8 @@ final class InventoryCheck {
                                 isFlushing ? 0 : estimateRewrittenFlushBytes(store, flushedBytes),
                                 sstableId -> obsoleteIds.get().contains(sstableId)
                                         ? System.currentTimeMillis()
-                                        : readDeletionMillis(store, sstableId))));
+                                        : readDeletionMillis(store, sstableId)),
+                        readScrubMillis(store)));
             }
         }
         // Read after the files of all tables, so that it has each compaction that has replaced one of them.
@@ -102,7 +108,8 @@ final class InventoryCheck {
             TableMetadata schema = metadata.schema.getTableMetadata(table.id());
             String name = schema.keyspace + "." + schema.name;
             Optional<String> loss = table.recorded()
-                    .findLoss(table.live(), () -> compactions.get().get(name));
+                    .findLoss(table.live(), () -> compactions.get().get(name))
+                    .or(() -> table.recorded().findScrubLoss(table.live(), table.scrubMillis()));
             if (loss.isPresent()) {
                 LoggerFactory.getLogger(InventoryCheck.class)
                         .warn("schemafence reports files_lost: table {} has lost {}", name, loss.get());
@@ -142,6 +149,22 @@ final class InventoryCheck {
                         SstableInventory.getLocalIntervals(sstable),
                         sstable.header.stats().minTimestamp))
                 .toList();
+    }
+
+    /** Returns when {@code nodetool scrub} last took its snapshot of the table, or -1. */
+    private static long readScrubMillis(ColumnFamilyStore store) {
+        return store.getDirectories().getCFDirectories().stream()
+                .flatMap(directory -> Stream.ofNullable(directory
+                        .toPath()
+                        .resolve(Directories.SNAPSHOT_SUBDIR)
+                        .toFile()
+                        .list()))
+                .flatMap(Arrays::stream)
+                .map(SCRUB_SNAPSHOT::matcher)
+                .filter(Matcher::matches)
+                .mapToLong(name -> Long.parseLong(name.group(1)))
+                .max()
+                .orElse(-1);
     }
 
     /** Cassandra's average of flush sizes is exact after one flush. Otherwise, the uncompressed size is the upper bound. */

@@ -95,10 +95,7 @@ final class TableInventory {
         Supplier<List<Compaction>> compactions = () -> history.get().stream()
                 .filter(compaction -> compaction.timeMillis() >= lastChange.getTimeMillis())
                 .toList();
-        List<LiveSstable> unrecorded = table.sstables().stream()
-                .filter(live ->
-                        !sstablesByFingerprint.containsKey(live.summary().getFingerprint()))
-                .toList();
+        List<LiveSstable> unrecorded = listUnrecordedFiles(table);
         List<SstableSummary> lostFiles = findUnexplainedFiles(table, unrecorded, compactions);
         if (!lostFiles.isEmpty()) {
             return Optional.of(lostFiles.stream()
@@ -111,6 +108,31 @@ final class TableInventory {
                         && unrecorded.stream().noneMatch(live -> isRewrittenReplay(live, table))
                 ? Optional.of("unflushed writes, which the commit log did not replay")
                 : Optional.empty();
+    }
+
+    /** Describes a scrub at {@code scrubMillis} after which some recorded file has no whole copy. No other rewrite explains that file. */
+    Optional<String> findScrubLoss(LiveTable table, long scrubMillis) {
+        if (scrubMillis < lastChange.getTimeMillis() || table.truncatedAtMillis() >= lastChange.getTimeMillis()) {
+            return Optional.empty();
+        }
+        Collection<SstableSummary> missing = indexMissingFiles(table).values();
+        return findCopiedFiles(missing, listUnrecordedFiles(table), table, false)
+                        .containsAll(missing)
+                ? Optional.empty()
+                : Optional.of("any rows that a scrub has discarded");
+    }
+
+    private List<LiveSstable> listUnrecordedFiles(LiveTable table) {
+        return table.sstables().stream()
+                .filter(live ->
+                        !sstablesByFingerprint.containsKey(live.summary().getFingerprint()))
+                .toList();
+    }
+
+    private Map<Long, SstableSummary> indexMissingFiles(LiveTable table) {
+        Map<Long, SstableSummary> missing = new HashMap<>(sstablesByFingerprint);
+        table.sstables().forEach(live -> missing.remove(live.summary().getFingerprint()));
+        return missing;
     }
 
     /** Returns whether an incremental repair had marked any recorded SSTable. */
@@ -159,9 +181,8 @@ final class TableInventory {
     /** Returns an empty list if Cassandra's rewrites explain all missing files, and otherwise those that may be lost. */
     private List<SstableSummary> findUnexplainedFiles(
             LiveTable table, List<LiveSstable> unrecorded, Supplier<List<Compaction>> history) {
-        Map<Long, SstableSummary> missing = new HashMap<>(sstablesByFingerprint);
-        table.sstables().forEach(live -> missing.remove(live.summary().getFingerprint()));
-        Predicate<SstableSummary> hasCopy = findCopiedFiles(missing.values(), unrecorded, table)::contains;
+        Map<Long, SstableSummary> missing = indexMissingFiles(table);
+        Predicate<SstableSummary> hasCopy = findCopiedFiles(missing.values(), unrecorded, table, true)::contains;
         Predicate<SstableSummary> hasSuccessor = sstable ->
                 unrecorded.stream().anyMatch(live -> hasIntervalOf(live, sstable) && overlaps(live.summary(), sstable))
                         && (missing.values().stream().noneMatch(other -> mayShareInterval(other, sstable))
@@ -194,7 +215,11 @@ final class TableInventory {
                 .mapToLong(sstable -> Math.max(1, sstable.getSize() - MAX_EMPTY_CHUNK_BYTES))
                 .sum();
         long compactedBytes = countRecordedInputBytes(compactions, table, unrecorded);
-        boolean isCompacted = inputBytes <= compactedBytes + estimateAnticompactedBytes(unrecorded)
+        // The estimate has room for a small lost file, which Cassandra would not have deleted.
+        long anticompactedBytes = unexplained.stream().anyMatch(sstable -> lacksDeletionRecord(sstable, table))
+                ? 0
+                : estimateAnticompactedBytes(unrecorded);
+        boolean isCompacted = inputBytes <= compactedBytes + anticompactedBytes
                 && (compactions.stream().anyMatch(compaction -> compaction.outputBytes() == 0)
                         || withoutSuccessor.stream()
                                 .allMatch(sstable -> mayLackSuccessor(sstable, missing.values(), unrecorded, table)));
@@ -220,7 +245,7 @@ final class TableInventory {
 
     /** Each live file is the copy of one file at most, and goes to the largest one that it matches. */
     private static Set<SstableSummary> findCopiedFiles(
-            Collection<SstableSummary> missing, List<LiveSstable> unrecorded, LiveTable table) {
+            Collection<SstableSummary> missing, List<LiveSstable> unrecorded, LiveTable table, boolean allowsCleanup) {
         Comparator<SstableSummary> largestFirst =
                 Comparator.comparingLong(SstableSummary::getSize).reversed();
         List<LiveSstable> candidates = new ArrayList<>(unrecorded);
@@ -230,7 +255,7 @@ final class TableInventory {
             candidates.stream()
                     .filter(live -> isCopy(live, original, table.ownedRanges())
                             && (live.summary().getPartitionCount() >= original.getPartitionCount()
-                                    || mayBeCleanedUp(original, table)))
+                                    || (allowsCleanup && mayBeCleanedUp(original, table))))
                     .findFirst()
                     .ifPresent(live -> {
                         candidates.remove(live);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
+import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.plugin.replica.TableInventory.Compaction;
 import io.schemafence.plugin.replica.TableInventory.LiveSstable;
 import io.schemafence.plugin.replica.TableInventory.LiveTable;
@@ -269,6 +270,78 @@ class TableInventoryTest {
                 .isPresent();
         assertThat(inventory.findLoss(table, () -> List.of(new Compaction(RECORD_MILLIS, 2 * SIZE, SIZE))))
                 .isEmpty();
+    }
+
+    @Test
+    void anticompactionDoesNotExplainASmallFileThatCassandraHasNotDeleted() {
+        TableInventory inventory =
+                createInventory(false, createStreamed(1, SIZE, false), createStreamed(2, SIZE / 20, false));
+        LiveTable table = new LiveTable(
+                List.of(createStreamed(3, SIZE, true)),
+                TokenRanges.WHOLE_RING,
+                0,
+                0,
+                0,
+                0,
+                id -> id.equals("1") ? RECORD_MILLIS : 0);
+        assertThat(inventory.findLoss(table, List::of)).isPresent();
+    }
+
+    @Test
+    @ExpectedFailure("loss after an incremental repair")
+    void anticompactionThatMergesOverlappingFilesIsNoLoss() {
+        TableInventory inventory =
+                createInventory(false, createStreamed(1, SIZE, false), createStreamed(2, SIZE, false));
+        LiveTable table = new LiveTable(
+                List.of(createStreamed(3, SIZE, true)), TokenRanges.WHOLE_RING, 0, 0, 0, 0, id -> RECORD_MILLIS);
+        assertThat(inventory.findLoss(table, List::of))
+                .as("loss after an incremental repair")
+                .isEmpty();
+    }
+
+    @Test
+    void scrubWithASnapshotDoesNotPassForACleanup() {
+        TableInventory inventory = createInventory(false, copyWithCount(FIRST, "a_b", 10));
+        assertThat(inventory.findScrubLoss(createScrubbedTable(9), RECORD_MILLIS + 1))
+                .isPresent();
+        assertThat(inventory.findScrubLoss(createScrubbedTable(9), RECORD_MILLIS - 1))
+                .isEmpty();
+        assertThat(inventory.findScrubLoss(createScrubbedTable(10), RECORD_MILLIS + 1))
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("loss through a scrub")
+    void scrubWithoutASnapshotDoesNotPassForACleanup() {
+        TableInventory inventory = createInventory(false, copyWithCount(FIRST, "a_b", 10));
+        assertThat(inventory.findLoss(createScrubbedTable(9), List::of))
+                .as("loss through a scrub")
+                .isPresent();
+    }
+
+    /** The node does not own all tokens of the one file. */
+    private static LiveTable createScrubbedTable(int partitionCount) {
+        return new LiveTable(
+                List.of(copyWithCount(createWithoutIntervals(2, 0, 50), "a_c", partitionCount)),
+                TokenRanges.toRangeSet(List.of(TokenRanges.createRange(30, 20))),
+                0,
+                0,
+                0,
+                0,
+                id -> RECORD_MILLIS);
+    }
+
+    /** Files with different numbers have different first tokens, so none is a copy of another. */
+    private static LiveSstable createStreamed(int number, long size, boolean repaired) {
+        return new LiveSstable(
+                createWithoutIntervals(number, number, 50).summary().toBuilder()
+                        .setId(Integer.toString(number))
+                        .setSize(size)
+                        .setRepaired(repaired)
+                        .build(),
+                true,
+                IntervalSet.empty(),
+                0);
     }
 
     private static LiveSstable copyWithCount(LiveSstable sstable, String id, long partitionCount) {
