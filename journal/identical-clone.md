@@ -11,3 +11,5 @@ backups until an operator adopts the repository.
 More frequent disk marks would only shorten the time in which a usable image can be taken.
 
 Once the original runs again, its manager notices the clone's backup and stops both (`CloneIT`). An operator gives a clone read-only credentials.
+
+No test can expect the refusal: `CloneIT.copyAtTheSameAddressIsRefusedButARestartIsNot` requires that the same inputs are accepted.

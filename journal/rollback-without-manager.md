@@ -10,9 +10,13 @@ Maintenance waits for the first exchange. The ID covers the first record and the
 
 The position in `ConfigureLog` did not suffice: it is only in memory, has no hash, and is not sent without continuous backup.
 
-**Cost.** One call to each agent and one read for each new record, at most once a second.
+An independent tester of that fix found that a rollback of only recovery points still went unreported across a manager's restart, because only its
+memory knew them. The mark now also names the manager's newest point, whose absence is `points_lost`. Points, which can expire others, wait for the first exchange too.
 
-**What remains.** Records of the last two seconds before the last manager stopped may have no mark. A rollback of all agents' disks together
-with the repository leaves no evidence anywhere.
+**Cost.** One call to each agent for each new record or point, at most once a second, and one read for each new record.
 
-**Test.** `CatalogIntegrityIT.rollbackWhileNoManagerRunsIsNoticed`.
+**What remains.** Records and points of the last two seconds before the last manager stopped may have no mark. A rollback of all agents' disks together
+with the repository leaves no evidence anywhere, so no fix is possible for it: every input equals that of an ordinary restart at the earlier time.
+Closing the two seconds would make each command wait for an agent's disk, and was not tried.
+
+**Test.** `CatalogIntegrityIT.rollbackWhileNoManagerRunsIsNoticed`, `DataLossIT.lossOfPointsWhileNoManagerRunsIsReported`.

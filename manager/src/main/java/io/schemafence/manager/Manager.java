@@ -126,7 +126,8 @@ public final class Manager implements AutoCloseable {
                 agents,
                 backupDependencies.rootManifests()::readManifest,
                 monotonicClock);
-        markExchange = new CatalogMarkExchange(cluster, backupDependencies.ownership(), agents, repository);
+        markExchange = new CatalogMarkExchange(
+                cluster, backupDependencies.ownership(), agents, repository, runner.getManagerId());
         repositoryMonitor = new RepositoryMonitor(
                 repository, runner.getManagerId(), backupDependencies.ownership()::ownsRepository);
         statusService = new StatusService(
@@ -138,6 +139,7 @@ public final class Manager implements AutoCloseable {
                 agents,
                 liveness,
                 restoreService::checkRestores,
+                backupService,
                 backgroundTasks,
                 retentionService,
                 logController,
@@ -265,10 +267,14 @@ public final class Manager implements AutoCloseable {
                 clock,
                 monotonicClock,
                 new SecureRandom());
+        PointLifecycle lifecycle = new PointLifecycle(backupDependencies, runner.getManagerId(), clock);
         PointService points = new PointService(
                 catalog,
                 repository.getStore(),
-                new PointLifecycle(backupDependencies, runner.getManagerId(), clock)::takePoint,
+                (state, id) -> {
+                    lifecycle.takePoint(state, id);
+                    markExchange.addPoint(id);
+                },
                 runner.getManagerId(),
                 clock,
                 monotonicClock,
@@ -277,6 +283,7 @@ public final class Manager implements AutoCloseable {
                 "recovery-points",
                 MAX_POINT_RETRY_DELAY,
                 () -> backupDependencies.ownership().ownsRepository(catalog.getCachedState())
+                                && markExchange.hasCheckedMarks()
                         ? points.takeDuePoint()
                         : OperationRunner.POLL_INTERVAL);
         backgroundTasks.startTask("log", MAX_POLL_RETRY_DELAY, logController::configureAgents);

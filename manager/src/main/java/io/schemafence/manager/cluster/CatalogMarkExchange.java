@@ -3,15 +3,21 @@ package io.schemafence.manager.cluster;
 import io.schemafence.protocol.agent.NodeCatalogMarkGrpc;
 import io.schemafence.protocol.agent.ReplaceCatalogMarkRequest;
 import io.schemafence.protocol.agent.ReplaceCatalogMarkResponse;
+import io.schemafence.protocol.id.BackupId;
 import io.schemafence.repository.Repository;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogFaultException;
 import io.schemafence.repository.catalog.CatalogMarks;
 import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.PointMarks;
+import io.schemafence.repository.manifest.ReferencedObjects;
+import io.schemafence.repository.verify.DamageRecorder;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -29,23 +35,40 @@ public final class CatalogMarkExchange {
     private final GrpcAgentClient agents;
     private final Catalog catalog;
     private final CatalogMarks marks;
+    private final PointMarks pointMarks;
+    private final DamageRecorder recorder;
+    private final String managerId;
     private final Map<String, String> checkedMarksByEndpoint = new HashMap<>();
     private CatalogState markedState = CatalogState.EMPTY;
+    private String recordMark = "";
     private String currentMark = "";
+    private volatile Optional<BackupId> lastPointId = Optional.empty();
     private volatile boolean hasCheckedMarks;
 
     public CatalogMarkExchange(
-            Cluster cluster, ClusterOwnership ownership, GrpcAgentClient agents, Repository repository) {
+            Cluster cluster,
+            ClusterOwnership ownership,
+            GrpcAgentClient agents,
+            Repository repository,
+            String managerId) {
+        this.managerId = managerId;
         this.cluster = cluster;
         this.ownership = ownership;
         this.agents = agents;
         catalog = repository.getCatalog();
         marks = new CatalogMarks(repository.getStore(), catalog);
+        pointMarks = new PointMarks(repository.getStore(), catalog);
+        recorder = new DamageRecorder(repository.getStore(), catalog);
     }
 
     /** Returns whether the reachable agents' marks were checked since this manager started. Any thread may call this. */
     public boolean hasCheckedMarks() {
         return hasCheckedMarks;
+    }
+
+    /** Has the next marks name a point that this manager has published. Any thread may call this. */
+    public void addPoint(BackupId id) {
+        lastPointId = Optional.of(id);
     }
 
     /** Checks and replaces each agent's mark unless it is known to be current, and returns the delay until the next call. */
@@ -68,9 +91,10 @@ public final class CatalogMarkExchange {
 
     private void replaceMarks(CatalogState state) throws InterruptedException {
         if (!state.log().equals(markedState.log())) {
-            currentMark = marks.createMark(state);
+            recordMark = marks.createMark(state);
             markedState = state;
         }
+        currentMark = lastPointId.map(id -> PointMarks.addPoint(recordMark, id)).orElse(recordMark);
         Map<String, Future<ReplaceCatalogMarkResponse>> calls = new HashMap<>();
         cluster.findLastContact().stream()
                 .flatMap(contact -> contact.getMembersList().stream())
@@ -84,6 +108,10 @@ public final class CatalogMarkExchange {
                 String mark = call.getValue().get().getMark();
                 if (checkedMarks.add(mark)) {
                     marks.checkMark(mark);
+                    pointMarks
+                            .findLostPoint(mark)
+                            .ifPresent(key ->
+                                    recorder.recordLostObjects(managerId, ReferencedObjects.ofKeys(List.of(key))));
                 }
                 checkedMarksByEndpoint.put(call.getKey(), mark);
             } catch (ExecutionException e) {

@@ -11,16 +11,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the age of the cluster's newest backup, and of each table whose newest restorable backup is older. */
 final class BackupAges {
+    /** See {@link SavedTableCache#lacksTable}. */
+    @FunctionalInterface
+    interface TableCheck {
+        boolean lacksTable(BackupEntry backup, String glob, Set<String> allGlobs);
+    }
+
     private BackupAges() {}
 
     static SystemStatus.RepositoryStatus describeRepository(
-            boolean reachable, boolean foreign, CatalogState state, Instant now) {
+            boolean reachable, boolean foreign, CatalogState state, TableCheck tableCheck, Instant now) {
         BackupHistory history = new BackupHistory(foreign ? CatalogState.EMPTY : state);
         Optional<BackupEntry> newest = history.findNewestOfCluster(BackupEntry::hasRestorableTables);
         Optional<BackupEntry> restorable = history.findNewestOfCluster(BackupEntry::isRestorable);
@@ -29,7 +36,7 @@ final class BackupAges {
                         newest.stream(),
                         history.getScheduledSelections().values().stream()
                                 .flatMap(selection -> history.findNewestOfSelection(selection).stream()))
-                .flatMap(backup -> listOutdatedTables(history, backup, now).stream())
+                .flatMap(backup -> listOutdatedTables(history, backup, tableCheck, now).stream())
                 .forEach(table -> outdatedByGlob.putIfAbsent(table.table(), table));
         return new SystemStatus.RepositoryStatus(
                 reachable,
@@ -45,12 +52,15 @@ final class BackupAges {
     }
 
     private static List<SystemStatus.OutdatedTable> listOutdatedTables(
-            BackupHistory history, BackupEntry backup, Instant now) {
+            BackupHistory history, BackupEntry backup, TableCheck tableCheck, Instant now) {
         List<SystemStatus.OutdatedTable> tables = new ArrayList<>();
         backup.getUnrestorableTables().reasonsByGlob().forEach((glob, reason) -> {
             TableSet selected = TableSet.of(glob)
                     .subtractGlobs(backup.parameters().selection().excludes());
-            Optional<BackupEntry> newest = history.findNewest(other -> other.restoresTables(selected));
+            Optional<BackupEntry> newest = history.findNewest(other -> other.restoresTables(selected)
+                    && (other.start().position() >= backup.start().position()
+                            || !tableCheck.lacksTable(
+                                    other, glob, backup.getUnrestorableTables().getGlobs())));
             if (newest.filter(
                             other -> other.start().position() >= backup.start().position())
                     .isEmpty()) {

@@ -9,7 +9,6 @@ import io.schemafence.manager.schedule.BackupSchedule;
 import io.schemafence.manager.status.SystemStatus.CmsStatus;
 import io.schemafence.manager.status.SystemStatus.NodeStatus;
 import io.schemafence.manager.status.SystemStatus.Problem;
-import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.OperationId;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.repository.catalog.BackupEntry;
@@ -17,6 +16,7 @@ import io.schemafence.repository.catalog.BackupHistory;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.CatalogFaultException;
 import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.LossPoints;
 import io.schemafence.repository.catalog.RecoveryState;
 import io.schemafence.repository.catalog.RestoreEntry;
 import io.schemafence.repository.catalog.WriterAuthorization;
@@ -194,7 +194,7 @@ final class StatusProblems {
         }
     }
 
-    void checkRecovery(RecoveryState recovery, Map<BackupId, BackupId> pointsBeforeLoss) {
+    void checkRecovery(RecoveryState recovery, List<LossPoints.Loss> losses) {
         for (RecoveryState.Adoption adoption : recovery.listPendingAdoptions()) {
             addProblem(
                     "recovery_pending",
@@ -205,24 +205,27 @@ final class StatusProblems {
                             + (adoption.pointId() == null
                                     ? ""
                                     : ", and restore any table that the point omits from the backup")
-                            + "; if it was restored in parts or its data is not needed, run `schemafence release "
+                            + "; after a restore in parts or from an older source, run `schemafence repository adopt` again; if its data is not needed, run `schemafence release "
                             + adoption.backupId() + "`");
         }
-        recovery.lostKeyspaces()
-                .forEach((id, keyspaces) -> addProblem(
-                        "data_lost",
-                        "A node has lost data in ranges that have no other intact replica. Backup " + id
-                                + " is held, because it may be the last with those rows of the keyspaces "
-                                + String.join(", ", keyspaces)
-                                + (pointsBeforeLoss.containsKey(id)
-                                        ? ". The recovery points that follow it are kept; the last before the loss is "
-                                                + pointsBeforeLoss.get(id)
-                                        : ""),
-                        "Restore what is missing with `schemafence restore " + pointsBeforeLoss.getOrDefault(id, id)
-                                + " --include 'KEYSPACE.*'` and --rename or --replace"
-                                + (keyspaces.contains(SystemKeyspaces.AUTH) ? ", or --roles for system_auth" : "")
-                                + ", then run `schemafence release "
-                                + id + "`"));
+        losses.forEach(this::addLoss);
+    }
+
+    private void addLoss(LossPoints.Loss loss) {
+        addProblem(
+                "data_lost",
+                "A node has lost data in ranges that have no other intact replica. Backup " + loss.backupId()
+                        + (loss.recorded() ? " is held, because it" : "")
+                        + " may be the last with those rows of the keyspaces " + String.join(", ", loss.keyspaces())
+                        + (loss.pointId() == null
+                                ? ""
+                                : ". The recovery points that follow it are kept; the last before the loss is "
+                                        + loss.pointId()),
+                (loss.recorded() ? "" : "Run `schemafence backup`, which holds that backup. ")
+                        + "Restore what is missing with `schemafence restore " + loss.getNewestSource()
+                        + " --include 'KEYSPACE.*'` and --rename or --replace"
+                        + (loss.keyspaces().contains(SystemKeyspaces.AUTH) ? ", or --roles for system_auth" : "")
+                        + ", then run `schemafence release " + loss.backupId() + "`");
     }
 
     void checkTables(List<SystemStatus.OutdatedTable> tables) {

@@ -3,6 +3,7 @@ package io.schemafence.manager.status;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import io.schemafence.manager.ManagerSettings;
+import io.schemafence.manager.backup.BackupService;
 import io.schemafence.manager.backup.RootManifestCache;
 import io.schemafence.manager.certificate.CertificateAuthority;
 import io.schemafence.manager.cluster.Cluster;
@@ -21,7 +22,6 @@ import io.schemafence.manager.status.SystemStatus.NodeStatus;
 import io.schemafence.manager.status.SystemStatus.Problem;
 import io.schemafence.manager.status.SystemStatus.RepositoryStatus;
 import io.schemafence.manager.status.SystemStatus.ScheduleStatus;
-import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.plugin.ClusterMember;
@@ -33,6 +33,7 @@ import io.schemafence.repository.backup.RecoveryWindow;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.ClusterMatch;
+import io.schemafence.repository.catalog.DataLosses;
 import io.schemafence.repository.catalog.LossPoints;
 import io.schemafence.repository.catalog.WriterAuthorization;
 import io.schemafence.repository.repair.RepositoryMonitor;
@@ -44,7 +45,6 @@ import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -70,7 +70,7 @@ public final class StatusService {
             Optional<CatalogState> state,
             List<ManagerLiveness.ManagerStatus> managers,
             @Nullable RecoveryWindow window,
-            Map<BackupId, BackupId> pointsBeforeLoss,
+
             RecentResults results) {}
 
     /** Below Prometheus's default scrape timeout, since the metrics include the status. */
@@ -87,6 +87,8 @@ public final class StatusService {
     private final GrpcAgentClient agents;
     private final ManagerLiveness liveness;
     private final RestoreCheck restoreCheck;
+    private final BackupService backups;
+    private final SavedTableCache savedTables;
     private final BackgroundTasks backgroundTasks;
     private final RetentionService retention;
     private final LogController logController;
@@ -102,6 +104,7 @@ public final class StatusService {
             GrpcAgentClient agents,
             ManagerLiveness liveness,
             RestoreCheck restoreCheck,
+            BackupService backups,
             BackgroundTasks backgroundTasks,
             RetentionService retention,
             LogController logController,
@@ -115,6 +118,8 @@ public final class StatusService {
         this.agents = agents;
         this.liveness = liveness;
         this.restoreCheck = restoreCheck;
+        this.backups = backups;
+        savedTables = new SavedTableCache(repository.getStore());
         this.backgroundTasks = backgroundTasks;
         this.retention = retention;
         this.logController = logController;
@@ -142,7 +147,8 @@ public final class StatusService {
                 .map(node -> describeNode(node, ownState))
                 .toList();
         CmsStatus cms = describeCms(nodes);
-        problems.checkRecovery(ownState.recovery(), stored.pointsBeforeLoss());
+        problems.checkRecovery(
+                ownState.recovery(), listLosses(view, ownState, state.map(current -> storeCalls), problems));
         problems.checkNodes(nodes, cms);
         problems.checkManagers(managers);
         List<NodeState> nodeStates = view.map(ClusterView::getStates).orElse(List.of());
@@ -161,7 +167,8 @@ public final class StatusService {
         state.filter(current -> !foreign)
                 .ifPresent(current -> problems.checkBackups(
                         current, settings.schedules(), settings.backup().deadline()));
-        RepositoryStatus repositoryStatus = BackupAges.describeRepository(state.isPresent(), foreign, knownState, now);
+        RepositoryStatus repositoryStatus =
+                describeRepository(state.map(current -> storeCalls), foreign, knownState, now);
         problems.checkTables(repositoryStatus.outdatedTables());
         // No policy is published before the first backup.
         ContinuousStatus continuous = knownState.owner() == null
@@ -188,7 +195,6 @@ public final class StatusService {
     private StoredFacts readStoredFacts(TimedStoreCalls storeCalls, StatusProblems problems) {
         Optional<CatalogState> state = Optional.empty();
         RecoveryWindow window = null;
-        Map<BackupId, BackupId> pointsBeforeLoss = Map.of();
         List<ManagerLiveness.ManagerStatus> managers = List.of();
         RecentResults results = RecentResults.NONE;
         try {
@@ -205,13 +211,55 @@ public final class StatusService {
             window = storeCalls
                     .runCall(() -> RecoveryWindow.readListing(store, current))
                     .recoveryWindow();
-            pointsBeforeLoss = storeCalls.runCall(new LossPoints(store, current)::findLastPoints);
             results = storeCalls.runCall(() -> RecentResults.readResults(store, current, rootManifests::readManifest));
 
         } catch (StoreException e) {
             problems.addRepositoryFailure(e);
         }
-        return new StoredFacts(state, managers, window, pointsBeforeLoss, results);
+        return new StoredFacts(state, managers, window, results);
+    }
+
+    private List<LossPoints.Loss> listLosses(
+            Optional<ClusterView> view,
+            CatalogState state,
+            Optional<TimedStoreCalls> storeCalls,
+            StatusProblems problems)
+            throws InterruptedException {
+        DataLosses reported = DataLosses.NONE;
+        try {
+            if (view.isPresent()) {
+                reported = backups.findNewLosses(view.get(), state);
+            }
+        } catch (ClusterUnavailableException e) {
+            problems.addClusterFailure(e);
+        }
+        LossPoints points = new LossPoints(repository.getStore(), state);
+        return points.listLosses(reported).stream()
+                .map(loss -> tryStoreCall(storeCalls, () -> points.addLastPoint(loss))
+                        .orElse(loss))
+                .toList();
+    }
+
+    private RepositoryStatus describeRepository(
+            Optional<TimedStoreCalls> storeCalls, boolean foreign, CatalogState state, Instant now) {
+        return tryStoreCall(
+                        storeCalls,
+                        () -> BackupAges.describeRepository(true, foreign, state, savedTables::lacksTable, now))
+                .orElseGet(() -> BackupAges.describeRepository(
+                        storeCalls.isPresent(),
+                        foreign,
+                        state,
+                        (backup, glob, allGlobs) -> savedTables.isKnownToLackTable(backup, glob),
+                        now));
+    }
+
+    /** Returns empty if {@code call}, which only adds detail, fails, or if the store is unreachable and so {@code storeCalls} is empty. */
+    private static <T> Optional<T> tryStoreCall(Optional<TimedStoreCalls> storeCalls, Supplier<T> call) {
+        try {
+            return storeCalls.map(calls -> calls.runCall(call));
+        } catch (StoreException e) {
+            return Optional.empty();
+        }
     }
 
     /** Returns whether another cluster is known to own the repository. */

@@ -42,10 +42,11 @@ public final class CatalogMarks {
      * @throws CatalogFaultException if the catalog has lost records
      */
     public void checkMark(String mark) {
-        if (!mark.matches("[0-9a-f]{64} [0-9]{1,12}( [0-9a-f]{64})+")) {
+        String recordMark = PointMarks.removePoint(mark);
+        if (!recordMark.matches("[0-9a-f]{64} [0-9]{1,12}( [0-9a-f]{64})+")) {
             return;
         }
-        List<String> fields = Splitter.on(' ').splitToList(mark);
+        List<String> fields = Splitter.on(' ').splitToList(recordMark);
         long position = Long.parseLong(fields.get(1));
         if (new RecordLog(store).containsRecord(position, fields.get(2))) {
             return;
@@ -60,7 +61,7 @@ public final class CatalogMarks {
 
     /** Returns whether {@code mark} is that of a repository at the address {@code location}. */
     public static boolean hasLocation(String mark, String location) {
-        return mark.endsWith(" " + hashText(location));
+        return PointMarks.removePoint(mark).endsWith(" " + hashText(location));
     }
 
     /** Differs for a repository that was emptied, and for a copy to which the owner has moved. */

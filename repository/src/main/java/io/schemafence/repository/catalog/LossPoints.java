@@ -8,10 +8,8 @@ import io.schemafence.repository.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Relates recovery points to data losses. */
@@ -53,14 +51,6 @@ public final class LossPoints {
         RecoveryRules.findBackupsToHold(state, reported)
                 .forEach((id, keyspaces) -> losses.add(new Loss(id, null, keyspaces, false)));
         return losses;
-    }
-
-    /** Returns, by backup of {@link RecoveryState#lostKeyspaces}, the last point between that backup and the loss. */
-    public Map<BackupId, BackupId> findLastPoints() {
-        return listLosses(DataLosses.NONE).stream()
-                .map(this::addLastPoint)
-                .filter(loss -> loss.pointId() != null)
-                .collect(Collectors.toMap(Loss::backupId, Loss::getNewestSource));
     }
 
     /** Returns {@code loss} with its point, if the store has one. */

@@ -1,0 +1,114 @@
+package io.schemafence.acceptance.retention;
+
+import static io.schemafence.acceptance.retention.ClusterOperator.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemafence.acceptance.AcceptanceFixture;
+import io.schemafence.acceptance.TestCluster;
+import io.schemafence.agent.reuse.LocalCache;
+import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.testkit.cluster.CassandraNode;
+import io.schemafence.testkit.cluster.ClusterSettings;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Names the source that still has the rows, after they are gone from the cluster. */
+class DataLossIT {
+    @RegisterExtension
+    static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
+
+    private static TestCluster cluster;
+    private static ClusterOperator operator;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = FIXTURE.startCluster(settings -> settings.nodeCount(2)
+                .cmsCount(1)
+                .putConfig(ClusterSettings.CONTINUOUS_KEY, true)
+                .putConfig(ClusterSettings.WINDOW_KEY, "60s"));
+        operator = new ClusterOperator(cluster);
+    }
+
+    @Test
+    void lossOfAllReplicasIsReportedBeforeABackupAndAfterARepair() throws IOException {
+        cluster.executeDdl(
+                "CREATE KEYSPACE shop WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 2}");
+        operator.createTables("shop", "orders");
+        String lastId = operator.takeBackup();
+        cluster.runJson("hold", operator.awaitNewPoint());
+        for (CassandraNode node : cluster.getNodes()) {
+            node.stop();
+            for (Path file : ClusterOperator.findFiles(node.getDataDirectory(), ".*/shop/[^/]+/[^/]+\\.\\w+")) {
+                Files.delete(file);
+            }
+        }
+        cluster.start();
+        cluster.awaitConnectivity();
+        waitUntil(
+                "status reports the loss",
+                () -> operator.readProblems("data_lost").contains(lastId));
+
+        cluster.getNode(1).runNodetool("repair", "--full", "shop").requireSuccess();
+        waitUntil(
+                "the gaps are closed",
+                () -> operator.readProblems("replica_lacks_data").isEmpty());
+        operator.awaitNewPoint();
+        assertThat(cluster.runCli("restore", "latest-point", "--rename", "shop=copy")
+                        .stderr())
+                .contains("follows a loss of data");
+        operator.takeBackup();
+
+        String problem = operator.readProblems("data_lost");
+        assertThat(problem).contains(lastId + " is held");
+        Matcher source = Pattern.compile("schemafence restore (\\S+)").matcher(problem);
+        assertThat(source.find()).as(problem).isTrue();
+        cluster.runJson("restore", source.group(1), "--include", "shop.*", "--rename", "shop=copy");
+        assertThat(operator.readRows("copy.orders")).containsExactly(1);
+    }
+
+    @Test
+    void lossOfPointsWhileNoManagerRunsIsReported() throws IOException {
+        operator.createTables("events", "clicks");
+        operator.takeBackup();
+        String pointId = operator.awaitNewPoint();
+        LocalCache agentFiles =
+                new LocalCache(cluster.getAgent(1).getStateDirectory().resolve("catalog"));
+        waitUntil("the agent's mark has this point or a later one", () -> {
+            String mark = new String(agentFiles.findValue("mark").orElse(new byte[0]), StandardCharsets.UTF_8);
+            return mark.contains(";") && mark.substring(mark.indexOf(';') + 1).compareTo(pointId) >= 0;
+        });
+        cluster.getManager(1).kill();
+        for (Path entry : ClusterOperator.findFiles(
+                cluster.getRepositoryDirectory().resolve("catalog/points"), ".*/points/[^/]+/point-[^/]+")) {
+            Files.delete(entry);
+        }
+        cluster.getManager(1).start();
+        waitUntil(
+                "status reports the loss",
+                () -> !operator.readProblems("points_lost").isEmpty());
+    }
+
+    @Test
+    void statusSkipsTheBackupsFromWhileATableWasDropped() {
+        operator.createTables("billing", "invoices", "customers");
+        String lastId = operator.takeBackup();
+        cluster.executeDdl("DROP TABLE billing.invoices");
+        operator.takeBackup();
+        operator.createTables("billing", "invoices");
+        cluster.executeDdl("ALTER TABLE billing.invoices WITH comment = '[incomplete: schemafence "
+                + RestoreId.generate() + ", then compaction enabled=default]'");
+        try {
+            assertThat(cluster.runCli("backup", "--json").stdout()).contains("restore_unfinished");
+            assertThat(operator.readProblems("table_not_restorable")).contains("billing.invoices", lastId);
+        } finally {
+            cluster.executeDdl("DROP KEYSPACE billing");
+        }
+    }
+}
