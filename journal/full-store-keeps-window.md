@@ -9,6 +9,8 @@ sessions last, because that costs new bases, but before it expires the open seri
 a restore, a data loss and a catalog repair protect points as they do from the window. Managers never do this by themselves: only the operator
 knows whether space is about to be added.
 
+The opening of a series no longer takes from the space reserve, which the expiries need.
+
 An `expire POINT` was rejected: points expire in series, so it would remove points that it does not name.
 
 **Cost.** The window shrinks, and is lost if other files have filled the store. The report has `expired_series_count`.

@@ -50,7 +50,11 @@ class FullRepositoryIT {
             assertThat(cluster.runCli("status").stdout()).contains("repository_unusable", "Free space");
             cluster.getManager(1).kill();
             cluster.getManager(1).start();
+            // A backup without new rows fits into what a background cleanup frees.
+            Orders.writeRows(cluster, 10, 110);
             assertThat(cluster.runCli("backup").exitCode()).isEqualTo(1);
+            cluster.executeCql("TRUNCATE shop.orders");
+            Orders.writeRows(cluster, 0, 10);
 
             cluster.runJson("expire", large, "--yes");
 

@@ -3,6 +3,7 @@ package io.schemafence.protocol.task;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.schemafence.protocol.plugin.TaskState;
 import java.time.Duration;
 import java.util.List;
@@ -27,6 +28,9 @@ public final class BackgroundTasks implements AutoCloseable {
         Duration runOnce() throws InterruptedException;
     }
 
+    /** How long {@link #close} waits for the interrupted iterations, which may be writing a file. */
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
+
     private final List<Thread> threads = new CopyOnWriteArrayList<>();
     private final Map<String, TaskState> statesByName = new ConcurrentHashMap<>();
 
@@ -47,6 +51,9 @@ public final class BackgroundTasks implements AutoCloseable {
     @Override
     public void close() {
         threads.forEach(Thread::interrupt);
+        long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
+        threads.forEach(thread ->
+                Uninterruptibles.joinUninterruptibly(thread, Duration.ofNanos(deadlineNanos - System.nanoTime())));
     }
 
     static Duration computeRetryDelay(int failureCount, Duration maxRetryDelay) {

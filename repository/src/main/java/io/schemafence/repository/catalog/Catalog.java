@@ -233,12 +233,13 @@ public final class Catalog {
     private boolean createRecord(CatalogCodec.EncodedRecord encoded) {
         String key = RecordLog.getKey(encoded.record().header().position());
         byte[] bytes = encoded.bytes().toByteArray();
-        // A backup or a session that cannot store its start would only use up the reserve.
+        // A backup, session or series that cannot store its start would only use up the reserve.
         CatalogEvent event = encoded.record().event();
-        boolean hasPrimary =
-                (event instanceof BackupEvents.BackupStarted || event instanceof SessionEvents.SessionOpened)
-                        ? store.createIfAbsent(key, bytes)
-                        : new SpaceReserve(store).createIfAbsent(key, bytes);
+        boolean hasPrimary = (event instanceof BackupEvents.BackupStarted
+                        || event instanceof SessionEvents.SessionOpened
+                        || event instanceof PointEvents.SeriesOpened)
+                ? store.createIfAbsent(key, bytes)
+                : new SpaceReserve(store).createIfAbsent(key, bytes);
         try {
             return hasPrimary && createMirror(encoded.record(), encoded.bytes());
         } catch (StoreException e) {
