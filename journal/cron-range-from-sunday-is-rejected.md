@@ -1,15 +1,11 @@
-# Some schedules differ from cron (open)
+# Some schedules differed from cron
 
-**Found by** an independent tester of the interfaces.
+Found by an independent tester of the interfaces. `SUN-THU` was rejected, and `0 2 */2 * 0` ran on more days than in cron.
 
-**Trigger.** A schedule with `SUN-THU`, or `0 2 */2 * 0`.
+Cause: cron-utils reads `SUN` as 7, and joins two restricted day fields with OR, also where one starts with `*`. The new test
+found the opposite with six fields: `0 0 2 1,15 * MON` did not run in the first 18 days of January 2027.
 
-**Effect.** It is rejected, or runs on more days than in cron.
+Fix: `CronTimes` writes 0 for a `SUN` that starts a range, gives the library one day field at a time, and joins the results
+as crontab does. The cost is that a schedule that restricts both day fields can run on other days after the upgrade.
 
-**Cause,** from reading the code. `BackupSchedule.parseCron` inherits both from its library, which joins the two day fields with
-OR where cron uses AND. The test covers the range.
-
-**Not fixed,** and no fix was tried. Workaround: list the days; restrict only one day field.
-
-**Test.** [cron_range_from_sunday_is_rejected.py](../cli/src/test/known-issues/cron_range_from_sunday_is_rejected.py), which
-`KnownIssuesIT` expects to fail.
+Test: `BackupScheduleTest.matchesTheSameDaysAsCrontab`.

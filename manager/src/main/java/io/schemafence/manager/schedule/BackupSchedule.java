@@ -1,9 +1,5 @@
 package io.schemafence.manager.schedule;
 
-import com.cronutils.model.CronType;
-import com.cronutils.model.definition.CronDefinitionBuilder;
-import com.cronutils.model.time.ExecutionTime;
-import com.cronutils.parser.CronParser;
 import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.protocol.selection.TableSelection;
 import java.time.Instant;
@@ -30,33 +26,33 @@ public record BackupSchedule(String name, String cron, ZoneId timeZone, TableSel
     /** The scheduler evaluates every schedule each second, and parsing costs more than that. */
     private static final Map<String, ParsedCron> PARSED_CRONS = new ConcurrentHashMap<>();
 
-    private record ParsedCron(ExecutionTime times, boolean everyHour) {}
+    private record ParsedCron(CronTimes times, boolean everyHour) {}
 
     public BackupSchedule {
         if (name.isBlank()) {
             throw new InvalidInputException("name must not be blank");
         }
-        if (parseCron(cron).nextExecution(Instant.EPOCH.atZone(timeZone)).isEmpty()) {
+        if (new CronTimes(cron).findNextTime(Instant.EPOCH.atZone(timeZone)).isEmpty()) {
             throw new InvalidInputException("cron '" + cron + "' matches no date");
         }
     }
 
     /** Returns the start of the slot that contains {@code time}. */
     public Optional<Instant> findSlotStart(Instant time) {
-        ExecutionTime times = getParsedCron().times();
+        CronTimes times = getParsedCron().times();
         Instant second = time.truncatedTo(ChronoUnit.SECONDS);
         return getParsedCron().everyHour()
-                ? times.lastExecution(second.plusSeconds(1).atZone(timeZone)).map(ZonedDateTime::toInstant)
-                : times.lastExecution(toLocalClock(second).plusSeconds(1)).map(this::fromLocalClock);
+                ? times.findPreviousTime(second.plusSeconds(1).atZone(timeZone)).map(ZonedDateTime::toInstant)
+                : times.findPreviousTime(toLocalClock(second).plusSeconds(1)).map(this::fromLocalClock);
     }
 
     /** Returns the start of the first slot after {@code time}. */
     public Optional<Instant> findNextSlotStart(Instant time) {
-        ExecutionTime times = getParsedCron().times();
+        CronTimes times = getParsedCron().times();
         Instant second = time.truncatedTo(ChronoUnit.SECONDS);
         return getParsedCron().everyHour()
-                ? times.nextExecution(second.atZone(timeZone)).map(ZonedDateTime::toInstant)
-                : times.nextExecution(toLocalClock(second)).map(this::fromLocalClock);
+                ? times.findNextTime(second.atZone(timeZone)).map(ZonedDateTime::toInstant)
+                : times.findNextTime(toLocalClock(second)).map(this::fromLocalClock);
     }
 
     /** Returns the highest local time that the clock has shown by {@code time}, in a zone without transitions. */
@@ -80,23 +76,14 @@ public record BackupSchedule(String name, String cron, ZoneId timeZone, TableSel
 
     private ParsedCron getParsedCron() {
         return PARSED_CRONS.computeIfAbsent(cron, text -> {
-            ExecutionTime times = parseCron(text);
+            CronTimes times = new CronTimes(text);
             return new ParsedCron(times, matchesEveryHour(times));
         });
     }
 
-    private static boolean matchesEveryHour(ExecutionTime times) {
+    private static boolean matchesEveryHour(CronTimes times) {
         ZonedDateTime match =
-                times.nextExecution(Instant.EPOCH.atZone(ZoneOffset.UTC)).orElseThrow();
-        return IntStream.range(0, 24).allMatch(hour -> times.isMatch(match.withHour(hour)));
-    }
-
-    private static ExecutionTime parseCron(String cron) {
-        CronType type = cron.trim().split("\\s+").length == 6 ? CronType.SPRING53 : CronType.UNIX;
-        try {
-            return ExecutionTime.forCron(new CronParser(CronDefinitionBuilder.instanceDefinitionFor(type)).parse(cron));
-        } catch (IllegalArgumentException e) {
-            throw new InvalidInputException("cron '" + cron + "' is invalid: " + e.getMessage(), e);
-        }
+                times.findNextTime(Instant.EPOCH.atZone(ZoneOffset.UTC)).orElseThrow();
+        return IntStream.range(0, 24).allMatch(hour -> times.matchesTime(match.withHour(hour)));
     }
 }
