@@ -1,15 +1,10 @@
-# `config check` accepts missing values (open)
+# `config check` accepted missing values
 
-**Found by** an independent tester of clients and connectors.
+Found by an independent tester of clients and connectors. It passed `exclude:` without a value, and a missing `ca_file`.
 
-**Trigger.** `exclude:` without a value; a missing `ca_file`.
+Cause: `ConfigParser.listElements` took null for an empty list, and the check did not open `ca_file`.
 
-**Effect.** `config check` passes.
+Fix: a list without a value is refused like any other key, `schedules:` included, and the check loads `ca_file` as the S3
+client does. The cost is that a service with such a file no longer starts: write `[]`, or remove the key.
 
-**Cause,** from reading the code. `ConfigParser.listElements` takes a null value as an empty list, and the check does not open
-`ca_file`.
-
-**Not fixed,** and no fix was tried. Workaround: check generated files.
-
-**Test.** [config_check_accepts_missing_values.py](../cli/src/test/known-issues/config_check_accepts_missing_values.py), which
-`KnownIssuesIT` expects to fail.
+Test: `ConfigParserTest.reportsLineAndCause` and `ReferencedFilesTest.configCheckLoadsCaFileOfStore`.

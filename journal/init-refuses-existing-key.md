@@ -1,14 +1,9 @@
-# `init --encrypt` refuses an existing key (open)
+# `init --encrypt` refused an existing key
 
-**Found by** an independent tester of an earlier release.
+Found by an independent tester of an earlier release, who had put the saved key file in place first, as after a disaster.
 
-**Trigger.** `init --encrypt` where the saved key file exists, as after a disaster.
+Cause: `InitCommand` refused to run if any of its files existed.
 
-**Effect.** It is refused.
+Fix: it checks an existing key file before it writes anything, and uses it unchanged. There is no cost.
 
-**Cause,** from reading the code. `InitCommand` refuses to run if any of its files exists.
-
-**Not fixed,** and no fix was tried. Workaround: copy the key over the new one after `init`.
-
-**Test.** [init_refuses_existing_key.py](../cli/src/test/known-issues/init_refuses_existing_key.py), which `KnownIssuesIT` expects
-to fail.
+Test: `MainTest.initUsesExistingEncryptionKeyOnlyIfItIsValid`.

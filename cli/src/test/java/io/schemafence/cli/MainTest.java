@@ -8,6 +8,7 @@ import io.schemafence.cli.config.Configuration;
 import io.schemafence.cli.config.ServiceConfiguration;
 import io.schemafence.manager.ManagerSettings;
 import io.schemafence.manager.schedule.BackupSchedule;
+import io.schemafence.repository.encryption.Keysets;
 import io.schemafence.testkit.process.CommandResult;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -114,6 +115,31 @@ class MainTest {
         String key = Files.readString(settings.repository().encryptionKeyFile());
         assertThat(runCli(arguments).exitCode()).isEqualTo(1);
         assertThat(settings.repository().encryptionKeyFile()).hasContent(key);
+    }
+
+    @Test
+    void initUsesExistingEncryptionKeyOnlyIfItIsValid() throws IOException {
+        Object[] arguments = {
+            "init",
+            "--directory",
+            directory,
+            "--repository",
+            directory.resolve("repository"),
+            "--seed-agent",
+            "a.invalid",
+            "--encrypt"
+        };
+        Path keyFile = Files.writeString(directory.resolve("encryption-key.json"), "invalid");
+        assertThat(runCli(arguments).stderr()).contains("is not a Tink keyset");
+        assertThat(directory.resolve("tls")).doesNotExist();
+
+        Files.delete(keyFile);
+        Keysets.createKeyFile(keyFile);
+        String key = Files.readString(keyFile);
+        runCli(arguments).requireSuccess();
+
+        assertThat(Configuration.load(directory.resolve("schemafence.yaml")).getEncryptionKeyFile())
+                .hasContent(key);
     }
 
     @Test

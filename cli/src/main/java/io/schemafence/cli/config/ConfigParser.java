@@ -92,7 +92,7 @@ final class ConfigParser {
         } else if (key.isPresent()) {
             entries.put(path, new ConfigValues.ParsedValue(key.get(), getLine(name), parseElements(key.get(), value)));
         } else if (path.equals(ConfigKeys.SCHEDULES)) {
-            for (Node schedule : listElements(value)) {
+            for (Node schedule : listElements(path, value)) {
                 schedules.add(new ConfigParser(file).parseValues(path + ".", schedule));
             }
         } else {
@@ -101,16 +101,13 @@ final class ConfigParser {
     }
 
     private List<?> parseElements(ConfigKey<?> key, Node value) {
-        return (key.repeated() ? listElements(value) : List.of(value))
+        return (key.repeated() ? listElements(key.path(), value) : List.of(value))
                 .stream().map(element -> parseScalar(key, element)).toList();
     }
 
     private Object parseScalar(ConfigKey<?> key, Node node) {
         String text = readScalar(key.path(), node);
-        // An unset template variable must not silently turn off encryption or shorten retention.
-        if (text.isEmpty() || node.getTag().equals(Tag.NULL)) {
-            throw createError(node, key.path() + " has no value; set one or remove the key");
-        }
+        requireValue(key.path(), node);
         if (text.contains("${")) {
             throw createError(node, key.path() + " contains ${...}, but variables are not expanded in this file");
         }
@@ -129,11 +126,20 @@ final class ConfigParser {
         throw createError(node, description + " must be a single value, not a list or a mapping");
     }
 
-    private static List<Node> listElements(Node node) {
+    /** An unset template variable must not silently turn off encryption, shorten retention or widen a selection. */
+    private void requireValue(String path, Node node) {
+        if (node instanceof ScalarNode scalar
+                && (scalar.getValue().isBlank() || node.getTag().equals(Tag.NULL))) {
+            throw createError(node, path + " has no value; set one or remove the key");
+        }
+    }
+
+    private List<Node> listElements(String path, Node node) {
         if (node instanceof SequenceNode sequence) {
             return sequence.getValue();
         }
-        return node.getTag().equals(Tag.NULL) ? List.of() : List.of(node);
+        requireValue(path, node);
+        return List.of(node);
     }
 
     private ConfigurationException createError(Node node, String message) {

@@ -5,9 +5,9 @@ import io.schemafence.manager.certificate.CertificateAuthority;
 import io.schemafence.manager.token.TokenFile;
 import io.schemafence.protocol.tls.MutualTls;
 import io.schemafence.protocol.tls.TlsFiles;
-import io.schemafence.repository.encryption.EncryptingObjectStore;
-import io.schemafence.repository.encryption.EncryptionKeyException;
-import io.schemafence.repository.store.MemoryObjectStore;
+import io.schemafence.repository.encryption.Keysets;
+import io.schemafence.repository.s3.S3Transport;
+import io.schemafence.repository.store.StoreException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,11 +28,11 @@ public final class ReferencedFiles {
         ServiceConfiguration services = new ServiceConfiguration(configuration, Optional.empty());
         values.find(ConfigKeys.ENCRYPTION_KEY_FILE).ifPresent(file -> {
             values.readSecret(ConfigKeys.ENCRYPTION_KEY_FILE, file);
-            checkLoading(
-                    values,
-                    ConfigKeys.ENCRYPTION_KEY_FILE,
-                    () -> new EncryptingObjectStore(new MemoryObjectStore(), file).close());
+            checkLoading(values, ConfigKeys.ENCRYPTION_KEY_FILE, () -> Keysets.checkKeyFile(file));
         });
+        values.find(ConfigKeys.S3_CA_FILE)
+                .ifPresent(
+                        file -> checkLoading(values, ConfigKeys.S3_CA_FILE, () -> S3Transport.loadTrustManagers(file)));
         if (values.find(ConfigKeys.TLS_DIRECTORY).isPresent()) {
             checkLoading(
                     values,
@@ -68,7 +68,7 @@ public final class ReferencedFiles {
             loader.loadFile();
         } catch (IOException e) {
             throw values.createError(key, ApiException.describeIoFailure(e));
-        } catch (EncryptionKeyException | IllegalArgumentException e) {
+        } catch (StoreException | IllegalArgumentException e) {
             throw values.createError(key, String.valueOf(e.getMessage()));
         }
     }

@@ -20,7 +20,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -85,7 +84,9 @@ final class InitCommand extends Subcommand {
      * Hides the data from anyone who can read the store. It is off because a lost key loses every backup. Turn it on
      * once a copy of the key can be kept outside the cluster (journal/encryption.md).
      */
-    @Option(names = "--encrypt", description = "Create a key for client-side encryption.")
+    @Option(
+            names = "--encrypt",
+            description = "Turn on client-side encryption, with a new key unless encryption-key.json exists.")
     boolean encrypt;
 
     @Override
@@ -96,15 +97,17 @@ final class InitCommand extends Subcommand {
         String content = renderTemplate();
         Configuration configuration = parseConfiguration(configFile, content);
         Path keyFile = configuration.getRepositorySettings().encryptionKeyFile();
-        for (Path file : Arrays.asList(
+        for (Path file : List.of(
                 configFile,
                 configuration.getTlsDirectory(),
                 configuration.getTokensFile(),
-                configuration.getClientTokenFile(),
-                keyFile)) {
-            if (file != null && Files.exists(file)) {
+                configuration.getClientTokenFile())) {
+            if (Files.exists(file)) {
                 throw new FileAlreadyExistsException("init overwrites nothing: " + file);
             }
+        }
+        if (keyFile != null && Files.exists(keyFile)) {
+            Keysets.checkKeyFile(keyFile);
         }
         Files.createDirectories(configuration.getTlsDirectory());
         CertificateCommand.issueCertificates(
@@ -113,7 +116,7 @@ final class InitCommand extends Subcommand {
                 CertificateAuthority.DEFAULT_VALIDITY);
         new TokenFile(configuration.getTokensFile())
                 .createToken("admin", Role.ADMINISTRATOR, configuration.getClientTokenFile());
-        if (keyFile != null) {
+        if (keyFile != null && !Files.exists(keyFile)) {
             Keysets.createKeyFile(keyFile);
         }
         Files.writeString(configFile, content, StandardOpenOption.CREATE_NEW);

@@ -40,6 +40,8 @@ class ConfigParserTest {
             tls: {};retentoin:;  last: 1                    | line 2: unknown key retentoin
             retention:;  last: 1;  last: 2                  | line 3: duplicate key retention.last
             retention:;  last: 1;  daily:                   | line 3: retention.daily has no value
+            schedules:;- name: a;  exclude:                 | line 3: schedules.exclude has no value
+            schedules:                                      | line 1: schedules has no value
             retention:;  last: -1                           | line 2: retention.last: '-1' is not an integer
             backup:;  deadline: 30                          | line 2: backup.deadline: '30' is not a duration
             manager:;  port: 70000                          | line 2: manager.port: '70000' is not a port

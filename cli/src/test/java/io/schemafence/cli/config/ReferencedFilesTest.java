@@ -58,6 +58,18 @@ class ReferencedFilesTest {
     }
 
     @Test
+    void configCheckLoadsCaFileOfStore() throws IOException {
+        new ConfigFile(directory.resolve("schemafence.yaml")).putValues(Map.of("repository.s3.ca_file", "s3-ca.pem"));
+        assertCheckFails("repository.s3.ca_file");
+
+        Files.writeString(directory.resolve("s3-ca.pem"), "invalid");
+        assertCheckFails("repository.s3.ca_file");
+
+        Files.writeString(directory.resolve("s3-ca.pem"), Files.readString(directory.resolve("tls/ca.pem")));
+        assertThat(checkConfiguration().exitCode()).isZero();
+    }
+
+    @Test
     void nodeNeedsItsCassandraYamlAndNoFileOfManagers() throws IOException {
         for (String name :
                 List.of("tls/manager.pem", "tls/manager-key.pem", "tls/ca-key.pem", "tokens", "admin.token")) {

@@ -8,6 +8,7 @@ import com.google.crypto.tink.TinkJsonProtoKeysetFormat;
 import com.google.crypto.tink.aead.AeadConfig;
 import com.google.crypto.tink.aead.PredefinedAeadParameters;
 import io.schemafence.repository.store.DurableDirectories;
+import io.schemafence.repository.store.MemoryObjectStore;
 import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.StoreErrorKind;
 import io.schemafence.repository.store.StoreException;
@@ -43,6 +44,11 @@ public final class Keysets {
         } catch (IOException | GeneralSecurityException e) {
             throw new StoreException(StoreErrorKind.LOCAL_IO, "Cannot create the encryption key file " + file, e);
         }
+    }
+
+    /** Throws {@link EncryptionKeyException} unless a repository can use {@code file}. */
+    public static void checkKeyFile(Path file) {
+        new EncryptingObjectStore(new MemoryObjectStore(), file).close();
     }
 
     /** Adds a key that decrypts but does not yet encrypt, and returns its ID. */

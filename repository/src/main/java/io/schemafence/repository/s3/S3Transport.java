@@ -21,7 +21,7 @@ import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 
 /** Configures the timeouts, the proxy and the trusted certificates of the AWS SDK's HTTP client. */
-final class S3Transport {
+public final class S3Transport {
     private static final int MAX_CONNECTION_COUNT = 256;
 
     /** Allows for three lost SYN packets, which is how a saturated server answers. */
@@ -73,7 +73,8 @@ final class S3Transport {
                 .build();
     }
 
-    private static TrustManager[] loadTrustManagers(Path caFile) {
+    /** Throws {@link StoreException} unless {@code caFile} holds PEM certificates. */
+    public static TrustManager[] loadTrustManagers(Path caFile) {
         try (InputStream input = Files.newInputStream(caFile)) {
             KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
             authorities.load(null, null);
