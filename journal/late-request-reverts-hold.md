@@ -1,15 +1,17 @@
-# A request that the CLI abandoned reverts a later hold (open)
+# A request that the CLI abandoned reverted a later hold
 
-**Found by** an independent tester of clients and connectors.
+Found by an independent tester of clients and connectors. The CLI repeated `release` on a second manager, because the first
+was slow. The first applied it later, over a confirmed `hold`, and the backup could expire.
 
-**Trigger.** The CLI repeats `release` or `schedule pause` on a second manager, because the first one is slow.
+Cause: `Catalog.append` validated the request again against any newer state. `hold`, `schedule`, `rate-limit`, `retention
+forget` and `repository adopt` had the same fault.
 
-**Effect.** The first applies it later, over a confirmed `hold` or `resume`, and the backup can expire.
+Fix: the CLI reads the catalog's position once, and sends it with every attempt. Within the append, `ChangePrecondition`
+reads the records since, and writes nothing if one concerns the same setting. A request ID in each record was rejected: it
+changes the format, and does not stop a request that was abandoned and never repeated.
 
-**Cause,** from reading the code. These requests have no ID, and `Catalog.append` revalidates them against any newer state. Each
-should carry an ID in its record, so that a duplicate is refused.
+Cost: one more request for each of these commands. Of two concurrent opposite changes, one fails with `superseded`. An API
+client without the header is protected only from when the manager begins its request. `expire` and `--discard-unlisted` have
+no precondition: no command reverses them, and a hold refuses an expiry.
 
-**Not fixed,** and no fix was tried. Workaround: check `audit` some minutes after a slow command.
-
-**Test.** [late_request_reverts_hold.py](../cli/src/test/known-issues/late_request_reverts_hold.py), which `KnownIssuesIT` expects
-to fail.
+Test: `ApiServerTest.delayedRequestDoesNotRevertLaterChange`.

@@ -1,14 +1,11 @@
-# Commands do not leave a manager that lacks a key (open)
+# Commands did not leave a manager that lacked a key
 
-**Found by** an independent tester of clients and connectors.
+Found by an independent tester of clients and connectors. After one manager had missed a key rotation, commands failed
+although another manager worked.
 
-**Trigger.** One manager missed a key rotation.
+Cause: `ManagerClient.sendRequest` moved on only after status 503, and this error is 500.
 
-**Effect.** Commands fail instead of using another.
+Fix: it also moves on after `encryption_key_error` and `io_error`, which depend on the host. If every manager fails that way,
+each gets one request.
 
-**Cause,** from reading the code. `ManagerClient.sendRequest` moves on only after status 503, and this error is 500.
-
-**Not fixed,** and no fix was tried. Workaround: copy the key file to it.
-
-**Test of the open bug.** [no_failover_on_manager_key_error.py](../cli/src/test/known-issues/no_failover_on_manager_key_error.py),
-which `KnownIssuesIT` expects to fail.
+Test: `ApiServerTest.clientSkipsManagerThatLacksTheEncryptionKey`.

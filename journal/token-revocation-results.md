@@ -6,7 +6,9 @@ manager. After `token create` as root, a manager could revoke no token.
 Cause: the command looped over an empty list, and `tokens.lock` belonged to its creator.
 
 Fix: without the list, the command edits the local file and exits 1 with `revocation_incomplete`. The lock file gets the
-owner of `tokens`. Still open: after revoking one's own token while a manager is down, a repeat with that token names
-the manager that has already revoked it. Use another token.
+owner of `tokens`. A third fault: after revoking one's own token while a manager was down, a repeat exited 1, because
+the first manager answered 401. The response now says whether the token is the caller's, and a 401 then counts as a
+confirmation. Once no manager accepts the token, nothing can tell its name, and the message says to use another.
 
-Test: `MainTest.revocationWithoutManagerUrlsIsIncomplete` and `TokenFileTest.givesLockFileTheOwnerOfTokensFile`.
+Test: `ApiServerTest.repeatedRevocationOfOwnTokenSucceedsButRefusalConfirmsNoOtherToken`,
+`MainTest.revocationWithoutManagerUrlsIsIncomplete` and `TokenFileTest.givesLockFileTheOwnerOfTokensFile`.

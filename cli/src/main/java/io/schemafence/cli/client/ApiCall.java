@@ -5,12 +5,13 @@ import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.OperationId;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One request. {@code target} is the encoded path and query. */
 public record ApiCall(
-        String method, String target, @Nullable JsonNode body) {
-    public static final ApiCall LIVENESS_CHECK = new ApiCall("GET", "/health/live", null);
+        String method, String target, @Nullable JsonNode body, Map<String, String> headers) {
+    public static final ApiCall LIVENESS_CHECK = new ApiCall("GET", "/health/live", null, Map.of());
 
     /** Returns a request without a body to the path with {@code segments} below {@code /api/v1}. */
     public static ApiCall of(String method, String... segments) {
@@ -18,7 +19,7 @@ public record ApiCall(
         for (String segment : segments) {
             path.append('/').append(encodeComponent(segment));
         }
-        return new ApiCall(method, path.toString(), null);
+        return new ApiCall(method, path.toString(), null, Map.of());
     }
 
     public static ApiCall getOperation(OperationId id) {
@@ -30,7 +31,11 @@ public record ApiCall(
     }
 
     public ApiCall withBody(JsonNode newBody) {
-        return new ApiCall(method, target, newBody);
+        return new ApiCall(method, target, newBody, headers);
+    }
+
+    ApiCall withHeaders(Map<String, String> newHeaders) {
+        return new ApiCall(method, target, body, newHeaders);
     }
 
     /** Adds a query parameter, unless {@code value} is null. */
@@ -40,7 +45,8 @@ public record ApiCall(
                 : new ApiCall(
                         method,
                         target + (target.contains("?") ? "&" : "?") + name + "=" + encodeComponent(value.toString()),
-                        body);
+                        body,
+                        headers);
     }
 
     private static String getCollectionName(OperationId id) {

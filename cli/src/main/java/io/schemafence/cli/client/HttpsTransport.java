@@ -38,6 +38,7 @@ public final class HttpsTransport {
         connection.setInstanceFollowRedirects(false);
         connection.setRequestMethod(call.method());
         connection.setRequestProperty("Authorization", "Bearer " + token);
+        call.headers().forEach(connection::setRequestProperty);
         if (call.body() != null) {
             connection.setRequestProperty("Content-Type", "application/json");
             connection.setDoOutput(true);

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.cli.output.Output;
 import io.schemafence.cli.output.ProgressLine;
 import io.schemafence.manager.api.ApiException;
+import io.schemafence.manager.api.ChangePrecondition;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.SocketTimeoutException;
@@ -12,13 +13,14 @@ import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 
 /**
  * Calls whichever manager answers, and repeats a call on the next one when the connection fails. Repeating is safe
- * because a call that starts an operation carries the operation's ID.
+ * because a call that starts an operation carries the operation's ID, and one that changes a setting a catalog position.
  */
 public final class ManagerClient {
     /** The reason code of a call that no manager answered. */
@@ -67,14 +69,28 @@ public final class ManagerClient {
             try {
                 return sendUntilAnswered(call, expectedDuration);
             } catch (ApiException e) {
-                // This manager alone may be cut off from the store or from the agents.
-                if (e.getHttpStatus() != HttpURLConnection.HTTP_UNAVAILABLE || attemptCount == managers.size()) {
+                if (!mayBeLocalFailure(e) || attemptCount == managers.size()) {
                     throw e;
                 }
                 managerIndex = (managerIndex + 1) % managers.size();
                 selectManager(Duration.ZERO);
             }
         }
+    }
+
+    /** Like {@link #sendRequest(ApiCall)}, but a manager that handles an attempt late does not apply it over a later change. */
+    public JsonNode sendChange(ApiCall call) throws InterruptedException {
+        long position = sendRequest(ApiCall.of("GET", "audit").withParameter("limit", 1))
+                .path(0)
+                .path("position")
+                .asLong();
+        return sendRequest(call.withHeaders(Map.of(ChangePrecondition.POSITION_HEADER, Long.toString(position))));
+    }
+
+    /** One manager alone may be cut off from the store or from the agents, or lack a key or a local file. */
+    private static boolean mayBeLocalFailure(ApiException failure) {
+        return failure.getHttpStatus() >= HttpURLConnection.HTTP_INTERNAL_ERROR
+                && !failure.getReasonCode().equals(ApiException.INTERNAL_ERROR);
     }
 
     private JsonNode sendUntilAnswered(ApiCall call, Duration expectedDuration) throws InterruptedException {

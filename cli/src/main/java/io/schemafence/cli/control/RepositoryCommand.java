@@ -34,7 +34,7 @@ final class RepositoryCommand {
             }
             getOutput()
                     .printResult(
-                            getClient().sendRequest(ApiCall.of("POST", "repository", "adopt")),
+                            getClient().sendChange(ApiCall.of("POST", "repository", "adopt")),
                             response -> "The repository now belongs to this cluster.\n"
                                     + Formats.formatLines("Held: ", response.path("held")));
             return ExitCode.SUCCESS;

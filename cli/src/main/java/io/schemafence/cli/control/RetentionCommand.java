@@ -30,7 +30,7 @@ final class RetentionCommand {
             }
             getOutput()
                     .printResult(
-                            getClient().sendRequest(ApiCall.of("DELETE", "retention", "managers", name)),
+                            getClient().sendChange(ApiCall.of("DELETE", "retention", "managers", name)),
                             result -> "Forgot manager " + name + ".");
             return ExitCode.SUCCESS;
         }

@@ -14,7 +14,7 @@ abstract class SingleCallCommand extends Subcommand {
     @Override
     public final Integer call() throws InterruptedException {
         ApiCall call = createCall();
-        JsonNode response = getClient().sendRequest(call);
+        JsonNode response = getClient().sendChange(call);
         getOutput().printWarnings(response);
         getOutput().printResult(response, this::renderResponse);
         return ExitCode.SUCCESS;

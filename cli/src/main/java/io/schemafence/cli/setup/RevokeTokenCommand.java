@@ -1,5 +1,6 @@
 package io.schemafence.cli.setup;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.cli.client.ApiCall;
 import io.schemafence.cli.command.ExitCode;
 import io.schemafence.cli.command.Subcommand;
@@ -8,6 +9,7 @@ import io.schemafence.cli.output.JsonTrees;
 import io.schemafence.manager.api.ApiException;
 import io.schemafence.manager.token.TokenFile;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,16 +29,27 @@ final class RevokeTokenCommand extends Subcommand {
     @Override
     public Integer call() throws IOException {
         boolean removed = false;
+        boolean isOwnToken = false;
+        List<URI> refusingManagers = new ArrayList<>();
         List<String> failures = new ArrayList<>();
         for (URI manager : getConfiguration().getManagerUrls()) {
             try {
-                removed |= getClient()
-                        .sendRequestTo(manager, ApiCall.of("DELETE", "tokens", name))
-                        .path("removed")
-                        .asBoolean();
+                JsonNode response = getClient().sendRequestTo(manager, ApiCall.of("DELETE", "tokens", name));
+                removed |= response.path("removed").asBoolean();
+                isOwnToken |= response.path("own_token").asBoolean();
             } catch (IOException | ApiException | ConfigurationException e) {
-                failures.add(manager + " (" + e.getMessage() + ")");
+                if (e instanceof ApiException refusal
+                        && refusal.getHttpStatus() == HttpURLConnection.HTTP_UNAUTHORIZED) {
+                    refusingManagers.add(manager);
+                } else {
+                    failures.add(manager + " (" + e.getMessage() + ")");
+                }
             }
+        }
+        // A manager that refuses the very token that is being revoked has confirmed the revocation.
+        if (!isOwnToken) {
+            refusingManagers.forEach(manager -> failures.add(
+                    manager + " (it refuses the caller's token as unknown or revoked; use another token)"));
         }
         // This comes last, because the token may be the one that authorizes the calls above.
         Path tokensFile = getConfiguration().getTokensFile();

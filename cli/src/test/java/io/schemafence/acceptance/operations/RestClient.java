@@ -29,9 +29,12 @@ public record RestClient(HttpClient httpClient, String baseUrl, String token) {
         return new RestClient(httpClient, baseUrl, newToken);
     }
 
-    public HttpResponse<String> sendRequest(String method, String path, String body) {
+    public HttpResponse<String> sendRequest(String method, String path, String body, String... headers) {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(baseUrl + path))
                 .method(method, HttpRequest.BodyPublishers.ofString(body));
+        if (headers.length > 0) {
+            request.headers(headers);
+        }
         if (token != null) {
             request.header("Authorization", "Bearer " + token);
         }

@@ -16,6 +16,10 @@ import io.schemafence.manager.certificate.CertificateAuthority;
 import io.schemafence.manager.token.Role;
 import io.schemafence.manager.token.TokenFile;
 import io.schemafence.protocol.tls.TlsFiles;
+import io.schemafence.repository.Repository;
+import io.schemafence.repository.catalog.Catalog;
+import io.schemafence.repository.catalog.ControlEvents;
+import io.schemafence.repository.encryption.Keysets;
 import io.schemafence.testkit.cluster.ConfigFile;
 import io.schemafence.testkit.process.Unchecked;
 import java.io.BufferedReader;
@@ -37,6 +41,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -65,6 +70,7 @@ class ApiServerTest {
         Path configFile = InProcessCli.initializeDirectory(directory, "127.0.0.1:" + silentSocket.getLocalPort());
         new ConfigFile(configFile).putValues(Map.of("schedules", List.of(), "manager.name", "test"));
         configuration = Configuration.load(configFile);
+        createRepository(configuration);
         manager = Manager.start(new ServiceConfiguration(configuration, Optional.empty()).getManagerSettings());
         server = startServer(configuration.getTlsDirectory(), "manager");
         client = RestClient.create(configFile, "https://127.0.0.1:" + server.getPort());
@@ -133,6 +139,18 @@ class ApiServerTest {
             POST   | /restores                 | {}                         | 400 | 'backup' is required
             POST   | /restores                 | {"options": [0]}           | 400 | Field 'options'
             PUT    | /rate-limit               | {"bytes_per_second": -1}   | 400 | negative
+            POST   | /expirations              | {"dry_run": null}          | 400 | Field 'dry_run'
+            POST   | /expirations              | {"dry_run": ""}            | 400 | Field 'dry_run'
+            POST   | /expirations              | {"dry_run": " "}           | 400 | Field 'dry_run'
+            POST   | /expirations              | {"dry_run": "null"}        | 400 | Field 'dry_run'
+            POST   | /expirations              | {"ids": null}              | 400 | Field 'ids'
+            POST   | /expirations              | {"ids": ""}                | 400 | Field 'ids'
+            POST   | /restores                 | {"includes": null}         | 400 | Field 'includes'
+            POST   | /restores                 | {"schema_from": null}      | 400 | 'backup' is required
+            PUT    | /cleanups/first           | {"dry_run": null}          | 400 | Field 'dry_run'
+            PUT    | /rate-limit               | {}                         | 400 | Field 'bytes_per_second'
+            PUT    | /rate-limit               | {"bytes_per_second": ""}   | 400 | Field 'bytes_per_second'
+            PUT    | /rate-limit               | {"bytes_per_second": 0.5}  | 400 | Field 'bytes_per_second'
             PUT    | /schedule                 | {}                         | 400 | 'paused' is required
             GET    | /audit?limit=10001        | ``                         | 400 | limit must be
             GET    | /backups/latest           | ``                         | 404 | not_found
@@ -143,6 +161,43 @@ class ApiServerTest {
         HttpResponse<String> response = client.sendRequest(method, "/api/v1" + path, body);
         assertThat(response.body()).contains("\"reason_code\"", expectedReason);
         assertThat(response.statusCode()).isEqualTo(expectedStatus);
+    }
+
+    @Test
+    void answersHeadWithTheStatusOfGet() {
+        assertThat(client.sendRequest("HEAD", "/api/v1/backups", "").statusCode())
+                .isEqualTo(200);
+        assertThat(client.sendRequest("HEAD", "/api/v1/backups/latest", "").statusCode())
+                .isEqualTo(404);
+        assertThat(client.withToken(null).sendRequest("HEAD", "/metrics", "").statusCode())
+                .isEqualTo(401);
+        assertThat(client.withToken(null)
+                        .sendRequest("HEAD", "/health/ready", "")
+                        .headers()
+                        .firstValue("Content-Type"))
+                .contains("application/json");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"schedule, paused, true, false", "rate-limit, bytes_per_second, 1000, null"})
+    void delayedRequestDoesNotRevertLaterChange(String resource, String field, String firstValue, String laterValue) {
+        Catalog catalog = manager.getRepository().getCatalog();
+        String path = "/api/v1/" + resource;
+        String body = "{\"" + field + "\": %s}";
+        String position = Long.toString(catalog.read().position());
+        Supplier<HttpResponse<String>> attempt =
+                () -> client.sendRequest("PUT", path, body.formatted(firstValue), "Catalog-Position", position);
+
+        assertThat(attempt.get().statusCode()).isEqualTo(200);
+        assertThat(attempt.get().statusCode()).isEqualTo(200);
+        assertThat(client.sendRequest("PUT", path, body.formatted(laterValue)).statusCode())
+                .isEqualTo(200);
+        HttpResponse<String> delayed = attempt.get();
+
+        assertThat(catalog.read().schedulePaused()).isFalse();
+        assertThat(catalog.read().rateLimitBytesPerSecond()).isNull();
+        assertThat(delayed.statusCode()).isEqualTo(409);
+        assertThat(delayed.body()).contains("superseded");
     }
 
     @Test
@@ -167,9 +222,7 @@ class ApiServerTest {
     @Test
     void clientSkipsManagerThatReportsItselfUnavailable() throws IOException, InterruptedException {
         Path tokensFile = Files.copy(configuration.getTokensFile(), directory.resolve("deleted-tokens"));
-        TlsFiles files = manager.getSettings().agents().tls();
-        try (ApiServer unavailable = ApiServer.start(
-                manager, new ApiSettings("127.0.0.1", 0, files, tokensFile), (id, token) -> Optional.empty())) {
+        try (ApiServer unavailable = startServer(manager, tokensFile)) {
             Files.delete(tokensFile);
             ApiCall call = ApiCall.of("GET", "backups");
             assertThatThrownBy(() -> createManagerClient(unavailable.getPort()).sendRequest(call))
@@ -178,6 +231,48 @@ class ApiServerTest {
                             .sendRequest(call)
                             .isArray())
                     .isTrue();
+        }
+    }
+
+    @Test
+    void clientSkipsManagerThatLacksTheEncryptionKey() throws IOException, InterruptedException {
+        Path oldKeyFile = directory.resolve("old-key.json");
+        Keysets.createKeyFile(oldKeyFile);
+        Path newKeyFile = Files.copy(oldKeyFile, directory.resolve("new-key.json"));
+        Keysets.promoteKey(newKeyFile, Keysets.addKey(newKeyFile));
+        try (Manager outdated = startEncryptingManager(oldKeyFile);
+                Manager current = startEncryptingManager(newKeyFile);
+                ApiServer outdatedServer = startServer(outdated, configuration.getTokensFile());
+                ApiServer currentServer = startServer(current, configuration.getTokensFile())) {
+            current.getRepository().getCatalog().append("tester", new ControlEvents.SchedulePauseChanged(true));
+            ApiCall call = ApiCall.of("GET", "audit");
+
+            assertThatThrownBy(
+                            () -> createManagerClient(outdatedServer.getPort()).sendRequest(call))
+                    .hasFieldOrPropertyWithValue("reasonCode", "encryption_key_error");
+            assertThat(createManagerClient(outdatedServer.getPort(), currentServer.getPort())
+                            .sendRequest(call))
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    void repeatedRevocationOfOwnTokenSucceedsButRefusalConfirmsNoOtherToken() throws IOException {
+        Path tokensFile = directory.resolve("unrevoked-tokens");
+        new TokenFile(tokensFile).createToken("alice", Role.ADMINISTRATOR, directory.resolve("alice.token"));
+        new TokenFile(tokensFile).createToken("bob", Role.READ_ONLY);
+        try (ApiServer returned = startServer(manager, tokensFile)) {
+            List<String> urls =
+                    List.of("https://127.0.0.1:" + server.getPort(), "https://127.0.0.1:" + returned.getPort());
+            Path configFile = copyConfiguration(Map.of("client.managers", urls, "client.token_file", "alice.token"));
+
+            assertThat(InProcessCli.runCli("token", "revoke", "bob", "--config", configFile)
+                            .exitCode())
+                    .isEqualTo(1);
+            assertThat(InProcessCli.runCli("token", "revoke", "alice", "--config", configFile)
+                            .exitCode())
+                    .isZero();
+            assertThat(new TokenFile(tokensFile).listTokens()).isEmpty();
         }
     }
 
@@ -192,6 +287,40 @@ class ApiServerTest {
                             .sendRequest(ApiCall.of("GET", "backups")))
                     .hasMessageContainingAll("No manager is reachable", "hostname", "PKIX");
         }
+    }
+
+    /** A manager creates no directory repository while its seed agent is silent. */
+    private static void createRepository(Configuration settings) {
+        try (Repository repository = Repository.openForWriting(settings.getRepositorySettings())) {
+            repository.checkWritable();
+        }
+    }
+
+    private static Path copyConfiguration(Map<String, ?> overrides) {
+        return new ConfigFile(directory.resolve("schemafence.yaml"))
+                .writeCopy(directory.resolve("copy.yaml"), overrides)
+                .path();
+    }
+
+    private static Manager startEncryptingManager(Path keyFile) {
+        Path configFile = copyConfiguration(Map.of(
+                "repository.uri",
+                directory.resolve("encrypted").toString(),
+                "repository.encryption_key_file",
+                keyFile.toString(),
+                "manager.name",
+                keyFile.getFileName().toString()));
+        createRepository(Configuration.load(configFile));
+        return Manager.start(
+                new ServiceConfiguration(Configuration.load(configFile), Optional.empty()).getManagerSettings());
+    }
+
+    private static ApiServer startServer(Manager servedManager, Path tokensFile) throws IOException {
+        return ApiServer.start(
+                servedManager,
+                new ApiSettings(
+                        "127.0.0.1", 0, servedManager.getSettings().agents().tls(), tokensFile),
+                (id, token) -> Optional.empty());
     }
 
     private static ApiServer startServer(Path tlsDirectory, String role) throws IOException {

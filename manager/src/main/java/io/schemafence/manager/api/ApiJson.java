@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
@@ -33,10 +34,16 @@ import java.util.Locale;
 public final class ApiJson {
     private static final DateTimeFormatter TIME_FORMAT =
             new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
+    /** The request fields for which the OpenAPI document allows null. */
+    private static final List<String> NULLABLE_FIELDS = List.of("schema_from", "bytes_per_second");
+
     private static final ObjectMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS, DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
             .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
+            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+            .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+            .withCoercionConfigDefaults(config -> config.setAcceptBlankAsEmpty(false))
             .defaultSetterInfo(JsonSetter.Value.forContentNulls(Nulls.FAIL))
             .addModule(new SimpleModule()
                     .addSerializer(OperationId.class, ToStringSerializer.instance)
@@ -75,14 +82,19 @@ public final class ApiJson {
         }
     }
 
-    /** Parses a request body strictly, since a misspelled {@code dry_run} must not be ignored. Empty means {@code {}}. */
+    /** Parses a request body strictly, since a misspelled or null {@code dry_run} must not be ignored. Empty means {@code {}}. */
     static <T> T parseBody(String body, Class<T> type) {
         try {
-            T value = MAPPER.readValue(body.isBlank() ? "{}" : body, type);
-            if (value == null) {
+            JsonNode tree = MAPPER.readTree(body.isBlank() ? "{}" : body);
+            if (!tree.isObject()) {
                 throw new InvalidInputException("The request body must be a JSON object");
             }
-            return value;
+            tree.forEachEntry((name, value) -> {
+                if (value.isNull() && !NULLABLE_FIELDS.contains(name)) {
+                    throw new InvalidInputException("Field '" + name + "' is null; set a value or omit it");
+                }
+            });
+            return MAPPER.treeToValue(tree, type);
         } catch (UnrecognizedPropertyException e) {
             throw new InvalidInputException(
                     "Unknown field '" + e.getPropertyName() + "'; expected one of " + e.getKnownPropertyIds(), e);
@@ -95,7 +107,8 @@ public final class ApiJson {
         if (error instanceof JsonMappingException mapping) {
             return mapping.getPath().isEmpty()
                     ? "The request body must be one JSON object"
-                    : "Field '" + mapping.getPath().get(0).getFieldName() + "' has an invalid type or value";
+                    : "Field '" + mapping.getPath().get(0).getFieldName()
+                            + "' is missing, or has an invalid type or value";
         }
         return "The request body is not JSON: " + error.getOriginalMessage();
     }

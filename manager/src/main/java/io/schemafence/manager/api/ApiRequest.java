@@ -26,11 +26,18 @@ record ApiRequest(Context context, String actor) {
     }
 
     long getNumber(String name, long defaultValue) {
-        Optional<String> text = findParameter(name);
+        return parseNumber(name, findParameter(name)).orElse(defaultValue);
+    }
+
+    Optional<Long> findNumericHeader(String name) {
+        return parseNumber(name, Optional.ofNullable(context.header(name)));
+    }
+
+    private static Optional<Long> parseNumber(String name, Optional<String> text) {
         if (text.isPresent() && !text.get().matches("[0-9]{1,18}")) {
             throw new InvalidInputException(name + " must be a non-negative integer, but is '" + text.get() + "'");
         }
-        return text.map(Long::parseLong).orElse(defaultValue);
+        return text.map(Long::parseLong);
     }
 
     /** Returns how long the response may wait for the operation to end. */

@@ -5,6 +5,8 @@ import io.javalin.Javalin;
 import io.javalin.config.JavalinConfig;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
+import io.javalin.http.Handler;
+import io.javalin.http.HandlerType;
 import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
 import io.javalin.util.JavalinException;
@@ -115,10 +117,14 @@ public final class ApiServer implements AutoCloseable {
             checkBodySize(context.req().getContentLengthLong());
         });
         routes.get("/health/live", context -> sendResponse(context, Map.of("status", "live")));
-        routes.get("/health/ready", new ReadinessCheck(manager.getRepository().getCatalog()));
+        registerHandler(
+                routes,
+                HandlerType.GET,
+                "/health/ready",
+                new ReadinessCheck(manager.getRepository().getCatalog()));
         WebPage.registerFiles(routes);
         for (Route route : createRoutes()) {
-            routes.addHttpHandler(route.method(), route.path(), context -> handleRequest(route, context));
+            registerHandler(routes, route.method(), route.path(), context -> handleRequest(route, context));
         }
         routes.exception(Exception.class, ApiServer::handleFailure);
         routes.exception(
@@ -129,6 +135,14 @@ public final class ApiServer implements AutoCloseable {
                                 failure.getStatus(),
                                 HttpStatus.forStatus(failure.getStatus()).name().toLowerCase(Locale.ROOT),
                                 failure.getMessage())));
+    }
+
+    /** Without a handler for {@code HEAD}, Javalin answers it with 200 on every path that has one for {@code GET}. */
+    private static void registerHandler(RoutesConfig routes, HandlerType method, String path, Handler handler) {
+        routes.addHttpHandler(method, path, handler);
+        if (method.equals(HandlerType.GET)) {
+            routes.addHttpHandler(HandlerType.HEAD, path, handler);
+        }
     }
 
     private Connector createConnector(Server server, HttpConfiguration http) {

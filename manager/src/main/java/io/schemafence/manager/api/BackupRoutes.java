@@ -124,9 +124,17 @@ final class BackupRoutes {
     }
 
     private JsonNode setHold(ApiRequest request, boolean held) {
+        ChangePrecondition precondition = new ChangePrecondition(repository.getCatalog(), request);
         ResolvedBackup resolved = resolveBackup(request);
         BackupId id = resolved.backup().id();
-        repository.getCatalog().append(request.actor(), new RetentionEvents.HoldChanged(id, held));
+        // In an earlier attempt, 'latest' may have resolved to another backup. All points share one hold.
+        boolean releasesAlias = !held && !BackupId.isValid(request.getId());
+        precondition.appendOnce(
+                new RetentionEvents.HoldChanged(id, held),
+                event -> event instanceof RetentionEvents.HoldChanged other
+                        && (releasesAlias
+                                || other.id().equals(id)
+                                || (other.id().isPoint() && id.isPoint() && other.held() != held)));
         return ApiJson.addWarnings(Map.of("id", id, "held", held), resolved.warnings());
     }
 

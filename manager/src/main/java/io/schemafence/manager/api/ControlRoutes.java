@@ -1,5 +1,6 @@
 package io.schemafence.manager.api;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.javalin.http.HandlerType;
 import io.schemafence.manager.Manager;
 import io.schemafence.manager.history.AuditLog;
@@ -7,10 +8,12 @@ import io.schemafence.manager.schedule.RetentionService;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.repository.catalog.Catalog;
+import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ControlEvents;
 import io.schemafence.repository.catalog.Refusal;
+import io.schemafence.repository.catalog.RetentionEvents;
 import io.schemafence.repository.cleanup.CleanupReport;
 import io.schemafence.repository.repair.RepositoryRepair;
 import io.schemafence.repository.retention.Expiry;
@@ -19,6 +22,7 @@ import io.schemafence.repository.store.StoreException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Operator controls, expiry and the audit log. */
@@ -33,7 +37,8 @@ final class ControlRoutes {
 
     record ScheduleBody(@Nullable Boolean paused) {}
 
-    record RateLimitBody(@Nullable Long bytesPerSecond) {}
+    record RateLimitBody(
+            @JsonProperty(required = true) @Nullable Long bytesPerSecond) {}
 
     /** A null {@code ids} applies the retention policy. An empty list expires nothing. */
     record ExpiryBody(@Nullable List<String> ids, boolean dryRun) {}
@@ -56,14 +61,18 @@ final class ControlRoutes {
         if (body.paused() == null) {
             throw new InvalidInputException("Field 'paused' is required");
         }
-        catalog.append(request.actor(), new ControlEvents.SchedulePauseChanged(body.paused()));
+        changeSetting(request, new ControlEvents.SchedulePauseChanged(body.paused()));
         return body;
     }
 
     private RateLimitBody setRateLimit(ApiRequest request) throws IOException {
         RateLimitBody body = request.parseBody(RateLimitBody.class);
-        catalog.append(request.actor(), new ControlEvents.RateLimitChanged(body.bytesPerSecond()));
+        changeSetting(request, new ControlEvents.RateLimitChanged(body.bytesPerSecond()));
         return body;
+    }
+
+    private void changeSetting(ApiRequest request, CatalogEvent event) {
+        new ChangePrecondition(catalog, request).appendOnce(event, event.getClass()::isInstance);
     }
 
     private ExpiryResult expireBackups(ApiRequest request) throws IOException {
@@ -92,7 +101,12 @@ final class ControlRoutes {
     }
 
     private Map<String, String> forgetManager(ApiRequest request) {
-        manager.getRetentionService().forgetManager(request.actor(), request.getId());
+        ChangePrecondition precondition = new ChangePrecondition(catalog, request);
+        Predicate<CatalogEvent> isRemoval = event -> event instanceof RetentionEvents.ManagerPolicyRemoved removal
+                && RetentionService.matchesName(removal.managerName(), request.getId());
+        manager.getRetentionService()
+                .forgetManager(
+                        request.actor(), request.getId(), state -> precondition.isApplied(state, isRemoval, isRemoval));
         return Map.of("forgotten", request.getId());
     }
 

@@ -105,20 +105,29 @@ public final class RetentionService {
      * Removes the policy and the heartbeat of a manager. If it still runs, it publishes both again. The name of
      * an inherited policy may lack its suffix.
      *
+     * @param isApplied whether a state has the record of another attempt at this request
      * @throws CatalogRefusalException if no manager has that name
      */
-    public void forgetManager(String actor, String name) {
-        catalog.append(actor, state -> {
+    public void forgetManager(String actor, String name, Predicate<CatalogState> isApplied) {
+        catalog.appendIfPresent(actor, state -> {
+            if (isApplied.test(state)) {
+                return Optional.empty();
+            }
             Set<String> names = readPolicies(state).keySet();
             String storedName = names.stream()
-                    .filter(other -> other.equals(name) || other.startsWith(name + ManagerPolicy.INHERITED_SEPARATOR))
+                    .filter(other -> matchesName(other, name))
                     // The policy of a running manager would be published again at once.
                     .min(Comparator.comparing(managerName::equals))
                     .orElseThrow(() -> new CatalogRefusalException(
                             Refusal.NOT_FOUND, "No manager is named '" + name + "'; the managers are " + names));
-            return new RetentionEvents.ManagerPolicyRemoved(storedName);
+            return Optional.of(new RetentionEvents.ManagerPolicyRemoved(storedName));
         });
         removeHeartbeats(sender -> Heartbeats.getManagerName(sender).equals(name));
+    }
+
+    /** Returns whether {@code storedName} is {@code name}, with or without the suffix of an inherited policy. */
+    public static boolean matchesName(String storedName, String name) {
+        return storedName.equals(name) || storedName.startsWith(name + ManagerPolicy.INHERITED_SEPARATOR);
     }
 
     /** After an adoption, removes the heartbeats of the other managers that hold no lease. Running ones send theirs again. */

@@ -70,12 +70,14 @@ paths:
     parameters: [{$ref: "#/components/parameters/Backup"}]
     put:
       operationId: holdBackup
+      parameters: [{$ref: "#/components/parameters/Position"}]
       summary: Protect a backup from expiry
       responses:
         "200": {$ref: "#/components/responses/Hold"}
         default: {$ref: "#/components/responses/Failure"}
     delete:
       operationId: releaseBackup
+      parameters: [{$ref: "#/components/parameters/Position"}]
       summary: Remove a backup's hold
       responses:
         "200": {$ref: "#/components/responses/Hold"}
@@ -188,6 +190,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/Id"}]
     delete:
       operationId: forgetManager
+      parameters: [{$ref: "#/components/parameters/Position"}]
       summary: Stop applying the retention policy of the removed manager with this name
       responses:
         "200":
@@ -213,6 +216,7 @@ paths:
   /api/v1/schedule:
     put:
       operationId: setSchedulePause
+      parameters: [{$ref: "#/components/parameters/Position"}]
       summary: Pause or resume the schedules
       requestBody:
         required: true
@@ -225,8 +229,10 @@ paths:
   /api/v1/rate-limit:
     put:
       operationId: setRateLimit
+      parameters: [{$ref: "#/components/parameters/Position"}]
       summary: Cap each node's upload rate
       requestBody:
+        required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/RateLimit"}}}
       responses:
         "200":
@@ -236,6 +242,7 @@ paths:
   /api/v1/repository/adopt:
     post:
       operationId: adoptRepository
+      parameters: [{$ref: "#/components/parameters/Position"}]
       summary: Give the repository to the manager's cluster
       responses:
         "200":
@@ -260,8 +267,8 @@ paths:
       summary: Revoke a token on this manager only
       responses:
         "200":
-          description: Whether this manager had the token
-          content: {application/json: {schema: {type: object, properties: {removed: {type: boolean}}}}}
+          description: Whether this manager had the token, and whether it authorized this request
+          content: {application/json: {schema: {type: object, properties: {removed: {type: boolean}, own_token: {type: boolean}}}}}
         default: {$ref: "#/components/responses/Failure"}
   /api/v1/audit:
     get:
@@ -341,6 +348,11 @@ components:
   parameters:
     Id: {name: id, in: path, required: true, schema: {type: string}}
     Backup: {name: id, in: path, required: true, description: "The ID of a backup or a recovery point, latest or latest-point", schema: {type: string}}
+    Position:
+      name: Catalog-Position
+      in: header
+      description: The newest audit position before the first attempt. The request is not applied over a later change of the same setting
+      schema: {type: integer, format: int64, minimum: 0}
     Wait:
       name: wait_ms
       in: query
@@ -371,6 +383,7 @@ components:
     SchedulePause: {type: object, required: [paused], properties: {paused: {type: boolean}}}
     RateLimit:
       type: object
+      required: [bytes_per_second]
       properties:
         bytes_per_second: {type: [integer, "null"], format: int64, minimum: 0, description: 0 or null for no cap}
     Backup:
@@ -543,6 +556,7 @@ components:
         deleted_bytes: {type: integer, format: int64}
         unmeasured_object_count: {type: integer, format: int64}
         unknown_object_count: {type: integer, format: int64}
+        expired_series_count: {type: integer}
     AuditEntry:
       type: object
       properties:

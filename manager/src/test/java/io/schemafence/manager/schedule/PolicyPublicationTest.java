@@ -87,10 +87,10 @@ class PolicyPublicationTest {
     void runningManagerPublishesAgainAfterItIsForgotten() {
         RetentionService first = createService("first-0", 1, true);
         first.publishPolicy();
-        assertThatThrownBy(() -> first.forgetManager("tester", "frist"))
+        assertThatThrownBy(() -> first.forgetManager("tester", "frist", current -> false))
                 .hasMessageContaining("the managers are [first]");
 
-        first.forgetManager("tester", "first");
+        first.forgetManager("tester", "first", current -> false);
         assertThat(catalog.read().managerPolicies()).isEmpty();
         first.publishPolicy();
         assertThat(catalog.read().managerPolicies()).containsOnlyKeys("first");
@@ -117,7 +117,7 @@ class PolicyPublicationTest {
                 .as("while a hold may be lost")
                 .isEmpty();
 
-        first.forgetManager("tester", ManagerPolicy.REPAIR_NAME);
+        first.forgetManager("tester", ManagerPolicy.REPAIR_NAME, current -> false);
         assertThat(first.applyPolicies("tester", false)).hasSize(1);
     }
 
