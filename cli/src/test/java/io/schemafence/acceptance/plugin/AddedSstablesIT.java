@@ -11,7 +11,6 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import io.schemafence.acceptance.AcceptanceFixture;
-import io.schemafence.acceptance.SnapshotMode;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.acceptance.continuous.TableFiles;
 import io.schemafence.acceptance.plugin.PluginProbe.OpenSnapshot;
@@ -38,7 +37,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** When the plugin lets a streamed or imported SSTable join a base, and when it releases the file. */
-@SnapshotMode
 class AddedSstablesIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
@@ -209,31 +207,24 @@ class AddedSstablesIT {
 
     @Test
     void nodeStartsAfterDrainThatDiscardsQueuedDeletions() throws IOException {
-        tables.createTable("shop.drained", 0);
-        cluster.executeDdl("CREATE INDEX ON shop.drained (id) USING 'sai'");
-        List<Path> pinnedFiles = flushIndexedSstable("drained");
-        plugin.client()
-                .call(
-                        PluginMethods.CREATE_SNAPSHOT,
-                        PluginProbe.describeSnapshot("shop.drained").build());
-        node.compactTables("shop", "drained");
-        node.getJmx().createMBean(DISK_FAILURE, "io.schemafence.testnode.DiskFailure");
-        node.getJmx().invoke(DISK_FAILURE, "stallDeletions");
-        // Cassandra deletes these when the pin of one input ends, and another input stays pinned.
-        for (Path file :
-                Iterables.filter(pinnedFiles, pinned -> !pinned.toString().contains("-SAI+"))) {
-            Files.delete(file);
-        }
+        List<Path> files = createOrphanedIndexFiles("drained");
 
         node.runNodetool("drain").requireSuccess();
         node.stop();
-        node.start();
+        List<Path> remainingFiles = files.stream().filter(Files::exists).toList();
 
-        plugin.awaitReady();
-        createStallBean();
-        assertThat(cluster.executeOnNode(1, ConsistencyLevel.ONE, "SELECT id FROM shop.drained")
-                        .all())
-                .hasSize(2);
+        assertNodeStartsWithRows("drained");
+        assertThat(remainingFiles).isEmpty();
+    }
+
+    @Test
+    void nodeStartsAfterCrashBeforeOrphanedIndexFilesAreDeleted() throws IOException {
+        List<Path> files = createOrphanedIndexFiles("orphaned");
+
+        node.kill();
+
+        assertThat(files).anyMatch(Files::exists);
+        assertNodeStartsWithRows("orphaned");
     }
 
     @Test
@@ -259,6 +250,35 @@ class AddedSstablesIT {
             plugin.awaitReady();
             createStallBean();
         }
+    }
+
+    /** Returns the files of a compaction's input, of which only the SAI files remain. Their deletion is stalled. */
+    private static List<Path> createOrphanedIndexFiles(String name) throws IOException {
+        tables.createTable("shop." + name, 0);
+        cluster.executeDdl("CREATE INDEX ON shop." + name + " (id) USING 'sai'");
+        List<Path> pinnedFiles = flushIndexedSstable(name);
+        plugin.client()
+                .call(
+                        PluginMethods.CREATE_SNAPSHOT,
+                        PluginProbe.describeSnapshot("shop." + name).build());
+        node.compactTables("shop", name);
+        node.getJmx().createMBean(DISK_FAILURE, "io.schemafence.testnode.DiskFailure");
+        node.getJmx().invoke(DISK_FAILURE, "stallDeletions");
+        // Cassandra deletes these when the pin of one input ends, and another input stays pinned.
+        for (Path file :
+                Iterables.filter(pinnedFiles, pinned -> !pinned.toString().contains("-SAI+"))) {
+            Files.delete(file);
+        }
+        return pinnedFiles;
+    }
+
+    private static void assertNodeStartsWithRows(String name) {
+        node.start();
+        plugin.awaitReady();
+        createStallBean();
+        assertThat(cluster.executeOnNode(1, ConsistencyLevel.ONE, "SELECT id FROM shop." + name)
+                        .all())
+                .hasSize(2);
     }
 
     private static void createStallBean() {

@@ -1,6 +1,7 @@
 package io.schemafence.plugin.node;
 
 import com.google.common.collect.MapMaker;
+import java.io.IOError;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -9,18 +10,22 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.cassandra.concurrent.ScheduledExecutors;
+import org.apache.cassandra.db.lifecycle.SSTableSet;
 import org.apache.cassandra.db.lifecycle.Tracker;
 import org.apache.cassandra.io.sstable.Descriptor;
 import org.apache.cassandra.io.sstable.format.SSTableFormat;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
+import org.apache.cassandra.io.util.File;
 import org.apache.cassandra.notifications.INotification;
 import org.apache.cassandra.notifications.INotificationConsumer;
+import org.apache.cassandra.notifications.SSTableAddedNotification;
 import org.apache.cassandra.notifications.SSTableListChangedNotification;
 
 /**
  * Deletes the SAI and SASI files of the SSTables that Cassandra has deleted. Cassandra leaves them until the last input of the
- * same compaction is released, which a pin delays. If it stops meanwhile, it refuses to start, because their modification time
- * is not the one in its transaction log. Thread-safe. See journal/added-sstables.md.
+ * same compaction is released, which a pin delays. If it stops meanwhile, it refuses to start unless their modification time
+ * is the one in its transaction log. {@link IndexFileTimes} ensures that until Cassandra rewrites another component, such as
+ * Summary.db. Thread-safe. See journal/added-sstables.md.
  */
 public final class OrphanedIndexFiles implements INotificationConsumer, AutoCloseable {
     private final Set<Tracker> trackers =
@@ -41,15 +46,29 @@ public final class OrphanedIndexFiles implements INotificationConsumer, AutoClos
     }
 
     /** Must precede each pin of one of the table's SSTables. */
-    public synchronized void watchTable(Tracker tracker) {
-        if (!closed && trackers.add(tracker)) {
-            tracker.subscribe(this);
+    public void watchTable(Tracker tracker) {
+        synchronized (this) {
+            if (!closed && trackers.add(tracker)) {
+                tracker.subscribe(this);
+            }
+        }
+        alignModificationTimes(tracker.getView().select(SSTableSet.CANONICAL));
+    }
+
+    private static void alignModificationTimes(Iterable<SSTableReader> sstables) {
+        try {
+            sstables.forEach(IndexFileTimes::alignModificationTime);
+        } catch (RuntimeException | LinkageError | AssertionError | IOError e) {
+            PluginThreads.logFailure("Cannot set the modification time of an index file", e);
         }
     }
 
     @Override
     public void handleNotification(INotification notification, Object sender) {
-        if (notification instanceof SSTableListChangedNotification changed) {
+        if (notification instanceof SSTableAddedNotification addition) {
+            alignModificationTimes(addition.added);
+        } else if (notification instanceof SSTableListChangedNotification changed) {
+            alignModificationTimes(changed.added);
             try {
                 // An aborted compaction reports its inputs as removed too.
                 changed.removed.stream()
@@ -64,9 +83,8 @@ public final class OrphanedIndexFiles implements INotificationConsumer, AutoClos
 
     private void recordIndexFiles(SSTableReader sstable) {
         Descriptor descriptor = sstable.descriptor;
-        List<Path> files = sstable.getComponents().stream()
-                .filter(component -> !descriptor.getFormat().allComponents().contains(component))
-                .map(component -> descriptor.fileFor(component).toPath())
+        List<Path> files = IndexFileTimes.listIndexFiles(sstable).stream()
+                .map(File::toPath)
                 .toList();
         if (!files.isEmpty()) {
             indexFilesByDataFile.put(
@@ -84,7 +102,12 @@ public final class OrphanedIndexFiles implements INotificationConsumer, AutoClos
     private void deleteOrphanedFiles() {
         indexFilesByDataFile.forEach((dataFile, indexFiles) -> {
             if (Files.notExists(dataFile)) {
-                indexFiles.forEach(PluginDirectory::deleteTemporaryFile);
+                // The newest file is last, so that a crash in between leaves the time that Cassandra expects.
+                indexFiles.stream()
+                        .map(file -> Map.entry(file, file.toFile().lastModified()))
+                        .sorted(Map.Entry.comparingByValue())
+                        .map(Map.Entry::getKey)
+                        .forEach(PluginDirectory::deleteTemporaryFile);
                 indexFilesByDataFile.remove(dataFile);
             }
         });
