@@ -14,5 +14,5 @@ schema change or a manager's start makes one more call for each 250 distinct def
 once. The time was not measured. Triggers, replication and features that `cassandra.yaml` turns off depend on the target, and are
 not validated. Nor are unused types and functions, tables that were dropped during the backup, or conflicts between tables.
 
-**Test.** `AlteredSchemaIT.viewThatCannotBeCreatedIsNamedByTheBackup`. `TypeHistory` generates seeded histories of types, keys,
+**Test.** `AlteredSchemaIT.viewWhoseFilterNamesARenamedFieldIsRestorable` is expected to fail. The fix has `AlteredSchemaIT.viewThatCannotBeCreatedIsNamedByTheBackup`. `TypeHistory` generates seeded histories of types, keys,
 indexes, views, masks and vectors for a round trip.

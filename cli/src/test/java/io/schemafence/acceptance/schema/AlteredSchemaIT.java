@@ -10,6 +10,7 @@ import com.google.common.io.MoreFiles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.testkit.process.CommandResult;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -127,6 +128,9 @@ class AlteredSchemaIT {
                 List.of("int", "c > blob_as_int((blob) 0x)", "1"),
                 List.of("int", "c = increment(1)", "2"),
                 List.of("int", "c = 1 + 1", "2"),
+                List.of("frozen<set<int>>", "c CONTAINS (int) 3", "{3}"),
+                List.of("frozen<map<int, text>>", "c CONTAINS (text) 'a'", "{3: 'a'}"),
+                List.of("frozen<map<int, text>>", "c CONTAINS KEY increment(2)", "{3: 'a'}"),
                 List.of("blob", "c = textasblob('''')", "0x27"),
                 List.of("frozen<address>", "c = {\"Zip\": 1, city: 'L''Aquila'}", "{\"Zip\": 1, city: 'L''Aquila'}"),
                 List.of("frozen<map<text, list<text>>>", "c = {'''': ['''']}", "{'''': ['''']}"));
@@ -141,6 +145,38 @@ class AlteredSchemaIT {
         assertThat(expected).hasSize(2 * (cases.size() + 1));
 
         assertThat(restoreKeyspace().rows()).isEqualTo(expected);
+    }
+
+    /** journal/view-filter-with-replaced-function.md */
+    @Test
+    @ExpectedFailure("rows of the view with a replaced function")
+    void viewWhoseFunctionWasReplacedHasTheSameRows() {
+        String function = "FUNCTION KS.increment(a int) CALLED ON NULL INPUT RETURNS int LANGUAGE java AS ";
+        executeStatements("CREATE " + function + "'return a + 1;'");
+        createFilteredView("items", "int", "c = increment(1)", "2");
+        executeStatements(
+                "INSERT INTO KS.items (k, c) VALUES (1, 3)", "CREATE OR REPLACE " + function + "'return a + 2;'");
+        SortedSet<String> expected = readContents(cluster, keyspace).rows();
+
+        assertThat(restoreKeyspace().rows())
+                .as("rows of the view with a replaced function")
+                .isEqualTo(expected);
+    }
+
+    /** journal/definition-validation.md */
+    @Test
+    @ExpectedFailure("status of the backup after the rename")
+    void viewWhoseFilterNamesARenamedFieldIsRestorable() {
+        executeStatements("CREATE TYPE KS.tag (code int, version int)");
+        createFilteredView("items", "frozen<tag>", "c = {code: 1}", "{code: 1}");
+        executeStatements("ALTER TYPE KS.tag RENAME code TO id");
+
+        JsonNode backup = cluster.runCli("backup", "--json").parseJson();
+
+        assertThat(backup.path("reason_code").asText("")).isIn("", "definition_rejected");
+        assertThat(backup.path("status").asText())
+                .as("status of the backup after the rename")
+                .isEqualTo("restorable");
     }
 
     @Test

@@ -29,6 +29,7 @@ import org.apache.cassandra.cql3.terms.Terms;
 import org.apache.cassandra.cql3.terms.Tuples;
 import org.apache.cassandra.cql3.terms.UserTypes;
 import org.apache.cassandra.db.marshal.AbstractType;
+import org.apache.cassandra.db.marshal.MapType;
 import org.apache.cassandra.db.marshal.TupleType;
 import org.apache.cassandra.db.marshal.UserType;
 import org.apache.cassandra.exceptions.CassandraException;
@@ -62,8 +63,7 @@ final class FilterConverter {
         ColumnsExpression.Raw columns = (ColumnsExpression.Raw) requireField(relation, "rawExpressions");
         Terms.Raw terms = (Terms.Raw) requireField(relation, "rawTerms");
         Object element = readField(columns, "rawElement");
-        AbstractType<?> type =
-                element == null && relation.operator().appliesToColumnValues() ? findOperandType(columns) : null;
+        AbstractType<?> type = element == null ? findOperandType(relation.operator(), findColumnType(columns)) : null;
         List<String> operands = terms.getText().isEmpty()
                 ? List.of()
                 : terms.asList().stream().map(term -> renderTerm(term, type)).toList();
@@ -75,7 +75,13 @@ final class FilterConverter {
                 + (isList ? "(" + String.join(", ", operands) + ")" : String.join(" AND ", operands));
     }
 
-    private @Nullable AbstractType<?> findOperandType(ColumnsExpression.Raw columns) {
+    private static @Nullable AbstractType<?> findOperandType(Operator operator, @Nullable AbstractType<?> columnType) {
+        return operator.appliesToColumnValues()
+                ? columnType
+                : findSubtype(columnType, columnType instanceof MapType && !operator.appliesToMapKeys() ? 1 : 0);
+    }
+
+    private @Nullable AbstractType<?> findColumnType(ColumnsExpression.Raw columns) {
         List<AbstractType<?>> types = new ArrayList<>();
         for (ColumnIdentifier name : columns.identifiers()) {
             ColumnMetadata column = view.metadata.getColumn(name);
