@@ -22,12 +22,12 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Checks docs/continuity.md and docs/recovery-points.md on MinIO. docs/reliability.md lists the system properties. */
-@EnabledIfSystemProperty(named = "campaign.seed", matches = ".+", disabledReason = "takes about 15 minutes")
+@Tag("external")
 class ContinuityCampaignIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
@@ -36,6 +36,9 @@ class ContinuityCampaignIT {
     private static final boolean IS_PERIODIC = Boolean.getBoolean("campaign.periodic");
 
     private static final Duration WINDOW = Duration.ofSeconds(Long.getLong("campaign.window.seconds", 86_400));
+
+    /** Without {@code campaign.seed}, only these run. */
+    private static final String SHORT_RUN_SCENARIOS = "kill-agents,spool";
 
     private record Scenario(String name, boolean permitsGap, Runnable fault) {}
 
@@ -113,8 +116,10 @@ class ContinuityCampaignIT {
     }
 
     private static List<Scenario> selectScenarios(List<Scenario> scenarios) {
-        List<String> names =
-                Splitter.on(',').omitEmptyStrings().splitToList(System.getProperty("campaign.scenarios", ""));
+        List<String> names = Splitter.on(',')
+                .omitEmptyStrings()
+                .splitToList(System.getProperty(
+                        "campaign.scenarios", System.getProperty("campaign.seed") == null ? SHORT_RUN_SCENARIOS : ""));
         assertThat(names)
                 .as("campaign.scenarios")
                 .isSubsetOf(scenarios.stream().map(Scenario::name).toList());

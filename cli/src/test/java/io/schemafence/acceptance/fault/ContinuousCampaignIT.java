@@ -12,6 +12,6 @@ class ContinuousCampaignIT {
 
     @Test
     void keepsEveryPromiseUnderFaults() throws IOException {
-        FaultCampaignIT.checkCampaign(FIXTURE, true);
+        FaultCampaignIT.checkCampaign(FIXTURE, FaultCampaignIT.Mode.CONTINUOUS);
     }
 }

@@ -26,21 +26,31 @@ class FaultCampaignIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
 
-    @Test
-    void keepsEveryPromiseUnderFaults() throws IOException {
-        checkCampaign(FIXTURE, false);
+    enum Mode {
+        SNAPSHOTS,
+        CONTINUOUS,
+        CRASHES
     }
 
-    static void checkCampaign(AcceptanceFixture fixture, boolean isContinuous) throws IOException {
+    @Test
+    void keepsEveryPromiseUnderFaults() throws IOException {
+        checkCampaign(FIXTURE, Mode.SNAPSHOTS);
+    }
+
+    static void checkCampaign(AcceptanceFixture fixture, Mode mode) throws IOException {
+        boolean isContinuous = mode != Mode.SNAPSHOTS;
+        boolean hasOnlyCrashes = mode == Mode.CRASHES;
         CampaignSettings campaign = new CampaignSettings(
                 Long.getLong("campaign.seed", 1),
-                Integer.getInteger("campaign.faults", 8),
+                Integer.getInteger("campaign.faults", hasOnlyCrashes ? 2 : 8),
                 Duration.ofSeconds(Long.getLong("campaign.fault.seconds", 8)),
-                Integer.getInteger("campaign.writes.per.second", 100));
+                Integer.getInteger("campaign.writes.per.second", 100),
+                hasOnlyCrashes);
         Optional<S3Server> store = Boolean.getBoolean("campaign.directory")
                 ? Optional.empty()
                 : Optional.of(Boolean.getBoolean("campaign.minio") ? fixture.startMinio() : fixture.startS3Proxy());
-        Duration window = Duration.ofSeconds(isContinuous ? Long.getLong("campaign.window.seconds", 0) : 0);
+        Duration window =
+                Duration.ofSeconds(isContinuous ? Long.getLong("campaign.window.seconds", hasOnlyCrashes ? 60 : 0) : 0);
         URI directoryRepository = fixture.createDirectory().toUri();
         Consumer<ClusterSettings.Builder> sharedSettings = settings -> {
             settings.repository(directoryRepository).configureNodes(node -> node.putYaml("auto_snapshot", false));
@@ -60,7 +70,10 @@ class FaultCampaignIT {
                 settings -> settings.nodeCount(Integer.getInteger("campaign.nodes", 3))
                         .managerCount(2)
                         .putConfig("backup.barrier_timeout", Long.getLong("campaign.barrier.seconds", 60) + "s")
-                        .configureNodes(node -> node.putYaml("hinted_handoff_enabled", false))));
+                        .configureNodes(
+                                hasOnlyCrashes
+                                        ? FaultCampaignIT::useDefaultCommitLog
+                                        : node -> node.putYaml("hinted_handoff_enabled", false))));
         FaultInjector injector = fixture.registerResource(new FaultInjector(source, store));
         source.start();
         LogUsage logUsage = new LogUsage(source);
@@ -74,6 +87,10 @@ class FaultCampaignIT {
         assertThat(log.getCounts().get("rows checked")).isPositive();
         assertThat(log.getCounts().containsKey("points checked")).isEqualTo(!window.isZero());
         logUsage.assertUsage(isContinuous);
+    }
+
+    private static void useDefaultCommitLog(NodeSettings.Builder node) {
+        node.putYaml("commitlog_sync", "periodic");
     }
 
     private static void useTrieFormats(NodeSettings.Builder node) {

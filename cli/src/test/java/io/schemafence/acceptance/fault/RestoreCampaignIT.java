@@ -42,7 +42,8 @@ class RestoreCampaignIT {
             Long.getLong("campaign.seed", 1),
             Integer.getInteger("campaign.faults", 3),
             Duration.ofSeconds(Long.getLong("campaign.fault.seconds", 8)),
-            Integer.getInteger("campaign.writes.per.second", 100));
+            Integer.getInteger("campaign.writes.per.second", 100),
+            /* hasOnlyCrashes= */ false);
 
     private static final boolean IS_CONTINUOUS = FIXTURE.isContinuousByDefault();
 

@@ -27,7 +27,8 @@ record Round(int index, List<Fault> faults, double progress, Duration faultDurat
         Random random = new Random(settings.seed());
         Deque<Fault> pending = new ArrayDeque<>();
         while (pending.size() < settings.faultCount()) {
-            List<Fault.Kind> shuffled = new ArrayList<>(kinds);
+            List<Fault.Kind> shuffled =
+                    new ArrayList<>(settings.hasOnlyCrashes() ? List.of(Fault.Kind.KILL_NODE) : kinds);
             Collections.shuffle(shuffled, random);
             shuffled.stream()
                     .limit(settings.faultCount() - (long) pending.size())
@@ -44,7 +45,8 @@ record Round(int index, List<Fault> faults, double progress, Duration faultDurat
         while (!pending.isEmpty()) {
             rounds.add(new Round(
                     rounds.size(),
-                    removeCompatibleFaults(pending, 1 + random.nextInt(MAX_SIMULTANEOUS_FAULTS)),
+                    removeCompatibleFaults(
+                            pending, settings.hasOnlyCrashes() ? 1 : 1 + random.nextInt(MAX_SIMULTANEOUS_FAULTS)),
                     Math.max(0, random.nextDouble(-0.2, 0.8)),
                     Duration.ofMillis(
                             random.nextLong(settings.maxFaultDuration().toMillis())),
