@@ -12,6 +12,7 @@ import io.schemafence.testkit.cluster.LocalCluster;
 import io.schemafence.testkit.cluster.NodeSettings;
 import io.schemafence.testkit.process.CommandResult;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** A cluster of an {@link AcceptanceFixture}, with a shared CQL session and shortcuts for the command line. */
@@ -33,6 +34,14 @@ public final class TestCluster extends LocalCluster {
     /** Runs {@code schemafence arguments --json}, requires exit code 0, and returns the document. */
     public JsonNode runJson(String... arguments) {
         return getCli().runJson(arguments);
+    }
+
+    /** Returns the whole audit log, without the sessions and series that managers open and close on their own. */
+    public List<JsonNode> readOperationAudit() {
+        return runJson("audit", "--limit", "10000")
+                .valueStream()
+                .filter(entry -> !entry.path("action").asText().matches("(session|point_series)_.*"))
+                .toList();
     }
 
     /** Returns the shared session: QUORUM, no schema metadata, no wait for schema agreement. */

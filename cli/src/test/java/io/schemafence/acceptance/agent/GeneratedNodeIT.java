@@ -12,7 +12,6 @@ import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.TlsChannelCredentials;
 import io.schemafence.acceptance.AcceptanceFixture;
-import io.schemafence.acceptance.SnapshotMode;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.agent.Agent;
 import io.schemafence.protocol.agent.AwaitProgressRequest;
@@ -66,7 +65,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
  * Drives a real agent process over gRPC, as a manager does, with generated files in place of Cassandra. The system
  * properties {@code density.sstables} and {@code density.largeFileBytes} scale it up; see journal/node-manifests.md.
  */
-@SnapshotMode
 class GeneratedNodeIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
-import io.schemafence.acceptance.SnapshotMode;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.process.CommandResult;
@@ -32,7 +31,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Restarts node 2 with less data than it had acknowledged. Node 1 misses writes, and node 3's agent is down. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-@SnapshotMode
 class DiskLossIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import io.schemafence.acceptance.AcceptanceFixture;
-import io.schemafence.acceptance.SnapshotMode;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.cluster.ClusterSettings;
@@ -23,7 +22,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Streams ranges from replicas that may lack writes. Each node has one token, in the order of the node numbers. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-@SnapshotMode
 class InheritedGapIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();

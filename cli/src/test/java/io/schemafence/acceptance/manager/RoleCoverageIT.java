@@ -6,7 +6,6 @@ import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.cql.ResultSet;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
-import io.schemafence.acceptance.SnapshotMode;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.process.CommandResult;
 import java.io.IOException;
@@ -24,7 +23,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Backs up system_auth at its default replication factor of 1 while a node is not saved. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-@SnapshotMode
 class RoleCoverageIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
-import io.schemafence.acceptance.SnapshotMode;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.fault.TcpProxy;
 import io.schemafence.testkit.process.Polling;
@@ -34,7 +33,6 @@ import org.openqa.selenium.logging.LogType;
 /** Drives the web page in Chromium against a real cluster. Screenshots go to target/web-page-*.png. */
 @Tag("external")
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-@SnapshotMode
 class WebPageIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();

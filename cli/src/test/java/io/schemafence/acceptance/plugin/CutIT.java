@@ -22,7 +22,6 @@ import static org.assertj.core.api.Assertions.tuple;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import io.schemafence.acceptance.AcceptanceFixture;
-import io.schemafence.acceptance.SnapshotMode;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.acceptance.continuous.TableFiles;
 import io.schemafence.acceptance.plugin.PluginProbe.OpenSnapshot;
@@ -58,7 +57,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** When the plugin uses a base instead of a snapshot. Tests with a {@link SpoolStall} run first, while spool file numbers are low. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-@SnapshotMode
 class CutIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.schemafence.acceptance.AcceptanceFixture;
-import io.schemafence.acceptance.SnapshotMode;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.acceptance.plugin.PluginProbe.OpenSnapshot;
 import io.schemafence.testkit.cluster.CassandraNode;
@@ -20,7 +19,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** No base misses a write that decided to skip the commit log before its table became eligible. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-@SnapshotMode
 class UnloggedWritesIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();

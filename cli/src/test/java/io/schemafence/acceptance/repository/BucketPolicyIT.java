@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import io.schemafence.acceptance.AcceptanceFixture;
-import io.schemafence.acceptance.SnapshotMode;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
@@ -33,7 +32,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** The policies of the distribution allow what each role needs, and nothing that destroys another's objects. */
 @Tag("external")
-@SnapshotMode
 class BucketPolicyIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();

@@ -3,7 +3,6 @@ package io.schemafence.acceptance.restoredata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemafence.acceptance.AcceptanceFixture;
-import io.schemafence.acceptance.SnapshotMode;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.process.CommandResult;
 import java.util.Map;
@@ -11,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Accord runs no triggers, so a replacement cannot block the transactions that follow its safety backup. */
-@SnapshotMode
 class TransactionalReplaceIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();

@@ -14,11 +14,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
-import io.schemafence.acceptance.SnapshotMode;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.process.Polling;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Restores while a node or its agent is down. Each test has its own keyspace, and starts from three running nodes. */
-@SnapshotMode
 class UnreachableNodeRestoreIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
@@ -68,11 +67,11 @@ class UnreachableNodeRestoreIT {
         assertCompleted(cluster.runJson(
                 "restore", backupId, "--include", "saved.items", "--rename", "saved=definitions", "--schema-only"));
         JsonNode restore = cluster.runJson("restore", backupId, "--rename", "saved=recorded");
-        JsonNode audit = cluster.runJson("audit");
+        List<JsonNode> audit = cluster.readOperationAudit();
         JsonNode readOnly = cluster.runJson(
                 "restore", backupId, "--include", "saved.items", "--rename", "saved=unrecorded", "--read-only");
 
-        assertThat(cluster.runJson("audit")).isEqualTo(audit);
+        assertThat(cluster.readOperationAudit()).isEqualTo(audit);
         assertThat(restore.get("pending_nodes").findValuesAsText("address")).containsExactly(address);
         assertThat(restore.get("datacenters_without_local_quorum"))
                 .map(JsonNode::asText)

@@ -3,7 +3,6 @@ package io.schemafence.acceptance.retention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemafence.acceptance.AcceptanceFixture;
-import io.schemafence.acceptance.SnapshotMode;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.cluster.ClusterSettings;
 import java.net.URI;
@@ -12,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** An adoption compares the cluster with the former owner's newest recovery point, by the nodes' records of restores. */
-@SnapshotMode
 class PointAdoptionIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();

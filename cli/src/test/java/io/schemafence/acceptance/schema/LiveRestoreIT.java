@@ -8,7 +8,6 @@ import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
-import io.schemafence.acceptance.SnapshotMode;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.PluginClient;
@@ -33,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Restores into the cluster that made the backup. Each test has its own keyspace. */
-@SnapshotMode
 class LiveRestoreIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
@@ -88,9 +86,9 @@ class LiveRestoreIT {
         String backupId = createAndBackUpKeyspace("original");
         KeyspaceContents expected = readContents(cluster, "original");
 
-        JsonNode audit = cluster.runJson("audit");
+        List<JsonNode> audit = cluster.readOperationAudit();
         cluster.runJson("restore", backupId, "--rename", "original=duplicate", "--read-only");
-        assertThat(cluster.runJson("audit")).isEqualTo(audit);
+        assertThat(cluster.readOperationAudit()).isEqualTo(audit);
         cluster.runJson("restore", backupId, "--rename", "original=definitions", "--schema-only");
         assertThat(readContents(cluster, "original")).isEqualTo(expected);
         cluster.executeDdl("ALTER TYPE original.phone ADD extension int");

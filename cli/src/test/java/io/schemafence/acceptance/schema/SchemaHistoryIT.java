@@ -11,7 +11,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import io.schemafence.acceptance.AcceptanceFixture;
-import io.schemafence.acceptance.SnapshotMode;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.acceptance.continuous.ContinuousBackups;
 import io.schemafence.acceptance.continuous.LogReplay;
@@ -40,7 +39,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
  * <p>The system properties {@code schemafence.history.count} and {@code schemafence.history.firstSeed} select the
  * random histories. The next {@code schemafence.history.continuousCount} seeds run with continuous backup on.
  */
-@SnapshotMode
 class SchemaHistoryIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();

@@ -9,7 +9,6 @@ import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.DriverException;
 import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
 import io.schemafence.acceptance.AcceptanceFixture;
-import io.schemafence.acceptance.SnapshotMode;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Polling;
@@ -26,7 +25,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
  * Restores into live nodes with Cassandra's stock JVM options and settings, and 16 random tokens each. Node 1 is the
  * CMS and writes BIG SSTables; node 2 writes BTI SSTables.
  */
-@SnapshotMode
 class StockNodeRestoreIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
