@@ -20,7 +20,10 @@
         <include>LICENSE</include>
         <include>README.md</include>
         <include>CHANGELOG.md</include>
+        <include>CONTRIBUTING.md</include>
         <include>docs/**</include>
+        <include>journal/**</include>
+        <include>protocol/src/main/protobuf/**</include>
       </includes>
     </fileSet>
     <fileSet>
