@@ -1,14 +1,16 @@
-# A backup commits a proposal with a renamed column (open)
+# A backup committed a proposal with a renamed column
 
-**Found by** an independent tester of transactions under faults.
+Found by an independent tester of transactions under faults.
 
-**Trigger.** A crash leaves a lightweight transaction unfinished, and a key takes the name of one of its dropped columns.
+**How it showed.** A crash left a lightweight transaction unfinished. One of its columns was dropped, and a key column took the name.
+Backups of all tables then failed, and so did flushes of that one.
 
-**Effect.** Backups of all tables fail, and so do flushes of that one.
+**Cause.** Cassandra deserializes a proposal by column name, so the dropped column resolves to the key column. Our Paxos repair committed
+that cell to the live memtable, where `AbstractMemtable.columns` asserts.
 
-**Cause,** from reading the code. The proposal's column probably resolves to the key column, and the Paxos repair commits that
-cell to the live memtable, where `AbstractMemtable.columns` asserts. `TablePinner` then fails the whole node for one table.
+**Fix.** `PaxosCompletion` repairs no proposal that has a cell of a key column. The node then does not count for that table.
 
-**Not fixed,** and no fix was tried. Workaround: back up after a crash, before `RENAME`.
+**Cost.** The table is `unfinished_transactions` while the proposal exists. Other tables stay restorable. By its source, Cassandra's own
+periodic Paxos repair commits the same cell; we did not test that.
 
-**Test.** None yet.
+**Test.** `PaxosCommitIT.backupDoesNotCommitProposalsWhoseColumnIsNowAKey`. Without the fix, the backup committed the proposals and was `restorable`.

@@ -1,14 +1,18 @@
-# A Paxos repair can race with a truncation (open)
+# A Paxos repair raced with a truncation
 
-**Found by** an independent tester of the fixes of 0.3.0.
+An independent tester of the fixes of 0.3.0 read it, and an independent tester of the core reproduced it.
 
-**Trigger.** A backup finishes a lightweight transaction during a `TRUNCATE`, or clocks differ (not reproduced).
+**How it showed.** A crash had left lightweight transactions unfinished. A backup ran while `TRUNCATE` took its automatic snapshot.
+After the acknowledged truncation, the live table had 4 and 12 rows.
 
-**Effect.** Truncated rows can return, or a transaction is skipped.
+**Cause.** `PaxosCompletion` skipped proposals by the truncation record, which Cassandra saves only at the end. A commit after the truncation's flush survives.
 
-**Cause,** from reading the code. The check reads the truncation record, which is saved only when the truncation ends, and
-compares it with the coordinator's clock.
+**Fix.** No repair starts while the table has a pending flush or its compaction is paused, which covers a truncation from its flush to its record.
+Waiting for the table's monitor, as a snapshot does, was rejected: it misses the flush, and would delay every other table.
 
-**Not fixed,** and no fix was tried. Workaround: back up after a crash, before `TRUNCATE`.
+**Cost.** An ordinary flush delays the repair too. If it lasts beyond the timeout of 30 s, the node does not count for that table.
 
-**Test.** None yet.
+**Left,** by reading. A repair that had started before the truncation reached this node can still commit after it, as can a client's own transaction.
+And a transaction that follows a truncation by less than the clocks' difference is skipped.
+
+**Test.** `PaxosCommitIT.backupDuringATruncationDoesNotCommitEarlierProposals`. Without the fix, the live table had rows.

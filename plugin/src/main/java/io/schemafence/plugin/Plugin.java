@@ -121,7 +121,7 @@ public final class Plugin implements AutoCloseable {
         resources.push(GrantGuards.watchDrops(fillRecords::listRecords));
         fills.register(methods);
         SchemaHandlers.register(methods, converter);
-        snapshots.register(methods);
+        snapshots.register(methods, replica::getLogSummary);
         NodeStateReader states =
                 new NodeStateReader(fingerprint, machineId, replica::getDiskMarks, replica::readReport);
         methods.register(

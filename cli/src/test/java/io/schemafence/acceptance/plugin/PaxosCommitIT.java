@@ -6,7 +6,13 @@ import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.testkit.cluster.CassandraNode;
+import io.schemafence.testkit.cluster.JmxClient;
+import io.schemafence.testkit.process.ManagedProcess;
+import io.schemafence.testkit.process.Polling;
+import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -22,17 +28,19 @@ class PaxosCommitIT {
 
     private static TestCluster cluster;
 
-    /** The coordinator's setting decides the variant. */
+    /** The coordinator's setting decides the variant. Cassandra's own repair, every 5 minutes, would commit the proposals too. */
     @BeforeAll
     static void startCluster() {
         cluster = FIXTURE.startCluster(settings -> settings.nodeCount(3)
                 .cmsCount(1)
                 .configureEachNode((number, node) -> node.putYaml("paxos_variant", number == 1 ? "v1" : "v2")
-                        .putYaml("hinted_handoff_enabled", false)));
+                        .putYaml("hinted_handoff_enabled", false)
+                        .addJvmFlags("-Dcassandra.disable_paxos_auto_repairs=true")));
     }
 
     @AfterEach
     void clearFilters() {
+        cluster.start();
         cluster.clearMessageFilters();
     }
 
@@ -107,16 +115,126 @@ class PaxosCommitIT {
         assertThat(RestoredKeys.readKeys(cluster, copy + ".items")).isEmpty();
     }
 
+    @Test
+    void backupDoesNotCommitProposalsWhoseTombstonesArePurged() {
+        cluster.executeDdl(
+                RestoredKeys.describeKeyspace("purged", 3),
+                "CREATE TABLE purged.items (id int PRIMARY KEY) WITH gc_grace_seconds = 0");
+        cluster.getAgents().forEach(ManagedProcess::stop);
+        executeWithoutCommit(1, "INSERT INTO purged.items (id) VALUES (?) IF NOT EXISTS");
+        KEYS.forEach(
+                key -> cluster.executeOnNode(1, ConsistencyLevel.ALL, "DELETE FROM purged.items WHERE id = ?", key));
+        long deletionSecond = Instant.now().getEpochSecond();
+        Polling.waitUntil("the tombstones can be purged", () -> Instant.now().getEpochSecond() > deletionSecond);
+        for (CassandraNode node : cluster.getNodes()) {
+            node.flushTables("purged");
+            node.compactTables("purged");
+        }
+        cluster.clearMessageFilters();
+        cluster.start();
+
+        JsonNode backup =
+                cluster.runCli("backup", "--include", "purged.*", "--json").parseJson();
+
+        assertThat(RestoredKeys.readKeys(cluster, "purged.items")).isEmpty();
+        assertThat(backup.get("reason_code").asText()).isEqualTo("unfinished_transactions");
+        assertThat(backup.get("reason").asText()).contains("gc_grace_seconds");
+        cluster.executeDdl("DROP KEYSPACE purged");
+    }
+
+    @Test
+    void backupDoesNotCommitProposalsWhoseColumnIsNowAKey() {
+        cluster.executeDdl(
+                RestoredKeys.describeKeyspace("renamed", 3),
+                "CREATE TABLE renamed.other (id int PRIMARY KEY)",
+                "CREATE TABLE renamed.items (id int PRIMARY KEY, value int)");
+        cluster.getAgents().forEach(ManagedProcess::stop);
+        executeWithoutCommit(1, "INSERT INTO renamed.items (id, value) VALUES (?, 1) IF NOT EXISTS");
+        cluster.getNodes().forEach(node -> node.flushTables("renamed"));
+        cluster.clearMessageFilters();
+        cluster.executeDdl("ALTER TABLE renamed.items DROP value", "ALTER TABLE renamed.items RENAME id TO value");
+        cluster.start();
+
+        JsonNode backup =
+                cluster.runCli("backup", "--include", "renamed.*", "--json").parseJson();
+
+        assertThat(backup.get("reason_code").asText()).as("%s", backup).isEqualTo("unfinished_transactions");
+        assertThat(backup.get("table_problems").findValuesAsText("table")).containsOnly("renamed.items");
+        cluster.getNodes().forEach(node -> node.flushTables("renamed"));
+        cluster.executeDdl("DROP KEYSPACE renamed");
+    }
+
+    @Test
+    void backupDuringATruncationDoesNotCommitEarlierProposals() {
+        cluster.executeDdl(
+                RestoredKeys.describeKeyspace("truncating", 1), "CREATE TABLE truncating.items (id int PRIMARY KEY)");
+        KEYS.forEach(key -> cluster.executeCql("INSERT INTO truncating.items (id) VALUES (?)", key));
+        cluster.runJson("schedule", "pause");
+        try {
+            // A running recovery point ends before this backup does.
+            cluster.runJson("backup", "--include", "truncating.*");
+            executeWithoutCommit(1, "INSERT INTO truncating.items (id) VALUES (100 + (int) ?) IF NOT EXISTS");
+            cluster.clearMessageFilters();
+            // A backup waits this long for a proposal's coordinator.
+            Instant timeout = Instant.now().plusSeconds(10);
+            Polling.waitUntil(
+                    "the coordinator has timed out", () -> Instant.now().isAfter(timeout));
+            setSnapshotLinksPerSecond(1);
+            var truncation = cluster.getSession().executeAsync("TRUNCATE truncating.items");
+            Polling.waitUntil(
+                    "each node has flushed the table",
+                    () -> cluster.getNodes().stream()
+                            .allMatch(node -> node.readLog().contains("Truncating truncating.items with truncatedAt")));
+
+            cluster.runCli("backup", "--include", "truncating.*");
+            truncation.toCompletableFuture().join();
+        } finally {
+            setSnapshotLinksPerSecond(0);
+            cluster.runJson("schedule", "resume");
+        }
+
+        assertThat(RestoredKeys.readKeys(cluster, "truncating.items")).isEmpty();
+    }
+
+    @Test
+    void backupDoesNotCommitProposalsOfADroppedTableWithTheSameId() {
+        String creation = "CREATE TABLE recreated.items (id int PRIMARY KEY)";
+        cluster.executeDdl(RestoredKeys.describeKeyspace("recreated", 3), creation);
+        UUID tableId = cluster.executeCql("SELECT id FROM system_schema.tables WHERE keyspace_name = 'recreated'")
+                .one()
+                .getUuid(0);
+        cluster.getManagers().forEach(ManagedProcess::stop);
+        executeWithoutCommit(1, "INSERT INTO recreated.items (id) VALUES (?) IF NOT EXISTS");
+        // The metadata log commits with Paxos too.
+        cluster.clearMessageFilters();
+        cluster.executeDdl("DROP TABLE recreated.items");
+        cluster.executeCql(creation + " WITH ID = " + tableId);
+        cluster.awaitSchemaAgreement();
+        cluster.start();
+
+        JsonNode backup =
+                cluster.runCli("backup", "--include", "recreated.*", "--json").parseJson();
+
+        assertThat(RestoredKeys.readKeys(cluster, "recreated.items")).isEmpty();
+        assertThat(backup.get("reason").asText()).contains("earlier table");
+        cluster.executeDdl("DROP KEYSPACE recreated");
+    }
+
+    private static void setSnapshotLinksPerSecond(long rate) {
+        cluster.getNodes()
+                .forEach(node -> node.getJmx().setAttribute(JmxClient.STORAGE_SERVICE, "SnapshotLinksPerSecond", rate));
+    }
+
     /** Only the coordinator commits, if it is a replica. */
     private static void insertWithoutCommit(int coordinator, String table) {
         cluster.clearMessageFilters();
         cluster.executeDdl("CREATE TABLE " + table + " (id int PRIMARY KEY)");
+        executeWithoutCommit(coordinator, "INSERT INTO " + table + " (id) VALUES (?) IF NOT EXISTS");
+    }
+
+    private static void executeWithoutCommit(int coordinator, String statement) {
         cluster.getNodes().forEach(node -> node.blockVerbs("PAXOS_COMMIT_REQ"));
-        KEYS.forEach(key -> assertThat(cluster.executeOnNode(
-                                coordinator,
-                                ConsistencyLevel.ANY,
-                                "INSERT INTO " + table + " (id) VALUES (?) IF NOT EXISTS",
-                                key)
+        KEYS.forEach(key -> assertThat(cluster.executeOnNode(coordinator, ConsistencyLevel.ANY, statement, key)
                         .wasApplied())
                 .isTrue());
     }

@@ -56,8 +56,8 @@ public final class ReplicaMonitor implements AutoCloseable {
     private volatile boolean inventoryChecked;
     private volatile long lastCheckNanos = System.nanoTime();
 
-    // Only gapThread uses these.
-    private LogSummary log;
+    // Only gapThread writes these.
+    private volatile LogSummary log;
     /** Kept after a failure, so that a long log is not read again from its start. */
     private Optional<LogAnalysis> runningAnalysis = Optional.empty();
 
@@ -225,6 +225,10 @@ public final class ReplicaMonitor implements AutoCloseable {
         log = summary;
         runningAnalysis = Optional.empty();
         return analysis.getMetadata();
+    }
+
+    public LogSummary getLogSummary() {
+        return log;
     }
 
     private boolean isDiskChecked() {

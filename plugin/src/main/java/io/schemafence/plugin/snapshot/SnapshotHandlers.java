@@ -12,6 +12,7 @@ import io.schemafence.plugin.transaction.TransactionFinisher;
 import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.CreateSnapshotRequest;
+import io.schemafence.protocol.plugin.LogSummary;
 import io.schemafence.protocol.plugin.MethodTable;
 import io.schemafence.protocol.plugin.PinnedDefinitions;
 import io.schemafence.protocol.plugin.PinnedDefinitionsRequest;
@@ -29,6 +30,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.apache.cassandra.concurrent.ScheduledExecutors;
 import org.apache.cassandra.tcm.ClusterMetadata;
 
@@ -95,11 +97,12 @@ public final class SnapshotHandlers implements AutoCloseable {
         }
     }
 
-    public void register(MethodTable methods) {
+    public void register(MethodTable methods, Supplier<LogSummary> logSummary) {
         methods.register(PluginMethods.FINISH_TRANSACTIONS, request -> {
             TableSelection selection = new TableSelection(request.getIncludesList(), request.getExcludesList());
             return TransactionFinisher.finishTransactions(
                     metadata -> SnapshotProcedure.selectTables(metadata, selection),
+                    logSummary,
                     request.getSkipAccord(),
                     Duration.ofMillis(request.getTimeoutMillis()));
         });

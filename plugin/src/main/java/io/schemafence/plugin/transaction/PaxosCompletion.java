@@ -1,6 +1,9 @@
 package io.schemafence.plugin.transaction;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
+import io.schemafence.plugin.node.TableStores;
+import io.schemafence.protocol.plugin.LogSummary;
 import java.io.IOError;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -14,10 +17,14 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.apache.cassandra.config.DatabaseDescriptor;
+import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.ConsistencyLevel;
 import org.apache.cassandra.db.DecoratedKey;
 import org.apache.cassandra.db.SystemKeyspace;
+import org.apache.cassandra.db.partitions.PartitionUpdate;
+import org.apache.cassandra.schema.ColumnMetadata;
 import org.apache.cassandra.schema.TableId;
 import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.service.StorageService;
@@ -44,6 +51,7 @@ final class PaxosCompletion implements TableCompletion {
 
     private final TableMetadata table;
     private final AtomicLong totalKeyBytes;
+    private final Supplier<LogSummary> logSummary;
     private final Set<DecoratedKey> keys = new LinkedHashSet<>();
     private final Queue<Proposal> proposals = new ArrayDeque<>();
     private final long startMillis = System.currentTimeMillis();
@@ -51,16 +59,18 @@ final class PaxosCompletion implements TableCompletion {
     private RepairStepTimeout stepTimeout = new RepairStepTimeout();
     private Optional<String> failure = Optional.empty();
 
-    private PaxosCompletion(TableMetadata table, AtomicLong totalKeyBytes) {
+    private PaxosCompletion(TableMetadata table, AtomicLong totalKeyBytes, Supplier<LogSummary> logSummary) {
+        this.logSummary = logSummary;
         this.table = table;
         this.totalKeyBytes = totalKeyBytes;
     }
 
     /** Lists the uncommitted proposals of each of {@code tables}. */
-    static List<TableCompletion> findProposals(List<TableMetadata> tables, long deadlineNanos) {
+    static List<TableCompletion> findProposals(
+            List<TableMetadata> tables, Supplier<LogSummary> logSummary, long deadlineNanos) {
         AtomicLong totalKeyBytes = new AtomicLong();
         Map<TableId, PaxosCompletion> completions = new LinkedHashMap<>();
-        tables.forEach(table -> completions.put(table.id, new PaxosCompletion(table, totalKeyBytes)));
+        tables.forEach(table -> completions.put(table.id, new PaxosCompletion(table, totalKeyBytes, logSummary)));
         PaxosProposals.visitUnflushedKeys(
                 completions.keySet(),
                 (tableId, key) ->
@@ -126,6 +136,8 @@ final class PaxosCompletion implements TableCompletion {
     }
 
     private boolean pollProposal(Proposal proposal) {
+        // Read before the record, so that a truncation which ends in between is seen in one of them.
+        boolean mayBeTruncating = mayBeTruncating();
         if (isTruncated(proposal.ballot())) {
             if (repair != null) {
                 repair.cancelUnexceptionally();
@@ -146,10 +158,21 @@ final class PaxosCompletion implements TableCompletion {
             return result.wasSuccessful();
         }
         // A proposal under a later ballot can be the same update, so only a commit ends the wait.
-        if (!Commit.isAfter(proposal.ballot(), loadState(proposal.key()).committed.ballot)) {
+        PaxosState.Snapshot state = loadState(proposal.key());
+        if (!Commit.isAfter(proposal.ballot(), state.committed.ballot)) {
             return true;
         }
-        if (hasCoordinatorTimedOut(proposal.ballot())) {
+        if (!mayBeTruncating && hasCoordinatorTimedOut(proposal.ballot())) {
+            LogSummary summary = logSummary.get();
+            if (summary.getEpoch() < table.epoch.getEpoch()) {
+                return false;
+            }
+            Optional<String> hazard =
+                    Optional.ofNullable(state.accepted).flatMap(accepted -> findCommitHazard(accepted.update, summary));
+            if (hazard.isPresent()) {
+                recordFailure(hazard.get());
+                return false;
+            }
             ConsistencyLevel consistency = proposal.ballot().flag() == Ballot.Flag.LOCAL
                     ? ConsistencyLevel.LOCAL_SERIAL
                     : ConsistencyLevel.SERIAL;
@@ -165,6 +188,37 @@ final class PaxosCompletion implements TableCompletion {
         if (repair != null) {
             repair.cancelUnexceptionally();
         }
+    }
+
+    /** Returns the reason why committing {@code update} could damage the live table. */
+    private Optional<String> findCommitHazard(PartitionUpdate update, LogSummary summary) {
+        if (update.isEmpty()) {
+            return Optional.empty();
+        }
+        // The summary also takes a CREATE TABLE IF NOT EXISTS without effect for the creation.
+        long creationEpoch =
+                Math.min(summary.getCreationEpochsOrDefault(table.id.toString(), 0), table.epoch.getEpoch());
+        if (update.serializedAtEpoch != null && update.serializedAtEpoch.getEpoch() < creationEpoch) {
+            return Optional.of("a Paxos proposal is of an earlier table with the same ID");
+        }
+        // The update is deserialized by column name, so a dropped column can resolve to a renamed key column.
+        if (Iterables.any(update.columns(), ColumnMetadata::isPrimaryKeyColumn)) {
+            return Optional.of("a Paxos proposal writes a dropped column whose name a primary key column has taken");
+        }
+        long ageMillis = System.currentTimeMillis() - TimeUnit.MICROSECONDS.toMillis(update.maxTimestamp());
+        if (ageMillis >= TimeUnit.SECONDS.toMillis(table.params.gcGraceSeconds)) {
+            return Optional.of("a Paxos proposal is older than gc_grace_seconds (" + table.params.gcGraceSeconds
+                    + "), so its commit could undo a deletion");
+        }
+        return Optional.empty();
+    }
+
+    /** A truncation flushes the table, and pauses its compaction until it has saved its record. */
+    private boolean mayBeTruncating() {
+        ColumnFamilyStore store = TableStores.findStore(table.keyspace, table.id);
+        return store != null
+                && (store.metric.pendingFlushes.getCount() > 0
+                        || !store.getCompactionStrategyManager().isActive());
     }
 
     /** Cassandra's own check compares microseconds with milliseconds, so a repair would bring truncated rows back. */

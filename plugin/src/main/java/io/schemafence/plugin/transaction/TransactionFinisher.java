@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import io.schemafence.plugin.metadata.SchemaBarrier;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.plugin.FinishTransactionsResponse;
+import io.schemafence.protocol.plugin.LogSummary;
 import io.schemafence.protocol.plugin.PluginException;
 import io.schemafence.protocol.plugin.TransactionUse;
 import io.schemafence.protocol.plugin.UnfinishedTable;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.exceptions.RequestExecutionException;
 import org.apache.cassandra.schema.TableMetadata;
@@ -44,7 +46,10 @@ public final class TransactionFinisher {
 
     /** Finishes the transactions of the tables that {@code selector} returns. One table's failure affects no other. */
     public static FinishTransactionsResponse finishTransactions(
-            Function<ClusterMetadata, List<TableMetadata>> selector, boolean skipAccord, Duration timeout)
+            Function<ClusterMetadata, List<TableMetadata>> selector,
+            Supplier<LogSummary> logSummary,
+            boolean skipAccord,
+            Duration timeout)
             throws InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         FinishTransactionsResponse.Builder response =
@@ -54,7 +59,7 @@ public final class TransactionFinisher {
         accordFailure.ifPresent(response::setAccordFailure);
         ClusterMetadata metadata = ClusterMetadata.current();
         List<TableMetadata> tables = selector.apply(metadata);
-        List<TableCompletion> paxos = PaxosCompletion.findProposals(tables, deadlineNanos);
+        List<TableCompletion> paxos = PaxosCompletion.findProposals(tables, logSummary, deadlineNanos);
         List<TableCompletion> accord = tables.stream()
                 .filter(table -> accordFailure.isEmpty() && table.requiresAccordSupport())
                 .<TableCompletion>map(table -> new AccordSync(metadata, table, deadlineNanos))

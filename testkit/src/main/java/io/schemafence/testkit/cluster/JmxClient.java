@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
+import javax.management.Attribute;
 import javax.management.MBeanOperationInfo;
 import javax.management.MBeanParameterInfo;
 import javax.management.MBeanServerConnection;
@@ -24,6 +25,16 @@ public record JmxClient(String address, int port) {
         return Unchecked.call(() -> {
             try (JMXConnector connector = connect()) {
                 return connector.getMBeanServerConnection().getAttribute(new ObjectName(mbeanName), attribute);
+            }
+        });
+    }
+
+    public void setAttribute(String mbeanName, String attribute, Object value) {
+        Unchecked.run(() -> {
+            try (JMXConnector connector = connect()) {
+                connector
+                        .getMBeanServerConnection()
+                        .setAttribute(new ObjectName(mbeanName), new Attribute(attribute, value));
             }
         });
     }
