@@ -1,13 +1,11 @@
-# Restored CIDR groups are inactive at first (open)
+# Restored CIDR groups were inactive at first
 
-**Found by** an independent tester of clients and connectors.
+Found by an independent tester of clients and connectors. After `restore --roles`, roles with `ACCESS FROM CIDRS` could not
+log in for minutes.
 
-**Trigger.** `restore --roles` with `ACCESS FROM CIDRS`.
+Cause: Cassandra reloads its cache of CIDR groups only periodically.
 
-**Effect.** Those roles cannot log in for minutes.
+Fix: after the import, the manager has each available node reload it, at the cost of one call. A node that misses the call
+keeps its cache until the next refresh.
 
-**Cause,** from reading the code. The restore does not reload Cassandra's cache of CIDR groups after the import.
-
-**Not fixed,** and no fix was tried. Workaround: `nodetool reloadcidrgroupscache`.
-
-**Test.** None yet.
+Test: `GrantLifecycleIT.roleCanLogInFromARestoredCidrGroup`.

@@ -6,7 +6,8 @@ warning and no grant.
 Cause: `SavedGrants.readOnce` took every error but an outage for damage.
 
 Fix: the agent reports a refusal by the store that is no damage as `FAILED`, and the manager repeats the call until its
-retry timeout, then fails the restore. A lasting denial therefore takes that timeout to be reported. Still open: an
-unknown encryption key or an internal error counts as damage, with a warning.
+retry timeout, then fails the restore. A lasting denial therefore takes that timeout to be reported. An
+unknown encryption key or an internal error can be damage too, so the manager then asks every available agent in turn.
+It restores without grants, and warns, only if none can read them.
 
-Test: `SavedGrantReaderTest`, for the agent's part.
+Test: `SavedGrantReaderTest`, for the agent's part, and `SavedGrantKeyIT`.

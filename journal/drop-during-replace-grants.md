@@ -1,13 +1,15 @@
-# Open: a client's drop during `--replace` keeps the grants
+# A client's drop during `--replace` kept the grants
 
-Found by an independent tester of restores. If a client drops the new table during the import, a later table of that
-name inherits its grants.
+Found by an independent tester of restores. If a client dropped the new table during the import, a later table of that name
+inherited its grants.
 
-Cause: the guard is written before the tables are created, but `GrantGuards.DropListener` acts only on a fill record,
-which exists later.
+Cause: the guard is written before the tables are created, but `GrantGuards.DropListener` acted only on a fill record, which
+exists later.
 
-No fix was tried. The removal of the guard should revoke on each resource whose planned table ID was created and no
-longer exists. Until then, check `LIST ALL PERMISSIONS` on the new table.
+Fix: before it writes the guard, the manager sends the planned table IDs to every available node. The drop of such a table
+removes the guard, and revokes the grants on the table and its planned views. An early fill record was rejected: during a
+`--read-only` restore, another manager would act on it and remove the guard before the restore's own drop.
 
-**Test of the open bug.** [drop_during_replace_keeps_grants.py](../cli/src/test/known-issues/drop_during_replace_keeps_grants.py),
-which `KnownIssuesIT` expects to fail.
+Cost: one call to each node. The IDs are in memory, so the fix needs one node that has not restarted since that call.
+
+Test: `GrantLifecycleIT.dropDuringTheImportRevokesTheGrantsOfTheTableAndItsView`.

@@ -1,15 +1,11 @@
-# A recreated view or function gets no grants (open)
+# A recreated view or function got no grants
 
-**Found by** an independent tester of clients and connectors.
+Found by an independent tester of clients and connectors, after a restore into an existing keyspace.
 
-**Trigger.** A restore creates a view or function in an existing keyspace.
+Cause: `GrantMapping` mapped views only under a created table, and functions only under a created keyspace.
 
-**Effect.** Its grants are missing.
+Fix: it maps each planned view, function and aggregate that the target lacks. The worker decodes a function's signature from
+its resource name, so an overload that still exists keeps its own grants. The cost is that each restore into a keyspace with
+functions reads the saved grants.
 
-**Cause,** from reading the code. `GrantMapping` maps views only under a created table, and functions only under a created
-keyspace.
-
-**Not fixed,** and no fix was tried. Workaround: grant again.
-
-**Test.** [recreated_function_lacks_grants.py](../cli/src/test/known-issues/recreated_function_lacks_grants.py), which
-`KnownIssuesIT` expects to fail.
+Test: `GrantLifecycleIT.onlyTheCreatedViewAndFunctionGetTheirGrantsInAnExistingKeyspace`.

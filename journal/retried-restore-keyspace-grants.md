@@ -1,13 +1,13 @@
-# Open: a repeated restore lacks the keyspace's grants
+# A repeated restore lacked the keyspace's grants
 
 Found by an independent tester of the clients. After a failed or cancelled restore of a dropped keyspace, `--replace`
-completes without the grants on the keyspace.
+completed without the grants on the keyspace.
 
-Cause: `GrantMapping` maps a keyspace only if it is absent, and the first restore has created it.
+Cause: `GrantMapping` maps a keyspace only if it is absent. The first restore had created it, and ended before it wrote
+grants.
 
-No fix was tried. Mapping every keyspace with an unfinished table was rejected: it would undo a `REVOKE` on a keyspace
-that was never dropped. Drop the keyspace before the second restore, or grant again.
+Fix: grants are [written before the keyspace is created](revoke-during-restore.md), which has the cost and the remaining
+case. Mapping every keyspace with an unfinished table was rejected: it would undo a `REVOKE` on a keyspace that was never
+dropped.
 
-**Test of the open bug.**
-[retried_restore_lacks_keyspace_grants.py](../cli/src/test/known-issues/retried_restore_lacks_keyspace_grants.py), which
-`KnownIssuesIT` expects to fail.
+Test: `GrantLifecycleIT.secondRestoreKeepsTheGrantsOfTheKeyspaceAndARevocation`.

@@ -1,13 +1,20 @@
-# Open: a `REVOKE` during a restore is undone
+# A `REVOKE` during a restore was undone
 
-Found by an independent tester of restores. A `REVOKE` on a table that a restore has created and is still filling writes
-nothing, and the role has access afterwards.
+Found by an independent tester of restores. A `REVOKE` on a table that a restore had created and was still filling wrote
+nothing, and the role had access afterwards.
 
-Cause: saved grants are written after the import, with a timestamp from then.
+Cause: saved grants were written after the import, and Cassandra ignores the `REVOKE` of a permission that is absent.
 
-No fix was tried. Writing the grants at creation needs their guard from then on, which would extend [the fault with a
-client's drop](drop-during-replace-grants.md) to every restore, so that one comes first. Repeat the `REVOKE` after the
-restore.
+Fix: `RestoreGrants.writeFirstGrants` writes them before the schema is created, with a timestamp that the catalog records.
+Writing them just after the creation was rejected, because it only shortens the interval. The restore retracts the grants on
+whatever it did not create.
 
-**Test of the open bug.** [revoke_during_restore_is_undone.py](../cli/src/test/known-issues/revoke_during_restore_is_undone.py),
-which `KnownIssuesIT` expects to fail.
+Cost: roles can use a table while it is being filled. If a client creates a table of that name during phase
+`creating_schema`, it has the saved grants until that phase ends, and the retraction then removes all permissions of those
+roles on it. If `system_auth` is unavailable, the restore takes 10 s longer.
+
+Still open: in that last case the grants are written after the import, as before. A `REVOKE` between the return of
+`system_auth` and that write is undone, and if the restore fails before it, a second one does not write the keyspace's
+grants. Waiting for `system_auth` was rejected: it often has one replica, whose outage must not prevent a restore.
+
+Test: `GrantLifecycleIT.revocationDuringTheImportHolds`.

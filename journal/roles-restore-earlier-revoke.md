@@ -1,13 +1,17 @@
-# Open: `--roles` undoes a `REVOKE` on a table that was then dropped
+# `--roles` undid a `REVOKE` on a table that was then dropped
 
-Found by an independent tester of the clients. After a backup, a `REVOKE` and a `DROP TABLE`, `restore --roles` returns
-the revoked grant.
+Found by an independent tester of the clients. After a backup, a `REVOKE` and a `DROP TABLE`, `restore --roles` returned the
+revoked grant.
 
 Cause: a created table gets its saved grants with a current timestamp, to override the revocation by the drop.
 
-No fix was tried. It must tell the tombstone of the `REVOKE` from that of the drop, and CQL shows neither. `--dry-run`
-lists the grants; repeat the `REVOKE` after the restore.
+Fix: a `REVOKE` leaves a cell tombstone, and removes the role from the index from which the drop deletes whole rows. CQL
+shows neither, so `RevokedPermissions` reads a quorum of replicas directly, and the write omits permissions with a cell
+tombstone. The second restore of an unfinished table had the same fault, and does the same. The cost is one read for each
+role. `--dry-run` still lists the omitted permissions.
 
-**Test of the open bug.**
-[roles_restore_undoes_earlier_revoke.py](../cli/src/test/known-issues/roles_restore_undoes_earlier_revoke.py), which
-`KnownIssuesIT` expects to fail.
+Still open: another `GRANT` on that table puts the role back into the index. The drop then deletes the row, which discards
+the cell tombstone, so the target keeps no evidence of the `REVOKE`.
+
+Test: `GrantLifecycleIT.restoreOfRolesUndoesTheDropButNotAnEarlierRevocation`.
+`restoreOfRolesKeepsARevocationThatAnotherGrantFollowed` is expected to fail.

@@ -7,12 +7,16 @@ import com.google.protobuf.ByteString;
 import io.schemafence.manager.eventloop.LoopFutures;
 import io.schemafence.manager.restore.fill.FillRecordFormat;
 import io.schemafence.manager.restore.node.TargetNodes;
+import io.schemafence.manager.restore.plan.SchemaIndex;
 import io.schemafence.manager.restore.plan.TableName;
 import io.schemafence.manager.restore.plan.TablePlans;
 import io.schemafence.manager.restore.plan.TargetChangedException;
 import io.schemafence.manager.restore.schema.GrantClient;
+import io.schemafence.manager.restore.schema.GrantTargets;
+import io.schemafence.manager.restore.schema.GrantTargets.State;
 import io.schemafence.manager.restore.schema.SchemaClient;
 import io.schemafence.protocol.fill.FillRecord;
+import io.schemafence.protocol.format.KeyspaceDefinition;
 import io.schemafence.protocol.format.RestorePlan;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TablePlan;
@@ -21,6 +25,7 @@ import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.schema.GrantGuard;
 import io.schemafence.protocol.schema.Grants;
 import io.schemafence.repository.catalog.RestoreEntry;
+import io.schemafence.repository.catalog.RestorePhase;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -38,6 +43,8 @@ final class RestoreGrants {
     private final TargetNodes nodes;
     private final SchemaClient schema;
     private final GrantClient client;
+    private final Grants.Builder unretractedGrants = Grants.newBuilder();
+    private boolean hasWrittenFirstGrants;
     private Grants unwrittenGrants = Grants.getDefaultInstance();
     private Set<String> importedGuardResources = Set.of();
 
@@ -48,48 +55,75 @@ final class RestoreGrants {
         client = new GrantClient(nodes, schema);
     }
 
-    /** Returns the compressed guard of {@code replaced}, or no bytes. The log must record it before it is written. */
-    ByteString planReplacementGuard(List<TablePlan> replaced) throws InterruptedException {
+    /** Returns the compressed guard of the replaced tables and the saved grants, or no bytes. The log must record it before it is written. */
+    ByteString planGuard() throws InterruptedException {
+        List<TablePlan> replaced = TablePlans.filterByAction(plan, TablePlan.Action.REPLACE);
         Grants current = client.readGrants(replaced);
         if (current.getGrantsCount() > 0 && !current.hasGuard()) {
             throw new TargetChangedException(
                     "Upgrade every agent to this manager's version: an older one loses the grants of a replaced table");
         }
-        return encodeGuard(current.getGuard().toBuilder(), GrantClient.listResources(replaced));
+        GrantGuard.Builder guard = current.getGuard().toBuilder();
+        GrantClient.listResources(replaced).forEach(resource -> guard.putResources(resource, ByteString.EMPTY));
+        return encodeGuard(addSavedResources(guard.build()));
     }
 
-    void writeGuard(RestoreEntry restore) throws InterruptedException {
-        client.writeGrants(ResumptionCodec.decodeGrants(restore));
-    }
-
-    /** Like {@link #planReplacementGuard}, but also for the saved grants, and later than the awaited nodes' drops. */
-    ByteString planFinalGuard(RestoreEntry restore) throws InterruptedException {
-        if (plan.getSavedGrants().getGrantsCount() == 0) {
-            return ByteString.EMPTY;
+    /** Precedes the creation of the schema, because Cassandra ignores a {@code REVOKE} of a permission that is not written yet. */
+    void writeFirstGrants(RestoreEntry restore) throws InterruptedException {
+        GrantGuard guard = ResumptionCodec.decodeGrants(restore).getGuard();
+        if (guard.getResourcesCount() == 0) {
+            return;
         }
-        schema.awaitAgreement();
-        return encodeGuard(
-                client.renewTimestamp(ResumptionCodec.decodeGrants(restore).getGuard()).toBuilder(),
-                plan.getSavedGrants().getGrantsList().stream()
-                        .map(Grants.Grant::getResource)
-                        .toList());
+        watchDrops(guard);
+        GrantGuard.Builder replacementGuard = guard.toBuilder().clearResources();
+        GrantClient.listResources(TablePlans.filterByAction(plan, TablePlan.Action.REPLACE))
+                .forEach(resource -> replacementGuard.putResources(resource, ByteString.EMPTY));
+        if (replacementGuard.getResourcesCount() > 0) {
+            client.writeGrants(Grants.newBuilder().setGuard(replacementGuard).build());
+        }
+        List<Grants.Grant> grants = selectGrants(Set.of(State.ABSENT, State.PENDING_VIEW, State.PRESENT));
+        hasWrittenFirstGrants = grants.isEmpty()
+                || client.tryWriteGrants(
+                        Grants.newBuilder().setGuard(guard).addAllGrants(grants).build());
     }
 
-    /** Leaves them to the fill record if system_auth is unavailable. The name of one of {@code failedTables} may be a client's. */
-    void writeSavedGrants(RestoreEntry restore, List<TablePlan> failedTables) throws InterruptedException {
-        Set<String> failedResources = Set.copyOf(GrantClient.listResources(failedTables));
-        Grants saved = plan.getSavedGrants().toBuilder()
-                .clearRoles()
-                .clearGrants()
-                .addAllGrants(plan.getSavedGrants().getGrantsList().stream()
-                        .filter(grant -> !failedResources.contains(grant.getResource()))
-                        .toList())
-                .build();
+    /** Retracts the grants on the names that clients have taken meanwhile, and returns what the log must record next. */
+    ByteString confirmFirstGrants(RestoreEntry restore) throws InterruptedException {
+        Grants recorded = ResumptionCodec.decodeGrants(restore);
+        retractGrants(recorded.getGuard(), Set.of(State.OF_CLIENT));
+        return hasWrittenFirstGrants
+                ? ResumptionCodec.encodeMessage(
+                        recorded.toBuilder().setWrittenBeforeCreation(true).build())
+                : ByteString.EMPTY;
+    }
+
+    /** Like {@link #planGuard}, if system_auth was unavailable at first, so that a late drop has met no guard. */
+    ByteString planFinalGuard(RestoreEntry restore) throws InterruptedException {
+        Grants recorded = ResumptionCodec.decodeGrants(restore);
+        return plan.getSavedGrants().getGrantsCount() == 0 || recorded.getWrittenBeforeCreation()
+                ? ByteString.EMPTY
+                : encodeGuard(addSavedResources(recorded.getGuard()));
+    }
+
+    /** Writes what {@link #writeFirstGrants} could not, as for imported roles. Leaves it to the fill record if system_auth is unavailable. */
+    void writeSavedGrants(RestoreEntry restore) throws InterruptedException {
+        Grants recorded = ResumptionCodec.decodeGrants(restore);
+        Grants.Builder builder = plan.getSavedGrants().toBuilder().clearRoles().clearGrants();
+        if (!recorded.getWrittenBeforeCreation() || restoresRoles()) {
+            builder.addAllGrants(selectGrants(Set.of(State.PENDING_VIEW, State.PRESENT)));
+        }
+        Grants saved = builder.build();
         boolean isWritten = saved.equals(Grants.getDefaultInstance())
-                || client.tryWriteGrants(saved.toBuilder()
-                        .mergeFrom(ResumptionCodec.decodeGrants(restore))
-                        .build());
+                || client.tryWriteGrants(builder.mergeFrom(recorded).build());
         unwrittenGrants = isWritten ? Grants.getDefaultInstance() : saved;
+    }
+
+    /** After the import of {@code --roles}, has the nodes load the CIDR groups. One that misses this loads them at its next refresh. */
+    void reloadCidrGroups() throws InterruptedException {
+        if (restoresRoles()) {
+            client.broadcastRequest(
+                    Grants.newBuilder().setReloadCidrGroups(true).build());
+        }
     }
 
     /**
@@ -111,14 +145,23 @@ final class RestoreGrants {
                         + absentRoles.stream().limit(MAX_ROLE_NAME_COUNT).collect(joining(", ")));
     }
 
-    /** Removes the guard if every member has applied {@code epoch}, and returns a record of what is left to do. */
+    /** Retracts the grants on what was not created, removes the guard if every member has applied {@code epoch}, and returns a record of what is left to do. */
     FillRecord.Builder finishGrants(RestoreEntry restore, Epoch epoch) throws InterruptedException {
         FillRecord.Builder record = FillRecordFormat.createRecord(restore.id(), epoch);
+        GrantGuard recorded = ResumptionCodec.decodeGrants(restore).getGuard();
+        retractGrants(
+                recorded,
+                restore.progress().phase() == RestorePhase.CREATING_SCHEMA
+                        ? Set.of(State.ABSENT, State.PENDING_VIEW, State.OF_CLIENT)
+                        : Set.of(State.ABSENT, State.PENDING_VIEW));
+        if (unretractedGrants.getGrantsCount() > 0) {
+            unwrittenGrants =
+                    unwrittenGrants.toBuilder().setRetracted(unretractedGrants).build();
+        }
         boolean isUnwritten = !unwrittenGrants.equals(Grants.getDefaultInstance());
         if (isUnwritten) {
             record.setGrants(unwrittenGrants).setGrantsUnwritten(true);
         }
-        GrantGuard recorded = ResumptionCodec.decodeGrants(restore).getGuard();
         GrantGuard.Builder guard = (isUnwritten || !importedGuardResources.isEmpty()
                         ? client.renewTimestamp(recorded)
                         : recorded)
@@ -149,8 +192,71 @@ final class RestoreGrants {
         }
     }
 
-    private static ByteString encodeGuard(GrantGuard.Builder guard, List<String> resources) {
-        resources.forEach(resource -> guard.putResources(resource, ByteString.EMPTY));
+    private boolean restoresRoles() {
+        return !TablePlans.filterByAction(plan, TablePlan.Action.MERGE).isEmpty();
+    }
+
+    /** A view is created last, so the drop of its table must revoke its grants too. */
+    private void watchDrops(GrantGuard guard) throws InterruptedException {
+        GrantGuard.Builder watched = guard.toBuilder();
+        for (TablePlan table : plan.getTablesList()) {
+            GrantClient.listResources(List.of(table)).stream()
+                    .filter(guard::containsResources)
+                    .forEach(resource ->
+                            watched.putResources(resource, table.getTarget().getId()));
+        }
+        client.broadcastRequest(Grants.newBuilder()
+                .setWatchedGuard(watched)
+                .setWatchEpoch(schema.readLatestEpoch().value())
+                .build());
+    }
+
+    /** Returns the saved grants whose resources now have one of {@code states}. */
+    private List<Grants.Grant> selectGrants(Set<State> states) throws InterruptedException {
+        if (plan.getSavedGrants().getGrantsCount() == 0) {
+            return List.of();
+        }
+        GrantTargets targets = new GrantTargets(
+                plan.getTablesList(),
+                new SchemaIndex(schema.describeSchema(plan.getKeyspacesList().stream()
+                                .map(KeyspaceDefinition::getName)
+                                .toList())
+                        .getSchema()));
+        return plan.getSavedGrants().getGrantsList().stream()
+                .filter(grant -> states.contains(targets.getState(grant)))
+                .toList();
+    }
+
+    /** Leaves the retraction to the fill record if system_auth is unavailable. */
+    private void retractGrants(GrantGuard guard, Set<State> states) throws InterruptedException {
+        if (guard.getResourcesCount() == 0) {
+            return;
+        }
+        unretractedGrants
+                .addAllGrants(selectGrants(states))
+                .getGuardBuilder()
+                .setTimestampMicros(guard.getTimestampMicros());
+        if (unretractedGrants.getGrantsCount() > 0
+                && client.tryWriteGrants(
+                        Grants.newBuilder().setRetracted(unretractedGrants).build())) {
+            unretractedGrants.clear();
+        }
+    }
+
+    /** Adds the resources of the saved grants, with a timestamp that is later than the awaited nodes' drops. */
+    private GrantGuard addSavedResources(GrantGuard guard) throws InterruptedException {
+        if (plan.getSavedGrants().getGrantsCount() == 0) {
+            return guard;
+        }
+        schema.awaitAgreement();
+        GrantGuard.Builder renewed = client.renewTimestamp(guard).toBuilder();
+        plan.getSavedGrants()
+                .getGrantsList()
+                .forEach(grant -> renewed.putResources(grant.getResource(), ByteString.EMPTY));
+        return renewed.build();
+    }
+
+    private static ByteString encodeGuard(GrantGuard guard) {
         return guard.getTimestampMicros() == 0
                 ? ByteString.EMPTY
                 : ResumptionCodec.encodeMessage(

@@ -91,11 +91,12 @@ final class RestoreProcedure {
         if (isBefore(RestorePhase.FINISHING)) {
             data.startLoading();
             if (isBefore(RestorePhase.CREATING_SCHEMA)) {
-                progress.enterPhase(RestorePhase.CREATING_SCHEMA, prepareReplacement());
+                prepareReplacement();
+                progress.enterPhase(RestorePhase.CREATING_SCHEMA, grants.planGuard());
             }
             if (isBefore(RestorePhase.IMPORTING)) {
                 createTables();
-                progress.enterPhase(RestorePhase.IMPORTING, ByteString.EMPTY);
+                progress.enterPhase(RestorePhase.IMPORTING, grants.confirmFirstGrants(log.getEntry()));
             } else {
                 schema.resumeTables(data::permitImport);
             }
@@ -129,13 +130,11 @@ final class RestoreProcedure {
     /**
      * Returns once nothing that is known prevents the replacement from finishing, and no acknowledged write would be
      * lost by it. Writes are blocked only after the download, for as short a time as possible.
-     *
-     * @return the compressed guard of the replaced tables' grants
      */
-    private ByteString prepareReplacement() throws InterruptedException {
+    private void prepareReplacement() throws InterruptedException {
         List<TablePlan> replaced = TablePlans.filterByAction(plan, TablePlan.Action.REPLACE);
         if (replaced.isEmpty()) {
-            return ByteString.EMPTY;
+            return;
         }
         awaitStaged(() -> false);
         if (plan.getSafetyBackup()) {
@@ -146,7 +145,6 @@ final class RestoreProcedure {
             });
         }
         schema.validateStatements();
-        return grants.planReplacementGuard(replaced);
     }
 
     /** Returns once the rows are staged for the newest ring and replication. */
@@ -169,7 +167,7 @@ final class RestoreProcedure {
 
     private void createTables() throws InterruptedException {
         views.prepareDrops(TablePlans.filterByAction(plan, TablePlan.Action.REPLACE));
-        grants.writeGuard(log.getEntry());
+        grants.writeFirstGrants(log.getEntry());
         schema.createTables(dropGuard::confirmDrops, data::permitImport);
     }
 
@@ -181,11 +179,8 @@ final class RestoreProcedure {
             failRejectedImports();
             progress.enterPhase(RestorePhase.BUILDING, grants.planFinalGuard(log.getEntry()));
             grants.checkImportedRoles().ifPresent(progress::addWarning);
-            if (plan.getSavedGrants().getGrantsCount() > 0) {
-                // A table that a client has dropped gets no grants.
-                schema.checkMarks();
-            }
-            grants.writeSavedGrants(log.getEntry(), schema.getFailedTables().listTables());
+            grants.reloadCidrGroups();
+            grants.writeSavedGrants(log.getEntry());
             long importCount = data.getReport().getImportCount();
             String ringVersion = nodes.getRing().getVersion();
             List<TablePlan> baseTables = schema.createIndexesAndViews();

@@ -17,11 +17,13 @@ import io.schemafence.protocol.format.CoverageLevel;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TokenRanges;
+import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.schema.Grants;
 import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.cql.SystemKeyspaces;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -95,9 +97,20 @@ final class SavedGrants {
                             || e.getKind() == AgentException.Kind.FAILED) {
                         return CompletableFuture.failedFuture(failure);
                     }
-                    findings.addWarning(warningPrefix + e.getMessage());
-                    return CompletableFuture.completedFuture(Grants.getDefaultInstance());
+                    return readFromAnyNode(
+                            request, List.copyOf(nodes.getAvailableNodes()).iterator(), warningPrefix + e.getMessage());
                 });
+    }
+
+    /** One agent alone may lack a key or have a broken worker, so only a failure of all {@code hostIds} counts as damage. */
+    private CompletableFuture<Grants> readFromAnyNode(
+            ReadSavedGrantsRequest request, Iterator<HostId> hostIds, String warning) {
+        if (!hostIds.hasNext()) {
+            findings.addWarning(warning);
+            return CompletableFuture.completedFuture(Grants.getDefaultInstance());
+        }
+        return nodes.callNode(hostIds.next(), endpoint -> nodes.getAgents().readSavedGrants(endpoint, request))
+                .exceptionallyCompose(failure -> readFromAnyNode(request, hostIds, warning));
     }
 
     private static boolean lacksQuorum(RootManifest root) {

@@ -7,7 +7,12 @@ import io.schemafence.plugin.node.PluginThreads;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.fill.FillRecord;
 import io.schemafence.protocol.schema.GrantGuard;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.cassandra.auth.DataResource;
 import org.apache.cassandra.auth.FunctionResource;
@@ -31,6 +36,13 @@ import org.apache.cassandra.tcm.ClusterMetadata;
 public final class GrantGuards {
     private static final String INDEX_TABLE = "system_auth.resource_role_permissons_index";
 
+    private static final int MAX_WATCH_COUNT = 100_000;
+
+    /** By table ID, or by the name of another resource, oldest first. An entry is harmless once its guard is removed. */
+    private static final Map<ByteString, Watch> WATCHES = new LinkedHashMap<>();
+
+    private record Watch(List<String> resources, long timestampMicros, long epoch) {}
+
     private GrantGuards() {}
 
     /** Until the result is closed, a client's drop of a restored table, keyspace or function revokes its grants as usual. */
@@ -38,6 +50,36 @@ public final class GrantGuards {
         SchemaChangeListener listener = new DropListener(records);
         Schema.instance.registerListener(listener);
         return () -> Schema.instance.unregisterListener(listener);
+    }
+
+    /** Makes the drops after {@code epoch} revoke grants in spite of {@code guard}, before a fill record has it. */
+    static void watchGuard(GrantGuard guard, long epoch) {
+        Map<ByteString, Watch> added = new HashMap<>();
+        guard.getResourcesMap()
+                .forEach((resource, tableId) -> added.computeIfAbsent(
+                                getWatchKey(resource, tableId),
+                                key -> new Watch(new ArrayList<>(), guard.getTimestampMicros(), epoch))
+                        .resources()
+                        .add(resource));
+        synchronized (WATCHES) {
+            WATCHES.putAll(added);
+            while (WATCHES.size() > MAX_WATCH_COUNT) {
+                WATCHES.remove(WATCHES.keySet().iterator().next());
+            }
+        }
+    }
+
+    private static ByteString getWatchKey(String resource, ByteString tableId) {
+        return tableId.isEmpty() ? ByteString.copyFromUtf8(resource) : tableId;
+    }
+
+    private static Optional<Watch> takeWatch(ByteString key) {
+        synchronized (WATCHES) {
+            Watch watch = WATCHES.get(key);
+            return watch != null && ClusterMetadata.current().epoch.getEpoch() > watch.epoch()
+                    ? Optional.ofNullable(WATCHES.remove(key))
+                    : Optional.empty();
+        }
     }
 
     static void writeGuard(GrantGuard guard) {
@@ -50,7 +92,7 @@ public final class GrantGuards {
     }
 
     static void removeGuard(GrantGuard guard) {
-        guard.getResourcesMap().keySet().forEach(resource -> deleteRow(resource, guard));
+        guard.getResourcesMap().keySet().forEach(resource -> deleteRow(resource, guard.getTimestampMicros()));
     }
 
     static List<String> listGuardedResources() {
@@ -60,10 +102,10 @@ public final class GrantGuards {
     }
 
     /** A later restore's guard has a higher timestamp, and stays. */
-    private static void deleteRow(String resource, GrantGuard guard) {
+    private static void deleteRow(String resource, long timestampMicros) {
         executeQuery(
                 "DELETE FROM " + INDEX_TABLE + " USING TIMESTAMP ? WHERE resource = ? AND role = ''",
-                guard.getTimestampMicros(),
+                timestampMicros,
                 resource);
     }
 
@@ -92,17 +134,26 @@ public final class GrantGuards {
 
         /** A node can apply a drop and a later creation in one step, so only {@code tableId} tells two tables apart. */
         private void revokeGrants(IResource resource, ByteString tableId) {
+            takeWatch(getWatchKey(resource.getName(), tableId))
+                    .ifPresent(watch -> watch.resources()
+                            .forEach(name -> revokeGuarded(
+                                    tableId.isEmpty() ? resource : DataResource.fromName(name),
+                                    watch.timestampMicros())));
             for (FillRecord record : records.get()) {
                 GrantGuard guard = record.getGrants().getGuard();
                 if (tableId.equals(guard.getResourcesMap().get(resource.getName()))
                         && ClusterMetadata.current().epoch.getEpoch() > record.getEpoch()) {
-                    try {
-                        deleteRow(resource.getName(), guard);
-                        DatabaseDescriptor.getAuthorizer().revokeAllOn(resource);
-                    } catch (RuntimeException e) {
-                        PluginThreads.logFailure("Cannot revoke the grants on " + resource, e);
-                    }
+                    revokeGuarded(resource, guard.getTimestampMicros());
                 }
+            }
+        }
+
+        private static void revokeGuarded(IResource resource, long guardTimestampMicros) {
+            try {
+                deleteRow(resource.getName(), guardTimestampMicros);
+                DatabaseDescriptor.getAuthorizer().revokeAllOn(resource);
+            } catch (RuntimeException e) {
+                PluginThreads.logFailure("Cannot revoke the grants on " + resource, e);
             }
         }
     }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.schemafence.protocol.schema.Grants;
 import io.schemafence.protocol.schema.ReadGrantsRequest;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -11,6 +12,7 @@ import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.cql3.QueryProcessor;
 import org.apache.cassandra.cql3.UntypedResultSet;
 import org.apache.cassandra.db.ConsistencyLevel;
+import org.apache.cassandra.db.marshal.LongType;
 import org.apache.cassandra.db.marshal.UTF8Type;
 import org.apache.cassandra.service.ClientState;
 import org.apache.cassandra.tcm.ClusterMetadata;
@@ -56,9 +58,18 @@ final class TableGrants {
     /** Skips the roles that do not exist: a role that is created later under such a name must not inherit a grant. */
     static void writeGrants(Grants grants) {
         renameDatacenters(grants.getDatacenterRenamesMap());
+        if (grants.getReloadCidrGroups()
+                && DatabaseDescriptor.getCIDRAuthorizer().requireAuthorization()) {
+            DatabaseDescriptor.getCIDRAuthorizer().loadCidrGroupsCache();
+        }
         if (!isAuthorizationEnabled()) {
             return;
         }
+        GrantGuards.watchGuard(grants.getWatchedGuard(), grants.getWatchEpoch());
+        grants.getRetracted()
+                .getGrantsList()
+                .forEach(grant ->
+                        retractGrant(grant, grants.getRetracted().getGuard().getTimestampMicros()));
         GrantGuards.writeGuard(grants.getGuard());
         // With the guard, these reads need every replica that the writes need, so an outage leaves no grant written.
         Set<String> existingRoles = grants.getGrantsList().stream()
@@ -67,20 +78,46 @@ final class TableGrants {
                 .filter(TableGrants::hasRole)
                 .collect(Collectors.toSet());
         long timestampMicros = grants.hasGuard() ? grants.getGuard().getTimestampMicros() : ClientState.getTimestamp();
+        Map<String, RevokedPermissions> revocationsByRole = new HashMap<>();
         for (Grants.Grant grant : grants.getGrantsList()) {
             if (!existingRoles.contains(grant.getRole())) {
+                continue;
+            }
+            Set<String> permissions = new HashSet<>(grant.getPermissionsList());
+            if (grant.getUnlessRevoked()) {
+                permissions.removeAll(revocationsByRole
+                        .computeIfAbsent(grant.getRole(), RevokedPermissions::new)
+                        .getPermissions(grant.getResource()));
+            }
+            if (permissions.isEmpty()) {
                 continue;
             }
             executeQuery(
                     "UPDATE system_auth.role_permissions USING TIMESTAMP ? SET permissions = permissions + ? WHERE role = ? AND resource = ?",
                     timestampMicros,
-                    Set.copyOf(grant.getPermissionsList()),
+                    permissions,
                     grant.getRole(),
                     grant.getResource());
             executeQuery(
                     "INSERT INTO system_auth.resource_role_permissons_index (resource, role) VALUES (?, ?)",
                     grant.getResource(),
                     grant.getRole());
+        }
+    }
+
+    /** Deletes the row only if it was written at {@code timestampMicros}. A cell tombstone would pass for a {@code REVOKE}. */
+    private static void retractGrant(Grants.Grant grant, long timestampMicros) {
+        for (UntypedResultSet.Row row : executeQuery(
+                "SELECT writetime(permissions) AS times FROM system_auth.role_permissions WHERE role = ? AND resource = ?",
+                grant.getRole(),
+                grant.getResource())) {
+            if (row.has("times") && row.getList("times", LongType.instance).contains(timestampMicros)) {
+                executeQuery(
+                        "DELETE FROM system_auth.role_permissions USING TIMESTAMP ? WHERE role = ? AND resource = ?",
+                        timestampMicros,
+                        grant.getRole(),
+                        grant.getResource());
+            }
         }
     }
 

@@ -136,7 +136,7 @@ public final class PeerRoleReader {
      * A paused or killed node counts as alive for about 20 s, and the backup waits for this read. So it fails as soon as
      * the replica neither answers nor gossips.
      */
-    private static ReadResponse sendRead(InetAddressAndPort replica, ReadCommand command)
+    public static ReadResponse sendRead(InetAddressAndPort replica, ReadCommand command)
             throws InterruptedException, ExecutionException {
         Future<Message<ReadResponse>> response = MessagingService.instance()
                 .sendWithResult(command.createMessage(false, Dispatcher.RequestTime.forImmediateExecution()), replica);

@@ -1,20 +1,29 @@
 package io.schemafence.plugin.worker;
 
 import com.google.common.base.Splitter;
+import io.schemafence.plugin.schema.TypeConverter;
+import io.schemafence.protocol.format.FunctionDefinition;
 import io.schemafence.protocol.plugin.DecodeGrantsRequest;
 import io.schemafence.protocol.schema.Grants;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.cassandra.db.marshal.TypeParser;
 import org.apache.cassandra.db.marshal.UTF8Type;
 import org.apache.cassandra.db.rows.Cell;
 import org.apache.cassandra.db.rows.Row;
 import org.apache.cassandra.db.rows.RowIterator;
 import org.apache.cassandra.db.rows.UnfilteredRowIterators;
+import org.apache.cassandra.exceptions.RequestValidationException;
 import org.apache.cassandra.utils.FBUtilities;
 
 /** Reads the grants in saved files of {@code system_auth.role_permissions}, or the names in those of {@code system_auth.roles}. */
 final class GrantDecoder {
+    private static final Pattern FUNCTION_RESOURCE = Pattern.compile("functions/[^/]+/(.+)\\[(.*)]", Pattern.DOTALL);
+
     private GrantDecoder() {}
 
     /** Returns the live grants on the request's keyspaces and on what they contain. */
@@ -50,7 +59,25 @@ final class GrantDecoder {
         for (Cell<?> cell : row.cells()) {
             grant.addPermissions(UTF8Type.instance.compose(cell.path().get(0)));
         }
+        findFunction(grant.getResource()).ifPresent(grant::setFunction);
         return grant.build();
+    }
+
+    /** Returns empty for any other resource, and for a custom argument type whose class the worker lacks. */
+    private static Optional<FunctionDefinition> findFunction(String resource) {
+        Matcher parts = FUNCTION_RESOURCE.matcher(resource);
+        if (!parts.matches()) {
+            return Optional.empty();
+        }
+        FunctionDefinition.Builder function = FunctionDefinition.newBuilder().setName(parts.group(1));
+        try {
+            for (String type : Splitter.on('^').omitEmptyStrings().split(parts.group(2))) {
+                function.addArgumentTypes(TypeConverter.toDataType(TypeParser.parse(type)));
+            }
+            return Optional.of(function.build());
+        } catch (RequestValidationException e) {
+            return Optional.empty();
+        }
     }
 
     private static boolean isInKeyspaces(String resource, Set<String> keyspaces) {

@@ -72,6 +72,13 @@ public final class GrantClient {
         }
     }
 
+    /** Sends {@code request} once to each available node. */
+    public void broadcastRequest(Grants request) throws InterruptedException {
+        nodes.tryNodes(
+                nodes.getAvailableNodes(),
+                (hostId, endpoint) -> nodes.getAgents().writeGrants(endpoint, request));
+    }
+
     /** Returns false if system_auth is unavailable. */
     public boolean tryWriteGrants(Grants grants) throws InterruptedException {
         return tryCall(() -> sendWrite(grants));

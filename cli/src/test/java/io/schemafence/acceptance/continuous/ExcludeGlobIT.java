@@ -1,0 +1,76 @@
+package io.schemafence.acceptance.continuous;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Streams;
+import com.google.common.primitives.Bytes;
+import io.schemafence.acceptance.AcceptanceFixture;
+import io.schemafence.acceptance.TestCluster;
+import io.schemafence.junit.ExpectedFailure;
+import io.schemafence.testkit.process.Polling;
+import io.schemafence.testkit.process.Unchecked;
+import java.io.File;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class ExcludeGlobIT {
+    @RegisterExtension
+    static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
+
+    @Test
+    @ExpectedFailure("the log has the excluded row")
+    void storesNoRowOfATableWhoseExcludeGlobHasTheWrongCase() {
+        TestCluster cluster = FIXTURE.startCluster(settings -> settings.nodeCount(1)
+                .continuous(true)
+                .putConfig(
+                        "schedules", List.of(Map.of("name", "yearly", "cron", "0 0 1 1 *", "exclude", "Shop.Cards"))));
+        cluster.executeCql(
+                "CREATE KEYSPACE shop WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}");
+        for (String table : List.of("Shop.Cards", "Shop.Orders")) {
+            cluster.executeCql(
+                    "CREATE TABLE " + table + " (k int PRIMARY KEY, v blob) WITH compression = {'enabled': false}");
+        }
+        writeUntilLogged(cluster, generateValue(1));
+
+        cluster.executeCql("INSERT INTO shop.cards (k, v) VALUES (0, ?)", ByteBuffer.wrap(generateValue(2)));
+        writeUntilLogged(cluster, generateValue(3));
+        assertThat(isStored(cluster, generateValue(2)))
+                .as("the log has the excluded row")
+                .isFalse();
+    }
+
+    private static void writeUntilLogged(TestCluster cluster, byte[] value) {
+        Polling.waitUntil("the log has a row of shop.orders", () -> {
+            cluster.executeCql("INSERT INTO shop.orders (k, v) VALUES (0, ?)", ByteBuffer.wrap(value));
+            return isStored(cluster, value);
+        });
+    }
+
+    /** Compression leaves random bytes unchanged. */
+    private static byte[] generateValue(int seed) {
+        byte[] value = new byte[100_000];
+        new Random(seed).nextBytes(value);
+        return value;
+    }
+
+    private static boolean isStored(TestCluster cluster, byte[] value) {
+        byte[] sample = Arrays.copyOfRange(value, 50_000, 50_016);
+        return Streams.stream(com.google.common.io.Files.fileTraverser()
+                        .breadthFirst(cluster.getRepositoryDirectory().toFile()))
+                .filter(File::isFile)
+                .anyMatch(file -> Unchecked.call(() -> {
+                    try {
+                        return Bytes.indexOf(Files.readAllBytes(file.toPath()), sample) >= 0;
+                    } catch (NoSuchFileException e) {
+                        return false;
+                    }
+                }));
+    }
+}

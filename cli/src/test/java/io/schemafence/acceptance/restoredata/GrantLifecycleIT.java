@@ -1,0 +1,290 @@
+package io.schemafence.acceptance.restoredata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.schemafence.acceptance.AcceptanceFixture;
+import io.schemafence.acceptance.TestCluster;
+import io.schemafence.junit.ExpectedFailure;
+import io.schemafence.testkit.cluster.CqlSessions;
+import io.schemafence.testkit.process.Polling;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Changes grants and drops tables before and during restores into one node. Each test has its own keyspace and roles. */
+class GrantLifecycleIT {
+    @RegisterExtension
+    static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
+
+    private static final String VIEW_DEFINITION =
+            "CREATE MATERIALIZED VIEW %1$s.by_v AS SELECT * FROM %1$s.items WHERE v IS NOT NULL AND k IS NOT NULL PRIMARY KEY (v, k)";
+
+    private static TestCluster cluster;
+    private static CqlSession session;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = FIXTURE.startCluster(settings -> settings.nodeCount(1)
+                .cmsCount(1)
+                .configureNodes(node -> node.skipSchemaFlushes()
+                        .putYaml("authenticator", "PasswordAuthenticator")
+                        .putYaml("authorizer", "CassandraAuthorizer")
+                        .putYaml(
+                                "cidr_authorizer",
+                                Map.of(
+                                        "class_name",
+                                        "CassandraCIDRAuthorizer",
+                                        "parameters",
+                                        Map.of(
+                                                "cidr_authorizer_mode",
+                                                "ENFORCE",
+                                                "cidr_groups_cache_refresh_interval",
+                                                "1000")))
+                        .putYaml("materialized_views_enabled", true)
+                        .putYaml("auth_read_consistency_level", "ONE")
+                        .putYaml("user_defined_functions_enabled", true)));
+        session = FIXTURE.registerResource(Awaitility.await()
+                .atMost(Polling.TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> logIn("cassandra"), Objects::nonNull));
+        executeStatements(TableRows.createKeyspace("stalls", 1));
+    }
+
+    @Test
+    void revocationDuringTheImportHolds() {
+        String backupId = createAndBackUpTable("filled", "GRANT MODIFY ON filled.items TO filled");
+        executeStatements("DROP TABLE filled.items");
+
+        String restoreId = runDuringImport(
+                "stalls", "filled", id -> executeStatements("REVOKE MODIFY ON filled.items FROM filled"), backupId);
+
+        Restores.assertCompleted(Restores.awaitEnd(cluster, restoreId));
+        assertThat(listPermissions("filled")).containsExactly("SELECT <table filled.items>");
+    }
+
+    @Test
+    @ExpectedFailure("permissions after an outage of system_auth")
+    void revocationHoldsAlthoughSystemAuthHadNoQuorumAtTheCreation() {
+        String backupId = createAndBackUpTable(
+                "outage", "CREATE ROLE operator WITH SUPERUSER = true AND LOGIN = true AND PASSWORD = 'operator'");
+        executeStatements("DROP TABLE outage.items");
+        String alteration =
+                "ALTER KEYSPACE system_auth WITH replication = {'class': 'SimpleStrategy', 'replication_factor': %s}";
+        // Unlike the default superuser, this role needs no quorum.
+        try (CqlSession operator = logIn("operator")) {
+            operator.execute(alteration.formatted(3));
+            Restores.awaitEnd(
+                    cluster,
+                    runDuringImport(
+                            "stalls",
+                            "outage",
+                            id -> {
+                                operator.execute(alteration.formatted(1));
+                                operator.execute("REVOKE SELECT ON outage.items FROM outage");
+                            },
+                            backupId));
+        }
+
+        assertThat(listPermissions("outage"))
+                .as("permissions after an outage of system_auth")
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void dropDuringTheImportRevokesTheGrantsOfTheTableAndItsView(boolean replacesTable) {
+        String keyspace = replacesTable ? "replaced" : "created";
+        String backupId = createAndBackUpTable(keyspace, VIEW_DEFINITION, "GRANT SELECT ON %1$s.by_v TO %1$s");
+        if (!replacesTable) {
+            executeStatements("DROP KEYSPACE " + keyspace);
+        }
+
+        String restoreId = runDuringImport(
+                replacesTable ? "system_auth" : "stalls",
+                replacesTable ? "roles" : keyspace,
+                id -> {
+                    executeStatements(
+                            "DROP TABLE " + keyspace + ".items",
+                            "CREATE TABLE " + keyspace + ".items (k int PRIMARY KEY)");
+                    assertThat(listPermissions(keyspace)).isEmpty();
+                },
+                replacesTable
+                        ? new String[] {backupId, "--roles", "--replace", "--skip-safety-backup", "--yes"}
+                        : new String[] {backupId});
+
+        Restores.awaitEnd(cluster, restoreId);
+        assertThat(listPermissions(keyspace)).isEmpty();
+    }
+
+    @Test
+    void secondRestoreKeepsTheGrantsOfTheKeyspaceAndARevocation() {
+        String backupId = createAndBackUpTable(
+                "retried",
+                VIEW_DEFINITION,
+                "GRANT SELECT ON retried.by_v TO retried",
+                "GRANT CREATE ON KEYSPACE retried TO retried",
+                "GRANT MODIFY ON retried.items TO retried");
+        executeStatements("DROP KEYSPACE retried");
+        awaitRelease(runDuringImport("stalls", "retried", id -> cluster.runJson("cancel", id), backupId));
+        executeStatements("REVOKE MODIFY ON retried.items FROM retried");
+        assertThat(listPermissions("retried")).doesNotContain("SELECT <table retried.by_v>");
+
+        cluster.runJson("restore", backupId, "--replace", "--skip-safety-backup", "--yes");
+
+        assertThat(listPermissions("retried"))
+                .containsExactlyInAnyOrder(
+                        "CREATE <keyspace retried>", "SELECT <table retried.items>", "SELECT <table retried.by_v>");
+    }
+
+    @Test
+    void restoreOfRolesUndoesTheDropButNotAnEarlierRevocation() {
+        String backupId = createAndBackUpTable(
+                "merged", "CREATE ROLE contractor", "GRANT SELECT, MODIFY ON merged.items TO contractor");
+        executeStatements("REVOKE MODIFY ON merged.items FROM contractor", "DROP TABLE merged.items");
+
+        cluster.runJson("restore", backupId, "--roles");
+
+        assertThat(listPermissions("contractor")).containsExactly("SELECT <table merged.items>");
+        assertThat(listPermissions("merged")).containsExactly("SELECT <table merged.items>");
+    }
+
+    @Test
+    @ExpectedFailure("permissions after REVOKE, GRANT and DROP")
+    void restoreOfRolesKeepsARevocationThatAnotherGrantFollowed() {
+        String backupId = createAndBackUpTable("regranted");
+        executeStatements(
+                "REVOKE SELECT ON regranted.items FROM regranted",
+                "GRANT MODIFY ON regranted.items TO regranted",
+                "DROP TABLE regranted.items");
+        Polling.waitUntil(
+                "the drop has revoked the grant",
+                () -> listPermissions("regranted").isEmpty());
+
+        cluster.runJson("restore", backupId, "--roles");
+
+        assertThat(listPermissions("regranted"))
+                .as("permissions after REVOKE, GRANT and DROP")
+                .doesNotContain("SELECT <table regranted.items>");
+    }
+
+    @Test
+    void onlyTheCreatedViewAndFunctionGetTheirGrantsInAnExistingKeyspace() {
+        String backupId = createAndBackUpTable(
+                "members",
+                VIEW_DEFINITION,
+                "CREATE TYPE members.point (x int)",
+                "CREATE FUNCTION members.f(a int) CALLED ON NULL INPUT RETURNS int LANGUAGE java AS 'return 1;'",
+                "CREATE FUNCTION members.f(a point, b list<int>) CALLED ON NULL INPUT RETURNS int LANGUAGE java AS 'return 1;'",
+                "GRANT EXECUTE ON FUNCTION members.f(int) TO members",
+                "GRANT EXECUTE ON FUNCTION members.f(point, list<int>) TO members",
+                "GRANT SELECT ON members.by_v TO members");
+        executeStatements(
+                "REVOKE EXECUTE ON FUNCTION members.f(int) FROM members",
+                "REVOKE SELECT ON members.items FROM members");
+        List<String> expected = listPermissions("members");
+        executeStatements("DROP MATERIALIZED VIEW members.by_v", "DROP FUNCTION members.f(point, list<int>)");
+        Polling.waitUntil(
+                "the drops have revoked the grants",
+                () -> listPermissions("members").isEmpty());
+
+        cluster.runJson("restore", backupId, "--replace", "--skip-safety-backup", "--yes");
+
+        assertThat(listPermissions("members")).hasSize(2).isEqualTo(expected);
+    }
+
+    @Test
+    void roleCanLogInFromARestoredCidrGroup() {
+        executeStatements(
+                "INSERT INTO system_auth.cidr_groups (cidr_group, cidrs) VALUES ('loopback', {('127.0.0.0', 8)})",
+                "CREATE ROLE office WITH LOGIN = true AND PASSWORD = 'office' AND ACCESS FROM CIDRS {'loopback'}");
+        String backupId = Restores.backUpKeyspace(cluster, "system_auth");
+        executeStatements("TRUNCATE system_auth.cidr_groups");
+
+        cluster.runJson("restore", backupId, "--include", "system_auth.*", "--roles");
+
+        assertThatCode(() -> logIn("office").close()).doesNotThrowAnyException();
+    }
+
+    /**
+     * Creates {@code keyspace.items} and a role named {@code keyspace} that may read it, and returns the ID of a backup.
+     *
+     * @param statementFormats further statements before the backup, which are formatted with {@code keyspace}
+     */
+    private static String createAndBackUpTable(String keyspace, String... statementFormats) {
+        executeStatements(
+                TableRows.createKeyspace(keyspace, 1),
+                "CREATE TABLE " + keyspace + ".items (k int PRIMARY KEY, v blob)",
+                "CREATE TABLE stalls." + keyspace + " (k int PRIMARY KEY)",
+                "INSERT INTO stalls." + keyspace + " (k) VALUES (0)",
+                "CREATE ROLE " + keyspace,
+                "GRANT SELECT ON " + keyspace + ".items TO " + keyspace);
+        Stream.of(statementFormats).forEach(format -> session.execute(format.formatted(keyspace)));
+        String backupId = cluster.runJson("backup", "--include", keyspace + ".*,stalls." + keyspace)
+                .get("id")
+                .asText();
+        // A restore fills this table, so its import can be stalled in advance.
+        executeStatements("TRUNCATE stalls." + keyspace);
+        return backupId;
+    }
+
+    /** Starts {@code restore arguments}, passes its ID to {@code action} while the import of the existing {@code keyspace.table} is stalled, and returns it. */
+    private static String runDuringImport(String keyspace, String table, Consumer<String> action, String... arguments) {
+
+        String stall = "io.schemafence.testkit:type=AdditionStall,name=" + table;
+        var jmx = cluster.getNode(1).getJmx();
+        jmx.createMBean(stall, "io.schemafence.testnode.AdditionStall");
+        jmx.invoke(stall, "stallTable", keyspace, table);
+        String restoreId = Restores.startRestore(cluster, arguments);
+        try {
+            JsonNode stalled = Restores.awaitRestore(
+                    cluster,
+                    restoreId,
+                    "is importing",
+                    restore -> restore.path("phase").asText().equals("importing") || restore.hasNonNull("finished_at"));
+            assertThat(stalled.path("status").asText()).as(stalled.toString()).isEqualTo("running");
+            action.accept(restoreId);
+        } finally { // Each later import into the table needs a permit too.
+            for (int index = 0; index < 20; index++) {
+                jmx.invoke(stall, "resumeAddition");
+            }
+        }
+        return restoreId;
+    }
+
+    private static void awaitRelease(String restoreId) {
+        Polling.waitUntil(
+                restoreId + " is released",
+                () -> cluster.runJson("audit")
+                        .valueStream()
+                        .anyMatch(entry -> entry.path("action").asText().equals("restore_released")
+                                && entry.toString().contains(restoreId)));
+    }
+
+    /** The password of {@code role} is its name. */
+    private static CqlSession logIn(String role) {
+        return CqlSessions.createBuilder(cluster.getRunningAddresses())
+                .withAuthCredentials(role, role)
+                .build();
+    }
+
+    private static void executeStatements(String... statements) {
+        Stream.of(statements).forEach(session::execute);
+    }
+
+    private static List<String> listPermissions(String role) {
+        return session.execute("LIST ALL PERMISSIONS OF " + role)
+                .map(row -> row.getString("permission") + " " + row.getString("resource"))
+                .all();
+    }
+}
