@@ -73,7 +73,9 @@ class RecoveryIT {
             target.runJson("restore", "latest", "--include", "shop.*", "--rename", "shop=copy");
             assertThat(operator.readRows("copy.orders")).containsExactly(1, 2);
 
-            target.runJson("retention", "forget", lostManager, "--yes");
+            String policyName = operator.readProblems("retention_mismatch")
+                    .replaceAll("(?s).*retention forget (\\S+@\\d+).*", "$1");
+            target.runJson("retention", "forget", policyName, "--yes");
             target.runJson("expire", "--yes");
             assertThat(operator.readStatuses())
                     .containsKeys(lastId, recoveredId)

@@ -103,7 +103,7 @@ final class ControlRoutes {
     private Map<String, String> forgetManager(ApiRequest request) {
         ChangePrecondition precondition = new ChangePrecondition(catalog, request);
         Predicate<CatalogEvent> isRemoval = event -> event instanceof RetentionEvents.ManagerPolicyRemoved removal
-                && RetentionService.matchesName(removal.managerName(), request.getId());
+                && removal.managerName().equals(request.getId());
         manager.getRetentionService()
                 .forgetManager(
                         request.actor(), request.getId(), state -> precondition.isApplied(state, isRemoval, isRemoval));

@@ -13,7 +13,6 @@ import io.schemafence.repository.catalog.RetentionEvents;
 import io.schemafence.repository.retention.Expiry;
 import io.schemafence.repository.retention.Retention;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -103,7 +102,7 @@ public final class RetentionService {
 
     /**
      * Removes the policy and the heartbeat of a manager. If it still runs, it publishes both again. The name of
-     * an inherited policy may lack its suffix.
+     * an inherited policy must have its suffix, or a repeated request would remove a second policy.
      *
      * @param isApplied whether a state has the record of another attempt at this request
      * @throws CatalogRefusalException if no manager has that name
@@ -114,20 +113,13 @@ public final class RetentionService {
                 return Optional.empty();
             }
             Set<String> names = readPolicies(state).keySet();
-            String storedName = names.stream()
-                    .filter(other -> matchesName(other, name))
-                    // The policy of a running manager would be published again at once.
-                    .min(Comparator.comparing(managerName::equals))
-                    .orElseThrow(() -> new CatalogRefusalException(
-                            Refusal.NOT_FOUND, "No manager is named '" + name + "'; the managers are " + names));
-            return Optional.of(new RetentionEvents.ManagerPolicyRemoved(storedName));
+            if (!names.contains(name)) {
+                throw new CatalogRefusalException(
+                        Refusal.NOT_FOUND, "No manager is named '" + name + "'; the managers are " + names);
+            }
+            return Optional.of(new RetentionEvents.ManagerPolicyRemoved(name));
         });
         removeHeartbeats(sender -> Heartbeats.getManagerName(sender).equals(name));
-    }
-
-    /** Returns whether {@code storedName} is {@code name}, with or without the suffix of an inherited policy. */
-    public static boolean matchesName(String storedName, String name) {
-        return storedName.equals(name) || storedName.startsWith(name + ManagerPolicy.INHERITED_SEPARATOR);
     }
 
     /** After an adoption, removes the heartbeats of the other managers that hold no lease. Running ones send theirs again. */

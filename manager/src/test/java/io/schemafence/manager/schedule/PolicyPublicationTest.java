@@ -97,6 +97,19 @@ class PolicyPublicationTest {
     }
 
     @Test
+    void repeatedForgetKeepsTheInheritedPolicy() {
+        RetentionService first = createService("first-0", 1, true);
+        first.publishPolicy();
+        createService("second-0", 1, true).publishPolicy();
+        createService("second@20-0", 4, true).publishPolicy();
+        first.forgetManager("tester", "second", current -> false);
+
+        assertThatThrownBy(() -> first.forgetManager("tester", "second", current -> false))
+                .hasMessageContaining("the managers are [first, second@20]");
+        assertThat(first.applyPolicies("tester", false)).isEmpty();
+    }
+
+    @Test
     void policyFromBeforeARollbackExpiresNothingAfterTheRepair() {
         RetentionService first = createService("first-0", 1, true);
         first.publishPolicy();
