@@ -107,6 +107,15 @@ class ManagerTest {
     }
 
     @Test
+    void statusReportsAgentsWithoutTheRestoreProtocolVersion() throws IOException, InterruptedException {
+        startManager(Repository.openStore(getRepositorySettings()));
+
+        assertThat(manager.getStatusService().getStatus(id -> false).problems())
+                .map(SystemStatus.Problem::code)
+                .contains("version_mismatch");
+    }
+
+    @Test
     void writesNothingToTheRepositoryOfAnotherCluster() throws IOException, InterruptedException {
         try (Repository repository = Repository.openForWriting(getRepositorySettings())) {
             repository

@@ -9,6 +9,7 @@ import io.schemafence.manager.schedule.BackupSchedule;
 import io.schemafence.manager.status.SystemStatus.CmsStatus;
 import io.schemafence.manager.status.SystemStatus.NodeStatus;
 import io.schemafence.manager.status.SystemStatus.Problem;
+import io.schemafence.protocol.fill.RestoreProtocol;
 import io.schemafence.protocol.id.OperationId;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.repository.catalog.BackupEntry;
@@ -137,6 +138,21 @@ final class StatusProblems {
     void checkReplicas(List<NodeState> states) {
         GapAlerts.findReplicas(states)
                 .forEach(replica -> addProblem("replica_lacks_data", replica.message(), replica.remedy()));
+    }
+
+    void checkProtocolVersions(List<NodeState> states) {
+        List<String> addresses = states.stream()
+                .filter(state -> !RestoreProtocol.isSupportedBy(state))
+                .map(NodeState::getAddress)
+                .sorted()
+                .toList();
+        if (!addresses.isEmpty()) {
+            addProblem(
+                    "version_mismatch",
+                    "Restores are refused, because the agents or plugins of these nodes do not have this manager's restore protocol version: "
+                            + String.join(", ", addresses),
+                    "Upgrade every manager and agent to one version, and restart each node that loads the plugin with -javaagent");
+        }
     }
 
     void checkManagers(List<ManagerLiveness.ManagerStatus> managers) {

@@ -295,6 +295,7 @@ public final class StatusService {
             problems.addClusterFailure(e);
             return Optional.empty();
         }
+        problems.checkProtocolVersions(view.getStates());
         problems.checkReplicas(view.getStates());
 
         for (ClusterView.Node node : view.nodes()) {
