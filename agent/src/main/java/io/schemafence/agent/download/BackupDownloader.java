@@ -212,10 +212,19 @@ public final class BackupDownloader {
     private static ClusterSchema selectTables(ClusterSchema schema, RootManifest root, TableSelection selection) {
         TableSelection saved = new TableSelection(root.getIncludesList(), root.getExcludesList());
         Set<TableId> omittedIds = RootManifests.getOmittedTableIds(root);
+        selection.checkExcludeCase(
+                schema.getTablesList().stream()
+                        .map(table -> table.getKeyspace() + "." + table.getName())
+                        .toList(),
+                glob -> false);
+        TableSelection notExcluded = new TableSelection(List.of(), selection.excludes());
         List<TableDefinition> tables = schema.getTablesList().stream()
                 .filter(table -> !omittedIds.contains(TableId.fromBytes(table.getId())))
                 .filter(table -> saved.matches(table.getKeyspace(), table.getName()))
-                .filter(table -> selection.matches(table.getKeyspace(), table.getName()))
+                .filter(table -> selection.selectsRows(table.getKeyspace(), table.getName()))
+                .filter(table -> !table.hasView()
+                        || notExcluded.matches(
+                                table.getKeyspace(), table.getView().getBaseTableName()))
                 .toList();
         Set<String> keyspaces =
                 tables.stream().map(TableDefinition::getKeyspace).collect(Collectors.toSet());

@@ -155,7 +155,7 @@ final class BackupProcedure {
             if (context.parameters.slot() == null && !context.id.isPoint()) {
                 proven.metadata().checkSelection(context.parameters.selection());
             } else {
-                proven.metadata().checkAnyTableMatches(context.parameters.selection());
+                proven.metadata().checkAnyTableMatches(context.parameters.selection(), this::hasBackupWithExclude);
             }
         } catch (IllegalArgumentException e) {
             throw new BackupFailedException(ReasonCode.NO_MATCHING_TABLES, String.valueOf(e.getMessage()));
@@ -169,6 +169,13 @@ final class BackupProcedure {
                         reusableSchema.join().orElse(null));
         reusableSchema = CompletableFuture.completedFuture(Optional.of(reference));
         return new FencedSnapshots.Proof(proven.barrier(), reference);
+    }
+
+    /** Such a glob may have matched a table that was dropped since, so {@link TableReasons} only reports it. */
+    private boolean hasBackupWithExclude(String glob) {
+        return context.dependencies.catalog().getCachedState().listBackups().stream()
+                .anyMatch(backup -> backup.isCommitted()
+                        && backup.parameters().selection().excludes().contains(glob));
     }
 
     /** Returns empty if a node has taken a snapshot after the barrier began, which needs a new barrier. */

@@ -11,6 +11,8 @@ import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.cql.SystemKeyspaces;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -47,31 +49,49 @@ record CapturedMetadata(ClusterSchema schema, CaptureSchemaResponse response, Ma
     void checkSelection(TableSelection selection) {
         List<String> unmatched = findUnmatchedIncludes(selection);
         if (!unmatched.isEmpty()) {
-            throw new InvalidInputException("No table matches the include glob " + String.join(", ", unmatched));
+            throw new InvalidInputException(
+                    unmatched.stream().map(this::describeUnmatchedInclude).collect(Collectors.joining("; ")));
         }
-        checkAnyTableMatches(selection);
+        checkAnyTableMatches(selection, glob -> false);
     }
 
-    /** Throws {@link IllegalArgumentException} if {@code selection} matches no table, or an exclude glob has the wrong case. */
-    void checkAnyTableMatches(TableSelection selection) {
+    /** Throws {@link IllegalArgumentException} if {@code selection} matches no table, or an exclude glob has the wrong case and fails {@code isAcceptedExclude}. */
+    void checkAnyTableMatches(TableSelection selection, Predicate<String> isAcceptedExclude) {
         if (!selection.isWholeCluster() && schema.getTablesList().stream().noneMatch(selection::matchesDefinition)) {
             throw new InvalidInputException("The include globs " + selection.includes() + " and the exclude globs "
                     + selection.excludes() + " leave no table");
         }
-        List<String> wrongCaseGlobs =
-                selection.excludes().isEmpty() ? List.of() : selection.findExcludesWithWrongCase(listQualifiedNames());
-        if (!wrongCaseGlobs.isEmpty()) {
-            throw new InvalidInputException("No table matches the exclude glob " + String.join(", ", wrongCaseGlobs)
-                    + ". Write it in lower case, as Cassandra stores unquoted names");
+        if (!selection.excludes().isEmpty()) {
+            selection.checkExcludeCase(listQualifiedNames(table -> true), isAcceptedExclude);
         }
     }
 
-    List<String> findUnmatchedIncludes(TableSelection selection) {
-        return selection.includes().isEmpty() ? List.of() : selection.findUnmatchedIncludes(listQualifiedNames());
+    List<String> findExcludesWithWrongCase(TableSelection selection) {
+        return selection.excludes().isEmpty()
+                ? List.of()
+                : selection.findExcludesWithWrongCase(listQualifiedNames(table -> true));
     }
 
-    private List<String> listQualifiedNames() {
+    /** A view whose base table is not selected is not saved, so it matches no glob. */
+    List<String> findUnmatchedIncludes(TableSelection selection) {
+        return selection.includes().isEmpty()
+                ? List.of()
+                : selection.findUnmatchedIncludes(listQualifiedNames(table -> !table.hasView()
+                        || selection.matches(
+                                table.getKeyspace(), table.getView().getBaseTableName())));
+    }
+
+    String describeUnmatchedInclude(String glob) {
+        boolean matchesView = new TableSelection(List.of(glob), List.of())
+                .findUnmatchedIncludes(listQualifiedNames(TableDefinition::hasView))
+                .isEmpty();
+        return "No table matches the include glob " + glob
+                + (matchesView ? ": a view is saved only with its base table" : "");
+    }
+
+    private List<String> listQualifiedNames(Predicate<TableDefinition> filter) {
         return schema.getTablesList().stream()
+                .filter(filter)
                 .map(table -> table.getKeyspace() + "." + table.getName())
                 .toList();
     }

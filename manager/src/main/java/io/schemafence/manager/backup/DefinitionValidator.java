@@ -34,6 +34,7 @@ final class DefinitionValidator {
     private static final Duration HEDGE_DELAY = Duration.ofSeconds(2);
     private static final int BATCH_SIZE = 250;
     private static final String KEYSPACE_PREFIX = "schemafence_validation_";
+    private static final String VIEW_NAME = "table_view";
     private static final Pattern KEYSPACE_NAME = Pattern.compile(KEYSPACE_PREFIX + "(\\d+)(?:\\.|: )?");
 
     /** Cassandra names this file if a feature is turned off, which the target of a restore can turn on. */
@@ -76,9 +77,13 @@ final class DefinitionValidator {
         return validation.thenApply(unused -> {
             lastResults = results;
             Map<ByteString, String> rejections = new HashMap<>();
-            Maps.filterValues(results, rejection -> !rejection.isEmpty())
-                    .forEach((subject, rejection) -> rejections.put(
-                            subject.tables().get(subject.tables().size() - 1).getId(), rejection));
+            Maps.filterValues(results, rejection -> !rejection.isEmpty()).forEach((subject, rejection) -> {
+                TableDefinition table = subject.tables().get(subject.tables().size() - 1);
+                rejections.put(
+                        table.getId(),
+                        rejection.replace(
+                                "in view " + VIEW_NAME, "in view " + table.getKeyspace() + "." + table.getName()));
+            });
             return rejections;
         });
     }
@@ -138,7 +143,7 @@ final class DefinitionValidator {
                 normalized.getViewBuilder().clearBaseTableId().setBaseTableName("base_table");
             }
             tables.add(normalized
-                    .setName(table.hasView() ? "table_view" : "base_table")
+                    .setName(table.hasView() ? VIEW_NAME : "base_table")
                     .build());
         }
         return new Subject(

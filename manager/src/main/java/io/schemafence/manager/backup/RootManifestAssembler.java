@@ -99,17 +99,24 @@ final class RootManifestAssembler {
         return root.build();
     }
 
+    /** A restore also creates the unselected views of a table, so it must know which of them to skip. */
     private void addRejectedDefinitions(RootManifest.Builder root) {
-        for (TableDefinition table : liveTables) {
+        Set<ByteString> liveIds =
+                liveTables.stream().map(TableDefinition::getId).collect(Collectors.toSet());
+        for (TableDefinition table : fenced.metadata().schema().getTablesList()) {
             String rejection = fenced.metadata().rejections().get(table.getId());
-            if (rejection != null) {
+            boolean isSelected = liveIds.contains(table.getId());
+            if (rejection != null
+                    && (isSelected
+                            || (table.hasView()
+                                    && liveIds.contains(table.getView().getBaseTableId())))) {
                 root.addTableProblemsBuilder()
                         .setTableId(table.getId())
                         .setKeyspace(table.getKeyspace())
                         .setTable(table.getName())
                         .setKind(TableProblem.Kind.DEFINITION_REJECTED)
                         .setDetail("Cassandra rejects the statements that create it: " + rejection)
-                        .setPreventsRestore(true);
+                        .setPreventsRestore(isSelected);
             }
         }
     }

@@ -42,7 +42,10 @@ final class TableReasons {
         addCoverage();
         metadata.findUnmatchedIncludes(selection)
                 .forEach(glob -> findings.add(
-                        new Finding(glob, ReasonCode.NO_MATCHING_TABLES, "No table matches the include glob " + glob)));
+                        new Finding(glob, ReasonCode.NO_MATCHING_TABLES, metadata.describeUnmatchedInclude(glob))));
+        metadata.findExcludesWithWrongCase(selection)
+                .forEach(glob -> findings.add(new Finding(
+                        glob, ReasonCode.NO_MATCHING_TABLES, TableSelection.describeExcludeWithWrongCase(glob))));
     }
 
     /** Returns the reason that applies to all tables, or else the first, or empty if every table is restorable. */

@@ -81,7 +81,10 @@ public final class SchemaHistory {
                     BackupEntry backup = state.getBackup(BackupId.parse(view.id()));
                     return backup.isCommitted()
                                     && backup.parameters().selection().matches(names[0], names[1])
-                            ? findTable(finder, backup).map(table -> addTableFields(view, table)).stream()
+                            ? findTable(finder, backup)
+                                    .filter(backup.parameters().selection()::matchesDefinition)
+                                    .map(table -> addTableFields(view, table))
+                                    .stream()
                             : Stream.empty();
                 })
                 .toList();

@@ -26,8 +26,24 @@ class CapturedMetadataTest {
 
     @Test
     void refusesExcludeGlobThatMatchesOnlyInLowerCase() {
-        assertThatThrownBy(() -> metadata.checkAnyTableMatches(excludeTables("Shop.Cards")))
+        assertThatThrownBy(() -> metadata.checkAnyTableMatches(excludeTables("Shop.Cards"), glob -> false))
                 .hasMessageContaining("Shop.Cards");
+    }
+
+    @Test
+    void acceptsUnmatchedExcludeGlobOfAnEarlierBackup() {
+        assertThatCode(() -> metadata.checkAnyTableMatches(excludeTables("shop.Cards"), "shop.Cards"::equals))
+                .doesNotThrowAnyException();
+    }
+
+    @Test
+    void includeGlobOfAViewMatchesOnlyWithItsBaseTable() {
+        assertThat(metadata.findUnmatchedIncludes(
+                        new TableSelection(List.of("shop.by_owner", "shop.orders"), List.of())))
+                .containsExactly("shop.by_owner");
+        assertThat(metadata.findUnmatchedIncludes(
+                        new TableSelection(List.of("shop.by_owner", "shop.cards"), List.of())))
+                .isEmpty();
     }
 
     @Test

@@ -167,7 +167,7 @@ final class RetainedLog implements ChangeListener, AutoCloseable {
     }
 
     boolean isSelected(TableMetadata table) {
-        return selections.stream().anyMatch(selection -> selection.matches(table.keyspace, table.name));
+        return selections.stream().anyMatch(selection -> selection.selectsRows(table.keyspace, table.name));
     }
 
     /** Returns false in a {@code storage_compatibility_mode} that writes an earlier version's mutations. */

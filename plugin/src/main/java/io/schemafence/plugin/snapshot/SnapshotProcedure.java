@@ -119,7 +119,7 @@ final class SnapshotProcedure implements AutoCloseable {
     static List<TableMetadata> selectTables(ClusterMetadata metadata, TableSelection selection) {
         return filterTables(
                 metadata,
-                table -> selection.matches(table.keyspace, table.name)
+                table -> selection.selectsRows(table.keyspace, table.name)
                         && (!table.isView() || selection.matches(table.keyspace, getBaseTableName(metadata, table))));
     }
 

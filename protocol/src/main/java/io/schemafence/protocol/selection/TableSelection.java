@@ -5,6 +5,7 @@ import io.schemafence.protocol.input.InvalidInputException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -37,21 +38,36 @@ public record TableSelection(List<String> includes, List<String> excludes) {
         return matchesName(keyspace + "." + table);
     }
 
+    /**
+     * Like {@link #matches}, but traces and compression dictionaries hold values of any table. A selection of only some
+     * tables therefore has their rows only if an include glob names their keyspace. No restore reads them.
+     */
+    public boolean selectsRows(String keyspace, String table) {
+        boolean holdsValuesOfOtherTables = keyspace.equals("system_traces")
+                || (keyspace.equals("system_distributed") && table.equals("compression_dictionaries"));
+        return matches(keyspace, table)
+                && (!holdsValuesOfOtherTables
+                        || isWholeCluster()
+                        || includes.stream()
+                                .anyMatch(glob ->
+                                        glob.startsWith(keyspace) && Globs.matchesGlob(glob, keyspace + "." + table)));
+    }
+
     private boolean matchesName(String name) {
         return (includes.isEmpty() || matchesAnyGlob(includes, name)) && !matchesAnyGlob(excludes, name);
     }
 
     /** A view holds the rows of its base table, so it is selected only together with that table. */
     public boolean matchesDefinition(TableDefinition table) {
-        return matches(table.getKeyspace(), table.getName())
+        return selectsRows(table.getKeyspace(), table.getName())
                 && (!table.hasView()
                         || matches(table.getKeyspace(), table.getView().getBaseTableName()));
     }
 
-    /** Refuses an exclude glob with outer white space, a quote or a comma. Stored selections may have one. */
+    /** Refuses an exclude glob with white space, a quote or a comma. Stored selections may have one. */
     public TableSelection checkExcludeSyntax() {
         for (String glob : excludes) {
-            if (glob.matches("(?s)\\s.*|.*\\s|.*['\",].*")) {
+            if (glob.matches("(?s).*[\\s'\",].*")) {
                 throw new InvalidInputException("exclude glob '" + glob
                         + "' cannot match any keyspace.table name: write it without white space, quotes or commas");
             }
@@ -59,13 +75,30 @@ public record TableSelection(List<String> includes, List<String> excludes) {
         return this;
     }
 
-    /** Returns the exclude globs that match some of {@code qualifiedNames} only in lower case, in which CQL stores unquoted names. */
+    /** Returns the exclude globs that match some of {@code qualifiedNames} only if case is ignored. */
     public List<String> findExcludesWithWrongCase(Collection<String> qualifiedNames) {
         return excludes.stream()
                 .filter(glob -> qualifiedNames.stream().noneMatch(name -> Globs.matchesGlob(glob, name)))
                 .filter(glob -> qualifiedNames.stream()
-                        .anyMatch(name -> Globs.matchesGlob(glob.toLowerCase(Locale.ROOT), name) && matchesName(name)))
+                        .anyMatch(
+                                name -> Globs.matchesGlob(glob.toLowerCase(Locale.ROOT), name.toLowerCase(Locale.ROOT))
+                                        && matchesName(name)))
                 .toList();
+    }
+
+    /** Refuses each glob of {@link #findExcludesWithWrongCase} for which {@code isAccepted} is false. */
+    public void checkExcludeCase(Collection<String> qualifiedNames, Predicate<String> isAccepted) {
+        for (String glob : findExcludesWithWrongCase(qualifiedNames)) {
+            if (!isAccepted.test(glob)) {
+                throw new InvalidInputException(describeExcludeWithWrongCase(glob));
+            }
+        }
+    }
+
+    public static String describeExcludeWithWrongCase(String glob) {
+        return "No table matches the exclude glob " + glob
+                + ", and a table whose name differs only in case is not excluded. Correct the glob (Cassandra stores"
+                + " unquoted names in lower case), or remove it if its table was dropped";
     }
 
     /** Returns false only if no table of {@code keyspace} can be selected or can match an exclude glob. */

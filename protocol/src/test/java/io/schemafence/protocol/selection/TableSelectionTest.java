@@ -61,4 +61,29 @@ class TableSelectionTest {
     Arbitrary<String> generateNames() {
         return Arbitraries.strings().withChars("ab").ofMinLength(1).ofMaxLength(3);
     }
+
+    @Test
+    void findsExcludesThatDifferInCaseFromAQuotedName() {
+        List<String> globs = List.of("Shop.CreditCards", "shop.creditcards");
+
+        assertThat(new TableSelection(List.of(), globs).findExcludesWithWrongCase(List.of("shop.CreditCards")))
+                .isEqualTo(globs);
+    }
+
+    @Test
+    void refusesExcludeWithInnerWhiteSpace() {
+        assertThatThrownBy(new TableSelection(List.of(), List.of("shop.secrets shop.orders"))::checkExcludeSyntax)
+                .hasMessageContaining("white space");
+    }
+
+    @Test
+    void partialSelectionHasDictionariesAndTracesOnlyIfItNamesTheirKeyspace() {
+        TableSelection selection = new TableSelection(List.of("*", "system_traces.events"), List.of("shop.cards"));
+
+        assertThat(selection.selectsRows("system_distributed", "compression_dictionaries"))
+                .isFalse();
+        assertThat(selection.selectsRows("system_traces", "sessions")).isFalse();
+        assertThat(selection.selectsRows("system_traces", "events")).isTrue();
+        assertThat(TableSelection.ALL.selectsRows("system_traces", "sessions")).isTrue();
+    }
 }

@@ -1,9 +1,11 @@
 package io.schemafence.manager.restore.plan;
 
+import com.google.protobuf.ByteString;
 import io.schemafence.protocol.format.KeyspaceDefinition;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.StandaloneTable;
 import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.format.TableProblem;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.selection.TableDependencies;
 import io.schemafence.protocol.selection.TableSelection;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** The part of a backup that a request selects, under the names that it gets on the target. */
 public final class SourceSelection {
@@ -26,6 +29,9 @@ public final class SourceSelection {
     private final SchemaIndex schema;
     private final Findings findings;
     private final Set<TableId> omittedIds;
+    /** The IDs of the views that the backup's globs do not select and that Cassandra would not create. */
+    private final Set<ByteString> rejectedViewIds;
+
     private final List<TableName> skippedNames = new ArrayList<>();
     private final Map<String, KeyspaceDefinition> keyspacesByTargetName = new TreeMap<>();
     private final List<SelectedTable> tables = new ArrayList<>();
@@ -47,6 +53,11 @@ public final class SourceSelection {
         omittedIds = request.hasOption(RestoreOption.SCHEMA_ONLY)
                 ? Set.of()
                 : RootManifests.getOmittedTableIds(source.root());
+        rejectedViewIds = source.root().getTableProblemsList().stream()
+                .filter(problem ->
+                        problem.getKind() == TableProblem.Kind.DEFINITION_REJECTED && !problem.getPreventsRestore())
+                .map(TableProblem::getTableId)
+                .collect(Collectors.toSet());
         source.schema().getKeyspacesList().stream()
                 .filter(this::isWholeKeyspaceSelected)
                 .forEach(keyspace -> addKeyspace(renameKeyspace(keyspace.getName()), keyspace));
@@ -168,6 +179,12 @@ public final class SourceSelection {
         for (TableDefinition view : schema.getViews(TableName.of(base))) {
             if (!view.getView().getBaseTableId().equals(base.getId())
                     || !new TableSelection(List.of(), request.excludes()).matches(view.getKeyspace(), view.getName())) {
+                continue;
+            }
+            if (rejectedViewIds.contains(view.getId())) {
+                findings.addWarning(
+                        "View " + TableName.of(view)
+                                + " is not restored, because the backup does not select it and Cassandra rejects its definition");
                 continue;
             }
             if (isCopyInSameKeyspace(base, targetBase)
