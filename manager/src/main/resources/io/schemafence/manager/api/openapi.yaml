@@ -154,7 +154,10 @@ paths:
     get:
       operationId: getRestore
       summary: Show a restore
-      parameters: [{$ref: "#/components/parameters/Wait"}]
+      description: A read-only restore of another manager is fetched from that manager.
+      parameters:
+        - {$ref: "#/components/parameters/Wait"}
+        - {name: local, in: query, description: Ask no other manager, schema: {type: boolean, default: false}}
       responses:
         "200": {$ref: "#/components/responses/Restore"}
         default: {$ref: "#/components/responses/Failure"}
