@@ -179,6 +179,32 @@ class AlteredSchemaIT {
                 .isEqualTo("restorable");
     }
 
+    /** journal/view-filter-with-swapped-fields.md */
+    @Test
+    @ExpectedFailure("rows of the view after the swap")
+    void viewWhoseFilterFieldsSwappedNamesHasTheSameRows() {
+        executeStatements("CREATE TYPE KS.pair (a int, b int)");
+        createFilteredView("items", "frozen<pair>", "c = {a: 1, b: 2}", "{a: 1, b: 2}");
+        executeStatements(
+                "INSERT INTO KS.items (k, c) VALUES (1, {a: 2, b: 1})", "ALTER TYPE KS.pair RENAME a TO b AND b TO a");
+        SortedSet<String> expected = readContents(cluster, keyspace).rows();
+
+        assertThat(restoreKeyspace().rows())
+                .as("rows of the view after the swap")
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void maskWithAZeroDurationIsRestored() {
+        executeStatements(
+                "CREATE TABLE KS.calls (k int PRIMARY KEY, length duration)",
+                "ALTER TABLE KS.calls ALTER length MASKED WITH mask_replace(0s)",
+                "INSERT INTO KS.calls (k, length) VALUES (1, 5s)");
+        KeyspaceContents expected = readContents(cluster, keyspace);
+
+        assertThat(restoreKeyspace()).isEqualTo(expected);
+    }
+
     @Test
     void vectorsOfDroppedAndAlteredTypesAreRestored() {
         executeStatements(

@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.apache.cassandra.cql3.CQL3Type;
 import org.apache.cassandra.cql3.ColumnIdentifier;
 import org.apache.cassandra.cql3.ColumnSpecification;
 import org.apache.cassandra.cql3.ColumnsExpression;
@@ -37,7 +36,6 @@ import org.apache.cassandra.schema.ColumnMetadata;
 import org.apache.cassandra.schema.KeyspaceMetadata;
 import org.apache.cassandra.schema.SchemaConstants;
 import org.apache.cassandra.schema.ViewMetadata;
-import org.apache.cassandra.utils.ByteBufferUtil;
 import org.apache.cassandra.utils.FBUtilities;
 import org.jspecify.annotations.Nullable;
 
@@ -170,22 +168,7 @@ final class FilterConverter {
                 new ColumnSpecification(keyspace.name, view.baseTableName, new ColumnIdentifier("filter", true), type);
         try {
             ByteBuffer value = term.prepare(keyspace.name, receiver).bindAndGet(QueryOptions.DEFAULT);
-            CQL3Type cqlType = type.asCQL3Type();
-            return findExactLiteral(value, cqlType)
-                    .or(() -> Optional.ofNullable(value)
-                            .filter(unused -> cqlType instanceof CQL3Type.Native)
-                            .map(bytes ->
-                                    "system.blob_as_" + cqlType + "(0x" + ByteBufferUtil.bytesToHex(bytes) + ")"));
-        } catch (CassandraException e) {
-            return Optional.empty();
-        }
-    }
-
-    /** Returns empty if Cassandra's literal denotes other bytes, as for an empty value or a timestamp before year 1. */
-    private Optional<String> findExactLiteral(ByteBuffer value, CQL3Type type) {
-        try {
-            return Optional.of(type.toCQLLiteral(value))
-                    .filter(literal -> Objects.equals(value, type.fromCQLLiteral(keyspace.name, literal)));
+            return ExactTerms.renderValue(keyspace.name, value, type.asCQL3Type());
         } catch (CassandraException e) {
             return Optional.empty();
         }
