@@ -138,9 +138,8 @@ public final class ServiceConfiguration {
                         schedule.require(ConfigKeys.SCHEDULE_CRON),
                         schedule.find(ConfigKeys.SCHEDULE_TIME_ZONE).orElse(ZoneId.of("UTC")),
                         new TableSelection(
-                                        schedule.getList(ConfigKeys.SCHEDULE_INCLUDE),
-                                        schedule.getList(ConfigKeys.SCHEDULE_EXCLUDE))
-                                .checkExcludeSyntax()));
+                                schedule.getList(ConfigKeys.SCHEDULE_INCLUDE),
+                                schedule.getList(ConfigKeys.SCHEDULE_EXCLUDE))));
     }
 
     private Optional<String> findListenAddress(ConfigKey<String> key) {

@@ -109,7 +109,7 @@ class WebPageIT {
     void showsStragglerAndKeepsMarkupAsText() throws IOException {
         writeRows();
         uploadProxy.setBlocked(true);
-        String id = cluster.runJson("backup", "--detach", "--exclude", "<img src=x>.*")
+        String id = cluster.runJson("backup", "--detach", "--exclude", "<img/src=x>.*")
                 .path("id")
                 .asText();
         Polling.waitUntil(
@@ -120,7 +120,7 @@ class WebPageIT {
                         .map(line -> line.split(" ")[0])
                         .toList()
                         .equals(List.of(cluster.getNode(3).getAddress())));
-        assertThat(readText("backup")).contains(id + " running", "all except <img src=x>.*");
+        assertThat(readText("backup")).contains(id + " running", "all except <img/src=x>.*");
         assertThat(browser.findElements(By.tagName("img"))).isEmpty();
         saveScreenshot("running");
         cluster.runJson("cancel", id);
