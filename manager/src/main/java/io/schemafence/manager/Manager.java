@@ -28,6 +28,7 @@ import io.schemafence.manager.status.StatusService;
 import io.schemafence.protocol.task.BackgroundTasks;
 import io.schemafence.repository.Repository;
 import io.schemafence.repository.catalog.Catalog;
+import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.Heartbeats;
@@ -38,9 +39,11 @@ import io.schemafence.repository.verify.DamageRecorder;
 import java.security.SecureRandom;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** A running manager. It keeps no local state, and starts even if the repository is read-only or the cluster is down. */
@@ -188,10 +191,13 @@ public final class Manager implements AutoCloseable {
     }
 
     /** Gives the repository to this manager's cluster, and returns the catalog's state after that. */
-    public CatalogState adoptRepository(String actor) throws InterruptedException {
+    public CatalogState adoptRepository(String actor, Predicate<CatalogState> isApplied) throws InterruptedException {
         ClusterIdentity identity = cluster.discoverNodes().getIdentity();
         creationGuard.createRepository(repository);
-        CatalogState adopted = repository.getCatalog().append(actor, restoreService.planAdoption(identity));
+        CatalogEvent adoption = restoreService.planAdoption(identity);
+        CatalogState adopted = repository
+                .getCatalog()
+                .appendIfPresent(actor, state -> isApplied.test(state) ? Optional.empty() : Optional.of(adoption));
         retentionService.forgetFormerManagers(adopted);
         return adopted;
     }

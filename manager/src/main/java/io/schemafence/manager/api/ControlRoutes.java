@@ -12,6 +12,7 @@ import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ControlEvents;
+import io.schemafence.repository.catalog.OwnershipEvents;
 import io.schemafence.repository.catalog.Refusal;
 import io.schemafence.repository.catalog.RetentionEvents;
 import io.schemafence.repository.cleanup.CleanupReport;
@@ -140,11 +141,16 @@ final class ControlRoutes {
     }
 
     private Map<String, Object> adoptRepository(ApiRequest request) throws InterruptedException {
-        return Map.of(
-                "adopted",
-                true,
-                "held",
-                manager.adoptRepository(request.actor()).holds());
+        ChangePrecondition precondition = new ChangePrecondition(catalog, request);
+        CatalogState adopted = manager.adoptRepository(
+                request.actor(),
+                state -> precondition.isApplied(
+                        state,
+                        event -> event instanceof OwnershipEvents.RepositoryAdopted
+                                || event instanceof OwnershipEvents.CloneDetected,
+                        event -> event instanceof OwnershipEvents.RepositoryAdopted adoption
+                                && catalog.writesFor(adoption.cluster())));
+        return Map.of("adopted", true, "held", adopted.holds());
     }
 
     private Map<String, Boolean> discardUnlistedWriters(ApiRequest request) {
