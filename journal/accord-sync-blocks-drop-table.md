@@ -11,4 +11,4 @@ holds back for the lag. `AccordSync` should wait out the lag itself.
 
 **Not fixed,** and no fix was tried. Workaround: allow for the delay.
 
-**Test.** None yet.
+**Test.** `accord_sync_blocks_drop_table.py`, which `KnownIssuesIT` expects to fail.

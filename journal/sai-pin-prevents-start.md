@@ -22,3 +22,4 @@ after the upgrade. Neither was measured.
 protects that SSTable, and the window of a second remains.
 
 **Test.** `AddedSstablesIT.nodeStartsAfterCrashBeforeOrphanedIndexFilesAreDeleted`. Without the fix, the node exited with the message above.
+`nodeStartsAfterCrashIfAComponentWasRewrittenDuringThePin` is expected to fail.

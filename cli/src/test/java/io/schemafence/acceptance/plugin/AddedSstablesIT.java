@@ -5,6 +5,7 @@ import static io.schemafence.protocol.log.FallbackCause.FALLBACK_CAUSE_GENERATIO
 import static io.schemafence.protocol.log.FallbackCause.FALLBACK_CAUSE_NO_BASE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.google.common.collect.Iterables;
@@ -14,6 +15,7 @@ import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.acceptance.continuous.TableFiles;
 import io.schemafence.acceptance.plugin.PluginProbe.OpenSnapshot;
+import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.protocol.plugin.CreateSnapshotRequest;
 import io.schemafence.protocol.plugin.PinnedEntry;
 import io.schemafence.protocol.plugin.PluginMethods;
@@ -207,7 +209,8 @@ class AddedSstablesIT {
 
     @Test
     void nodeStartsAfterDrainThatDiscardsQueuedDeletions() throws IOException {
-        List<Path> files = createOrphanedIndexFiles("drained");
+        List<Path> files = pinIndexedSstable("drained");
+        orphanIndexFiles("drained", files);
 
         node.runNodetool("drain").requireSuccess();
         node.stop();
@@ -219,12 +222,33 @@ class AddedSstablesIT {
 
     @Test
     void nodeStartsAfterCrashBeforeOrphanedIndexFilesAreDeleted() throws IOException {
-        List<Path> files = createOrphanedIndexFiles("orphaned");
+        List<Path> files = pinIndexedSstable("orphaned");
+        orphanIndexFiles("orphaned", files);
 
         node.kill();
 
         assertThat(files).anyMatch(Files::exists);
         assertNodeStartsWithRows("orphaned");
+    }
+
+    /** journal/sai-pin-prevents-start.md */
+    @Test
+    @ExpectedFailure("failure of the first start")
+    void nodeStartsAfterCrashIfAComponentWasRewrittenDuringThePin() throws IOException {
+        List<Path> files = pinIndexedSstable("resampled");
+        Files.setLastModifiedTime(
+                Iterables.find(files, file -> file.toString().endsWith("Summary.db")),
+                FileTime.from(Instant.now().plusSeconds(10)));
+        orphanIndexFiles("resampled", files);
+        node.kill();
+
+        Throwable failure = catchThrowable(node::start);
+
+        for (Path file : files) {
+            Files.deleteIfExists(file);
+        }
+        assertNodeStartsWithRows("resampled");
+        assertThat(failure).as("failure of the first start").isNull();
     }
 
     @Test
@@ -252,8 +276,7 @@ class AddedSstablesIT {
         }
     }
 
-    /** Returns the files of a compaction's input, of which only the SAI files remain. Their deletion is stalled. */
-    private static List<Path> createOrphanedIndexFiles(String name) throws IOException {
+    private static List<Path> pinIndexedSstable(String name) throws IOException {
         tables.createTable("shop." + name, 0);
         cluster.executeDdl("CREATE INDEX ON shop." + name + " (id) USING 'sai'");
         List<Path> pinnedFiles = flushIndexedSstable(name);
@@ -261,6 +284,11 @@ class AddedSstablesIT {
                 .call(
                         PluginMethods.CREATE_SNAPSHOT,
                         PluginProbe.describeSnapshot("shop." + name).build());
+        return pinnedFiles;
+    }
+
+    /** Compacts the table, and leaves only the SAI files among {@code pinnedFiles}. Their deletion is stalled. */
+    private static void orphanIndexFiles(String name, List<Path> pinnedFiles) throws IOException {
         node.compactTables("shop", name);
         node.getJmx().createMBean(DISK_FAILURE, "io.schemafence.testnode.DiskFailure");
         node.getJmx().invoke(DISK_FAILURE, "stallDeletions");
@@ -269,7 +297,6 @@ class AddedSstablesIT {
                 Iterables.filter(pinnedFiles, pinned -> !pinned.toString().contains("-SAI+"))) {
             Files.delete(file);
         }
-        return pinnedFiles;
     }
 
     private static void assertNodeStartsWithRows(String name) {

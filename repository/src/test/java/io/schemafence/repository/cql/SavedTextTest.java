@@ -2,6 +2,7 @@ package io.schemafence.repository.cql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.protocol.format.DataType;
 import io.schemafence.protocol.format.TableDefinition;
 import net.jqwik.api.ForAll;
@@ -25,6 +26,15 @@ class SavedTextTest {
     void filterOfAnEarlierVersionIsEscaped(String saved, String expected) {
         assertThat(ViewFilter.renderFilter(createView(saved, false))).isEqualTo(expected);
         assertThat(ViewFilter.renderFilter(createView(expected, true))).isEqualTo(expected);
+    }
+
+    /** journal/view-filter-text.md */
+    @Test
+    @ExpectedFailure("filter with one value")
+    void filterOfAnEarlierVersionKeepsAStringThatResemblesAList() {
+        assertThat(ViewFilter.renderFilter(createView("c IN ('a', 'b')", false)))
+                .as("filter with one value")
+                .isEqualTo("c IN ('a'', ''b')");
     }
 
     @Property(seed = "1")
