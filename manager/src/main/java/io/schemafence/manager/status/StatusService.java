@@ -297,6 +297,7 @@ public final class StatusService {
         }
         problems.checkProtocolVersions(view.getStates());
         problems.checkReplicas(view.getStates());
+        problems.checkVersions(view.getStates());
 
         for (ClusterView.Node node : view.nodes()) {
             findCertificateExpiry(node)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemafence.manager.continuous.ContinuousStatus;
 import io.schemafence.manager.status.SystemStatus.Problem;
+import io.schemafence.protocol.fill.RestoreProtocol;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
@@ -91,6 +92,21 @@ class StatusProblemsTest {
                 .singleElement()
                 .asString()
                 .contains("10.0.0.1", "the node crashed");
+    }
+
+    @Test
+    void outdatedPluginIsReportedAlthoughItsAgentIsUpgraded() {
+        NodeState outdated = NODE.toBuilder()
+                .setAgentProtocolVersion(RestoreProtocol.VERSION)
+                .build();
+        NodeState upgraded = outdated.toBuilder()
+                .setPluginProtocolVersion(RestoreProtocol.VERSION)
+                .build();
+        StatusProblems problems = new StatusProblems(NOW);
+
+        problems.checkVersions(List.of(outdated, upgraded));
+
+        assertThat(problems.getProblems()).map(Problem::code).containsExactly("version_mismatch");
     }
 
     private static ContinuousStatus.Node createLog(String address, String fallbackCause) {
