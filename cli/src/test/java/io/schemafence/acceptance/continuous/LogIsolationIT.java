@@ -45,7 +45,9 @@ class LogIsolationIT {
         assertThat(readLogId()).isEqualTo(expectedLogId);
         ContinuousBackups.assertUsedLog(cluster, backupId, "shop.orders");
         cluster.runJson("restore", backupId, "--include", "shop.documents", "--rename", "shop=copy");
-        assertThat(cluster.executeCql("SELECT k FROM copy.documents")).hasSize(1);
+        assertThat(cluster.executeCql("SELECT collection_count(v) FROM copy.documents"))
+                .map(row -> row.getInt(0))
+                .containsExactly(17);
     }
 
     @Test

@@ -83,6 +83,28 @@ class OperatorIT {
     }
 
     @Test
+    void delayedReleaseDoesNotRevertALaterHold() {
+        String id = takeBackup();
+        cluster.runJson("hold", id);
+        String position =
+                cluster.runJson("audit", "--limit", "1").at("/0/position").asText();
+        cluster.runJson("release", id);
+        cluster.runJson("hold", id);
+
+        HttpResponse<String> delayed =
+                client.sendRequest("DELETE", "/api/v1/backups/" + id + "/hold", "", "Catalog-Position", position);
+
+        assertThat(cluster.runCli("expire", id, "--yes", "--json")
+                        .parseJson()
+                        .path("reason_code")
+                        .asText())
+                .isEqualTo("held");
+        assertThat(delayed.body()).contains("superseded");
+        cluster.runJson("release", id);
+        cluster.runJson("expire", id, "--yes");
+    }
+
+    @Test
     void auditsControlsAndHonorsHold() {
         String id = takeBackup();
         cluster.runJson("hold", id);
