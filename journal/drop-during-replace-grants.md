@@ -12,4 +12,8 @@ removes the guard, and revokes the grants on the table and its planned views. An
 
 Cost: one call to each node. The IDs are in memory, so the fix needs one node that has not restarted since that call.
 
+Still open, from reading the code: without such a node the drop keeps the grants while the guard exists, which after the
+crash of a `--read-only` restore's manager is until the next restore of that table. A table that a client creates just
+before the restore does [has the saved grants briefly](revoke-during-restore.md).
+
 Test: `GrantLifecycleIT.dropDuringTheImportRevokesTheGrantsOfTheTableAndItsView`.
