@@ -1,14 +1,14 @@
-# Overlapping schedules make every point incomplete (open)
+# Overlapping schedules made every point incomplete
 
-**Found by** an independent tester of the interfaces.
+**Found by** an independent tester of the interfaces. With one schedule that excludes `*.cache` and one that includes `shop.*`, every point omitted `web.cache`.
 
-**Trigger.** Two schedules overlap, and one has an exclude glob.
+**Cause.** Globs cannot express the union of those selections, so `SeriesRotation.uniteSelections` selects more. No schedule logs the surplus tables.
 
-**Effect.** Every point is `incomplete`.
+**Fix.** Each point excludes by name the tables of its own schema that no schedule selects. Its root manifest and entry have that selection, so no reader changes.
+Narrowing the series would not do, because tables are created during it.
 
-**Cause,** from reading the code. `SeriesRotation.uniteSelections` selects tables for the points that no schedule's backup saves.
+**Cost.** One more pass over the tables for each backup and point.
 
-**Not fixed,** and no fix was tried. Workaround: use one schedule.
+**What remains.** A selection has at most 1,000 exclude globs, and further such tables count as omitted. `UnscheduledTablesTest` is expected to fail.
 
-**Test of the open bug.** [overlapping_schedules_break_points.py](../cli/src/test/known-issues/overlapping_schedules_break_points.py),
-which `KnownIssuesIT` expects to fail.
+**Test.** `BackupOutcomeTest.pointIsRestorableWithoutATableThatNoScheduleSelects`.

@@ -1,14 +1,13 @@
-# One table's Paxos state stops all points (open)
+# One table's Paxos state stopped all points
 
-**Found by** an independent tester of data and schemas.
+**Found by** an independent tester of data and schemas. After `CREATE TABLE WITH ID` with fewer columns, that table's Paxos state was unreadable, and no point was taken.
 
-**Trigger.** One table's Paxos state is unreadable, as after `CREATE TABLE WITH ID` with fewer columns.
+**Cause.** `RootManifestAssembler.addCoverage` left only omitted tables out of a point's coverage, so `PointLifecycle.publishPoint` threw. A corrupt file or an
+unfinished Accord transaction on a quorum did the same.
 
-**Effect.** No point of any table.
+**Fix.** Every table that lacks a quorum through its replicas' problems is left out of that coverage. The point is `incomplete` and names the table, whose
+restore needs `--allow-incomplete`, as with a backup.
 
-**Cause,** from reading the code. `RootManifestAssembler.addCoverage` counts the table in the point's coverage, so
-`PointLifecycle.publishPoint` throws. Any other problem of one table on a quorum probably does the same.
+**Cost.** The window now advances meanwhile, so the last point that has the table expires. Its last backup is kept.
 
-**Not fixed,** and no fix was tried. Workaround: rely on backups; give the table a new ID.
-
-**Test.** None yet.
+**Test.** `BackupOutcomeTest.problemOfOneTableOnEveryReplicaDoesNotLowerTheCoverageOfAPoint`.

@@ -1,11 +1,14 @@
 package io.schemafence.manager.backup;
 
+import io.schemafence.manager.continuous.LogPolicies;
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.protocol.format.RoleCopy;
 import io.schemafence.protocol.format.SchemaReference;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.ClusterMember;
+import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.catalog.LogPolicy;
 import io.schemafence.repository.catalog.ReasonCode;
 import java.time.Duration;
 import java.util.List;
@@ -180,7 +183,10 @@ final class BackupProcedure {
 
     /** Returns empty if a node has taken a snapshot after the barrier began, which needs a new barrier. */
     private Optional<BackupOutcome> collectManifests(FencedSnapshots fenced) throws InterruptedException {
-        RootManifestAssembler assembler = new RootManifestAssembler(context.id, context.parameters.selection(), fenced);
+        RootManifestAssembler assembler = new RootManifestAssembler(
+                context.id,
+                fenced.metadata().excludeUnscheduledTables(context.parameters.selection(), listSavedSelections()),
+                fenced);
         boolean requireAllReplicas = context.parameters.requireAllReplicas();
         boolean saveNodeSchemas = fenced.proof().isEmpty();
         while (true) {
@@ -216,6 +222,15 @@ final class BackupProcedure {
             }
             return Optional.of(completeRoles(outcome, decideOutcome));
         }
+    }
+
+    /** Returns the selections whose tables are saved. That of a recovery point's series can exceed their union, which globs cannot express. */
+    private List<TableSelection> listSavedSelections() {
+        return LogPolicies.findPointPolicy(
+                        context.dependencies.catalog().getCachedState().managerPolicies())
+                .filter(policy -> context.id.isPoint())
+                .map(LogPolicy::getLoggedSelections)
+                .orElse(List.of(context.parameters.selection()));
     }
 
     private BackupOutcome completeRoles(BackupOutcome outcome, Function<List<RoleCopy>, BackupOutcome> decideOutcome)

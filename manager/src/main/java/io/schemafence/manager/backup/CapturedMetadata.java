@@ -45,6 +45,19 @@ record CapturedMetadata(ClusterSchema schema, CaptureSchemaResponse response, Ma
                         || table.getKeyspace().equals(SystemKeyspaces.AUTH));
     }
 
+    /** Returns {@code selection} without the tables that none of {@code scheduled} has, as far as the limit on globs allows. */
+    TableSelection excludeUnscheduledTables(TableSelection selection, List<TableSelection> scheduled) {
+        Stream<String> names = schema.getTablesList().stream()
+                .filter(table -> !SystemKeyspaces.contains(table.getKeyspace()) && selection.matchesDefinition(table))
+                .filter(table -> scheduled.stream().noneMatch(other -> other.matchesDefinition(table)))
+                .map(table -> table.getKeyspace() + "." + table.getName());
+        return new TableSelection(
+                selection.includes(),
+                Stream.concat(selection.excludes().stream(), names)
+                        .limit(TableSelection.MAX_GLOB_COUNT)
+                        .toList());
+    }
+
     /** Throws {@link IllegalArgumentException} if {@code selection}, or one of its include globs, matches no table. */
     void checkSelection(TableSelection selection) {
         List<String> unmatched = findUnmatchedIncludes(selection);

@@ -9,7 +9,6 @@ import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.selection.TableSelection;
-import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupParameters;
 import io.schemafence.repository.catalog.Catalog;
@@ -87,9 +86,11 @@ public final class PointLifecycle {
     private BackupEntry publishPoint(
             BackupContext context, PointSeries series, RecordHeader start, BackupOutcome outcome) {
         Reason reason = outcome.reason();
+        TableSelection selection = new TableSelection(
+                outcome.manifest().getIncludesList(), outcome.manifest().getExcludesList());
         if (reason != null
                 && (outcome.lacksCoverage(context.parameters.requireAllReplicas())
-                        || omitsAllTables(outcome.manifest(), series.selection()))) {
+                        || omitsAllTables(outcome.manifest(), selection))) {
             throw new BackupFailedException(reason.code(), reason.message());
         }
         Catalog catalog = dependencies.catalog();
@@ -106,7 +107,7 @@ public final class PointLifecycle {
         }
         BackupEntry point = new BackupEntry(
                 context.id,
-                context.parameters,
+                context.parameters.withSelection(selection),
                 start,
                 createHeader(state),
                 outcome.createCommit(state, managerId, root, List.of()).result(),
@@ -120,7 +121,7 @@ public final class PointLifecycle {
     }
 
     private boolean omitsAllTables(RootManifest root, TableSelection selection) {
-        Set<TableId> omittedIds = RootManifests.getOmittedTableIds(root);
+        Set<TableId> omittedIds = TableProblems.findUncoveredTableIds(root);
         return dependencies.schemas().read(root.getSchema()).getTablesList().stream()
                 .filter(table -> !SystemKeyspaces.contains(table.getKeyspace()) && selection.matchesDefinition(table))
                 .allMatch(table -> omittedIds.contains(TableId.fromBytes(table.getId())));

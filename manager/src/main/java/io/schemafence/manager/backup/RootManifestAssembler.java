@@ -32,6 +32,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,7 +91,8 @@ final class RootManifestAssembler {
         List<TableDefinition> tables = Stream.concat(
                         liveTables.stream(), droppedTables.stream().map(StandaloneTable::getTable))
                 .toList();
-        root.addAllDroppedTables(droppedTables).addAllTableProblems(TableProblems.findProblems(tables, fenced, nodes));
+        root.addAllDroppedTables(droppedTables)
+                .addAllTableProblems(filterProblems(TableProblems.findProblems(tables, fenced, nodes)));
         addRejectedDefinitions(root);
         addCoverage(
                 root,
@@ -100,6 +102,23 @@ final class RootManifestAssembler {
     }
 
     /** A restore also creates the unselected views of a table, so it must know which of them to skip. */
+    /** The nodes and the checks of a point also report on the tables of its series that {@link #selection} lacks. */
+    private List<TableProblem> filterProblems(List<TableProblem> problems) {
+        if (!id.isPoint() || problems.isEmpty()) {
+            return problems;
+        }
+        Set<TableId> unselectedIds = new HashSet<>();
+        fenced.metadata()
+                .schema()
+                .getTablesList()
+                .forEach(table -> unselectedIds.add(TableId.fromBytes(table.getId())));
+        liveTables.forEach(table -> unselectedIds.remove(TableId.fromBytes(table.getId())));
+        return problems.stream()
+                .filter(problem -> !problem.getKeyspace().isEmpty()
+                        || !unselectedIds.contains(TableId.fromBytes(problem.getTableId())))
+                .toList();
+    }
+
     private void addRejectedDefinitions(RootManifest.Builder root) {
         Set<ByteString> liveIds =
                 liveTables.stream().map(TableDefinition::getId).collect(Collectors.toSet());
@@ -193,7 +212,8 @@ final class RootManifestAssembler {
                         : CoverageLevel.COVERAGE_LEVEL_INSUFFICIENT);
         Map<ByteString, CoverageLevel> tableLevels = applyReplicaProblems(root, nodes, saved);
         // The coverage of a recovery point is that of the tables which it holds.
-        Set<TableId> omittedIds = RootManifests.getOmittedTableIds(root);
+        Set<TableId> omittedIds =
+                id.isPoint() ? TableProblems.findUncoveredTableIds(root) : RootManifests.getOmittedTableIds(root);
         liveTables.stream()
                 .filter(table -> !SystemKeyspaces.contains(table.getKeyspace()))
                 .filter(table -> !omittedIds.contains(TableId.fromBytes(table.getId())))

@@ -2,6 +2,7 @@ package io.schemafence.manager.backup;
 
 import com.google.protobuf.ByteString;
 import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.protocol.format.RootManifestOrBuilder;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TableProblem;
 import io.schemafence.protocol.format.TableProblem.Kind;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Derives the result of every per-table check. Its cost follows the number of tables plus the number of findings. */
@@ -64,6 +66,14 @@ final class TableProblems {
                         found.problems.values().stream(),
                         new TransactionProblems(tablesById, fenced, nodes).findProblems().stream())
                 .toList();
+    }
+
+    /** Returns the tables that lack a quorum because of problems of their replicas, such as an omission from a point. */
+    static Set<TableId> findUncoveredTableIds(RootManifestOrBuilder root) {
+        return root.getTableProblemsList().stream()
+                .filter(problem -> REPLICA_KINDS.contains(problem.getKind()) && problem.getPreventsRestore())
+                .map(problem -> TableId.fromBytes(problem.getTableId()))
+                .collect(Collectors.toSet());
     }
 
     private void addFindings(NodeManifest manifest) {

@@ -21,6 +21,7 @@ import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.SessionId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.CaptureSchemaResponse;
 import io.schemafence.protocol.plugin.FinishTransactionsResponse;
@@ -32,11 +33,13 @@ import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.Reason;
 import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.catalog.UnrestorableTables;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,6 +56,7 @@ class BackupOutcomeTest {
     private final List<NodeManifest.Builder> manifests = new ArrayList<>();
     private final List<NodeSnapshot> snapshots = new ArrayList<>();
     private final Map<HostId, FinishTransactionsResponse> transactionAnswers = new HashMap<>();
+    private List<TableSelection> scheduledSelections = List.of(TableSelection.ALL);
 
     @BeforeEach
     void createNodes() {
@@ -145,6 +149,37 @@ class BackupOutcomeTest {
     }
 
     @Test
+    void problemOfOneTableOnEveryReplicaDoesNotLowerTheCoverageOfAPoint() {
+        assignPointId();
+        capture.addAccordTableIds(ORDERS.getId());
+
+        BackupOutcome outcome = decideOutcome(false);
+
+        assertThat(outcome.lacksCoverage(false)).isFalse();
+        assertThat(outcome.unrestorableTables().reasonsByGlob()).containsOnlyKeys("shop.orders");
+    }
+
+    @Test
+    void pointIsRestorableWithoutATableThatNoScheduleSelects() {
+        assignPointId();
+        scheduledSelections = List.of(
+                new TableSelection(List.of(), List.of("*.orders")), new TableSelection(List.of("web.*"), List.of()));
+        manifests.forEach(
+                manifest -> manifest.addUnsavedTableIds(ORDERS.getId()).addFillingTables(createFinding(ORDERS)));
+
+        BackupOutcome outcome = decideOutcome(false);
+
+        assertThat(outcome.status()).isEqualTo(BackupStatus.RESTORABLE);
+        assertThat(outcome.manifest().getExcludesList()).containsExactly("shop.orders");
+    }
+
+    private void assignPointId() {
+        Random random = new Random(1);
+        BackupId id = BackupId.generatePoint(SessionId.generate(Instant.EPOCH, random), Instant.EPOCH, random);
+        manifests.forEach(manifest -> manifest.setBackupId(id.value()));
+    }
+
+    @Test
     void accordTableIsNamedAndGivesIncomplete() {
         capture.addAccordTableIds(ORDERS.getId());
         assertThat(decideOutcome(false).status()).isEqualTo(BackupStatus.INCOMPLETE);
@@ -188,7 +223,11 @@ class BackupOutcomeTest {
                 .map(manifest -> new StoredNode(BlobReference.getDefaultInstance(), manifest.build()))
                 .toList();
         return BackupOutcome.decideOutcome(
-                new RootManifestAssembler(ID, TableSelection.ALL, fenced).assembleManifest(nodes, Map.of(), List.of()),
+                new RootManifestAssembler(
+                                BackupId.parse(manifests.get(0).getBackupId()),
+                                fenced.metadata().excludeUnscheduledTables(TableSelection.ALL, scheduledSelections),
+                                fenced)
+                        .assembleManifest(nodes, Map.of(), List.of()),
                 requireAllReplicas,
                 fenced);
     }

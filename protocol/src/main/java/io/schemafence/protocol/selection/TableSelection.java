@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 public record TableSelection(List<String> includes, List<String> excludes) {
     public static final TableSelection ALL = new TableSelection(List.of(), List.of());
 
-    private static final int MAX_GLOB_COUNT = 1_000;
+    public static final int MAX_GLOB_COUNT = 1_000;
     private static final int MAX_GLOB_LENGTH = 512;
 
     public TableSelection {

@@ -18,4 +18,8 @@ public record BackupParameters(
         boolean requireAllReplicas,
         Duration timeout,
         @Nullable ScheduleSlot slot,
-        Epoch requestEpoch) {}
+        Epoch requestEpoch) {
+    public BackupParameters withSelection(TableSelection newSelection) {
+        return new BackupParameters(newSelection, requireAllReplicas, timeout, slot, requestEpoch);
+    }
+}

@@ -2,7 +2,9 @@ package io.schemafence.repository.retention;
 
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.repository.catalog.Catalog;
+import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.Refusal;
 import io.schemafence.repository.catalog.RetentionEvents;
 import io.schemafence.repository.catalog.RetentionPolicy;
 import java.util.ArrayList;
@@ -24,6 +26,16 @@ public final class Expiry {
      * @throws io.schemafence.repository.catalog.CatalogRefusalException if one is unknown, running or held, in a dry run too
      */
     public List<BackupId> expireBackups(String actor, List<BackupId> ids, boolean dryRun) {
+        ids.stream()
+                .filter(id ->
+                        id.isPoint() && catalog.read().findSeriesOfPoint(id).isPresent())
+                .findAny()
+                .ifPresent(id -> {
+                    throw new CatalogRefusalException(
+                            Refusal.NOT_FOUND,
+                            id
+                                    + " is a recovery point, not a backup. Points expire with continuous.window, or by `cleanup` in a full store");
+                });
         return expireSelected(actor, state -> ids.stream().distinct().toList(), dryRun);
     }
 

@@ -18,6 +18,7 @@ import io.schemafence.repository.catalog.PointEvents;
 import io.schemafence.repository.catalog.PointSeries;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.manifest.ReferencedObjects;
+import io.schemafence.repository.retention.Expiry;
 import io.schemafence.repository.store.ForwardingObjectStore;
 import io.schemafence.repository.store.ObjectContent;
 import io.schemafence.repository.store.ObjectKeys;
@@ -82,6 +83,14 @@ class PinnedBackupCleanupTest {
                 .extracting(PointSeries::id)
                 .isEqualTo(expectedIds);
         assertThat(report.expiredSeriesCount()).isEqualTo(2);
+    }
+
+    @Test
+    void expiryOfAPointNamesHowPointsExpire() {
+        BackupId pointId = BackupId.generatePoint(openSeries(history.takeBackup()), Instant.EPOCH, random);
+
+        assertThatThrownBy(() -> new Expiry(fixture.getCatalog()).expireBackups("tester", List.of(pointId), false))
+                .hasMessageContaining("continuous.window");
     }
 
     @Test
