@@ -45,7 +45,7 @@ public final class BackupVerifier {
      * @throws CatalogRefusalException if the backup is not committed, or expired while it was verified
      */
     public VerifyReport verifyBackup(String actor, BackupEntry backup, VerifyOptions options) {
-        VerifyReport report = checkBackup(backup, options);
+        VerifyReport report = inspectBackup(backup, options);
         DamageRecorder recorder = new DamageRecorder(store, catalog);
         try {
             if (!report.intact()) {
@@ -59,7 +59,7 @@ public final class BackupVerifier {
                 recorder.clearRecoveredBackups(
                         actor,
                         other -> other.id().equals(backup.id())
-                                || checkBackup(other, presenceCheck).intact());
+                                || inspectBackup(other, presenceCheck).intact());
             }
             return report;
         } catch (StoreException e) {
@@ -69,6 +69,14 @@ public final class BackupVerifier {
 
     /** Verifies {@code backup} like {@link #verifyBackup}, but writes nothing. */
     public VerifyReport checkBackup(BackupEntry backup, VerifyOptions options) {
+        VerifyReport report = inspectBackup(backup, options);
+        if (!report.intact()) {
+            catalog.read().checkRetained(backup.id());
+        }
+        return report;
+    }
+
+    private VerifyReport inspectBackup(BackupEntry backup, VerifyOptions options) {
         Findings findings = new Findings();
         BlobReference rootReference = backup.requireResult().rootManifest();
         Optional<RootManifest> root = findings.readOrRecord(null, () -> RootManifests.read(store, rootReference));
