@@ -9,6 +9,9 @@ sessions last, because that costs new bases, but before it expires the open seri
 a restore, a data loss and a catalog repair protect points as they do from the window. Managers never do this by themselves: only the operator
 knows whether space is about to be added.
 
+The first version learned of a loss only from the newest point, and a full store takes none. An independent verifier had it delete the only point with a
+sole replica's rows. Now every node must confirm before each expiry that it has no new loss, or `cleanup` fails. A dry run tests for space too, and counts the series at risk.
+
 The opening of a series no longer takes from the space reserve, which the expiries need.
 
 An `expire POINT` was rejected: points expire in series, so it would remove points that it does not name.

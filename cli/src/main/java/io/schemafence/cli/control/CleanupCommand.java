@@ -43,7 +43,8 @@ final class CleanupCommand extends Subcommand {
                         ? "\nKept " + unknownCount + " objects whose writer the catalog does not know."
                         : "")
                 + (seriesCount > 0
-                        ? "\nThe repository was full, so " + seriesCount + " series of recovery points expired."
+                        ? "\n" + (dryRun ? "Would expire up to " : "Expired ") + seriesCount
+                                + " series of recovery points, because the repository is full."
                         : "");
     }
 }

@@ -56,7 +56,7 @@ public final class ApiServer implements AutoCloseable {
         this.settings = settings;
         authorizer = new Authorizer(new TokenFile(settings.tokensFile()));
         tls = MutualTls.load(settings.tls());
-        cleanupRoute = new CleanupRoute(manager.getRepository());
+        cleanupRoute = new CleanupRoute(manager.getRepository(), manager.getBackupService());
         javalin = Javalin.create(this::configureServer);
     }
 

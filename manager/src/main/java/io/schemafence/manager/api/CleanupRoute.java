@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.javalin.http.HandlerType;
+import io.schemafence.manager.backup.BackupService;
 import io.schemafence.repository.Repository;
 import io.schemafence.repository.cleanup.Cleanup;
 import io.schemafence.repository.cleanup.CleanupOptions;
@@ -31,8 +32,10 @@ final class CleanupRoute implements AutoCloseable {
     private final Cache<CleanupKey, Future<CleanupReport>> cleanups =
             CacheBuilder.newBuilder().maximumSize(MAX_RETAINED_RESULT_COUNT).build();
     private final Cleanup cleanup;
+    private final BackupService backups;
 
-    CleanupRoute(Repository repository) {
+    CleanupRoute(Repository repository, BackupService backups) {
+        this.backups = backups;
         cleanup = new Cleanup(repository.getStore(), repository.getCatalog(), requestExecutor);
     }
 
@@ -46,7 +49,9 @@ final class CleanupRoute implements AutoCloseable {
         CleanupKey key = new CleanupKey(request.getId(), request.parseBody(CleanupOptions.class));
         Duration waitTimeout = request.getWaitTimeout();
         Future<CleanupReport> report = cleanups.get(
-                key, () -> cleanupQueue.submit(() -> cleanup.runOnRequest(request.actor(), key.options())));
+                key,
+                () -> cleanupQueue.submit(
+                        () -> cleanup.runOnRequest(request.actor(), key.options(), backups::isClusterIntact)));
         ObjectNode view = JsonNodeFactory.instance.objectNode().put("id", key.id());
         try {
             return view.put("status", "completed")

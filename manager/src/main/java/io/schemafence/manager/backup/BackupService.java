@@ -150,6 +150,28 @@ public final class BackupService {
                         .toList());
     }
 
+    /** Returns whether every node answers, has checked its data, and reports no loss that {@code state} lacks. */
+    public boolean isClusterIntact(CatalogState state) {
+        try {
+            ClusterView view = dependencies.cluster().discoverNodes();
+            boolean isChecked = view.nodes().stream()
+                    .filter(node -> ClusterView.mayHoldData(node.member()))
+                    .allMatch(node -> node.state() != null
+                            && node.state().getReady()
+                            && node.state().getDataGaps().getEpoch() > 0
+                            && node.state().getDataGaps().getGapsList().stream()
+                                    .noneMatch(gap -> gap.getCause() == DataGap.Cause.UNCHECKED));
+            return isChecked
+                    && findNewLosses(view, state).keyspacesByLossId().values().stream()
+                            .allMatch(List::isEmpty);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return false;
+        } catch (ClusterUnavailableException e) {
+            return false;
+        }
+    }
+
     private CapturedMetadata captureMetadata(ClusterView view) throws InterruptedException {
         EventLoop loop = new EventLoop(dependencies.taskQueues().get());
         List<String> endpoints = view.nodes().stream()

@@ -111,16 +111,25 @@ public final class Cleanup {
     /**
      * Runs an operator's cleanup. While the store then has no space for a pack, it expires the oldest series of recovery points,
      * and at last closes every upload session. Neither would happen by itself: that takes a new point or backup, and none fits.
+     * A dry run counts all series that could expire.
+     *
+     * @param isClusterIntact whether the nodes confirm that they have no data loss that a state lacks. A full store cannot record one
      */
-    public CleanupReport runOnRequest(String actor, CleanupOptions options) {
+    public CleanupReport runOnRequest(String actor, CleanupOptions options, Predicate<CatalogState> isClusterIntact) {
         CleanupReport report = run(actor, options);
         CatalogState state = catalog.getCachedState();
         Set<SessionId> openIds = state.sessions().open().keySet();
-        if (options.dryRun() || (openIds.isEmpty() && state.pointSeries().isEmpty()) || hasFreeSpace()) {
+        if ((openIds.isEmpty() && state.pointSeries().isEmpty()) || hasFreeSpace()) {
             return report;
         }
+        if (options.dryRun()) {
+            return report.addExpiredSeries(
+                    isPointExpirySuspended(state)
+                            ? 0
+                            : state.listExpirableSeries().size());
+        }
         for (PointSeries series : state.pointSeries()) {
-            if (!series.open() && expireSeries(actor, series.id()::equals) > 0) {
+            if (!series.open() && expireSeries(actor, series.id()::equals, isClusterIntact) > 0) {
                 report = run(actor, options).addDeletions(report).addExpiredSeries(1);
                 if (hasFreeSpace()) {
                     return report;
@@ -135,7 +144,7 @@ public final class Cleanup {
                             .map(SessionEvents.SessionClosed::new));
         }
         // Only now, because the successor of the open series would pin the open sessions again.
-        int seriesCount = expireSeries(actor, id -> true);
+        int seriesCount = expireSeries(actor, id -> true, isClusterIntact);
         return run(actor, options).addDeletions(report).addExpiredSeries(seriesCount);
     }
 
@@ -144,7 +153,7 @@ public final class Cleanup {
     }
 
     /** Expires the series that pass {@code filter} and that only their age keeps, and returns their number. */
-    private int expireSeries(String actor, Predicate<SessionId> filter) {
+    private int expireSeries(String actor, Predicate<SessionId> filter, Predicate<CatalogState> isClusterIntact) {
         List<SessionId> ids = new ArrayList<>();
         catalog.appendIfPresent(actor, state -> {
             ids.clear();
@@ -153,6 +162,11 @@ public final class Cleanup {
                         .map(PointSeries::id)
                         .filter(filter)
                         .forEach(ids::add);
+            }
+            if (!ids.isEmpty() && !isClusterIntact.test(state)) {
+                throw new StoreException(
+                        StoreErrorKind.FULL,
+                        "The repository is still full, but no recovery point expires while a node may have lost data. See `schemafence status`, and start every node or add space");
             }
             return ids.isEmpty() ? Optional.empty() : Optional.of(new PointEvents.SeriesExpired(List.copyOf(ids)));
         });

@@ -40,6 +40,7 @@ class PinnedBackupCleanupTest {
     private final CatalogFixture fixture = new CatalogFixture();
     private final ObjectStore store = fixture.getStore();
     private final RandomHistory history = new RandomHistory(fixture, random);
+    private boolean isClusterIntact = true;
 
     @ParameterizedTest
     @ValueSource(strings = {"backups/", "nodes/"})
@@ -94,6 +95,17 @@ class PinnedBackupCleanupTest {
     }
 
     @Test
+    void fullStoreKeepsItsPointsWhileANodeMayHaveLostData() {
+        BackupId largeId = history.takeBackup();
+        openSeries(largeId);
+        isClusterIntact = false;
+
+        assertThatThrownBy(() -> expireInFullStore(largeId)).hasMessageContaining("may have lost data");
+
+        assertThat(fixture.getCatalog().read().pointSeries()).hasSize(1);
+    }
+
+    @Test
     void fullStoreLosesItsOpenSeriesLast() {
         BackupId largeId = history.takeBackup();
         openSeries(largeId);
@@ -134,7 +146,7 @@ class PinnedBackupCleanupTest {
         };
         history.expireBackup(id);
         return new Cleanup(fullStore, fixture.getCatalog(), Runnable::run)
-                .runOnRequest("tester", CleanupOptions.DEFAULT);
+                .runOnRequest("tester", CleanupOptions.DEFAULT, state -> isClusterIntact);
     }
 
     @CanIgnoreReturnValue
