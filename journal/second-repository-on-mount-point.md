@@ -14,5 +14,6 @@ Refusing only the first backup was rejected: the descriptor would let that host'
 **Cost.** A new directory repository is created only once a seed agent runs.
 
 **What remains.** A cluster has no evidence until a second or two after its first backup has started, or with agents of 0.2.0.
+Only writes are guarded, so `list` still finds no backup there, and `cleanup` has nothing to do.
 
 **Test.** `CatalogIntegrityIT.managerOnABareMountPointCreatesNoRepositoryUntilItIsAdopted`.
