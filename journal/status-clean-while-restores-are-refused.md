@@ -12,4 +12,4 @@
 
 **Cost.** `status` exits 1 until a rolling upgrade is complete.
 
-**Test.** `StatusProblemsTest.outdatedPluginIsReportedAlthoughItsAgentIsUpgraded`.
+**Test.** `StatusProblemsTest.outdatedPluginIsReportedAlthoughItsAgentIsUpgraded`, `ManagerTest.statusReportsAgentsWithoutTheRestoreProtocolVersion`.

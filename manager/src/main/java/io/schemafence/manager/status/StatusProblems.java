@@ -155,17 +155,6 @@ final class StatusProblems {
         }
     }
 
-    void checkVersions(List<NodeState> states) {
-        states.stream()
-                .filter(state -> !RestoreProtocol.isSupportedBy(state))
-                .forEach(
-                        state -> addProblem(
-                                "version_mismatch",
-                                "Restores are refused, because the agent or the plugin of node " + state.getAddress()
-                                        + " does not have this manager's restore protocol version",
-                                "Upgrade every manager and agent to one version, and restart each node that loads the plugin with -javaagent"));
-    }
-
     void checkManagers(List<ManagerLiveness.ManagerStatus> managers) {
         managers.stream()
                 .filter(manager -> !manager.alive())

@@ -297,7 +297,6 @@ public final class StatusService {
         }
         problems.checkProtocolVersions(view.getStates());
         problems.checkReplicas(view.getStates());
-        problems.checkVersions(view.getStates());
 
         for (ClusterView.Node node : view.nodes()) {
             findCertificateExpiry(node)

@@ -104,7 +104,7 @@ class StatusProblemsTest {
                 .build();
         StatusProblems problems = new StatusProblems(NOW);
 
-        problems.checkVersions(List.of(outdated, upgraded));
+        problems.checkProtocolVersions(List.of(outdated, upgraded));
 
         assertThat(problems.getProblems()).map(Problem::code).containsExactly("version_mismatch");
     }
