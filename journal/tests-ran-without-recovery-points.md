@@ -13,14 +13,18 @@ which CI never did, and c37734f had turned points off in them and in the demo af
 | One case of `ContinuousBackupIT` | The same | It sets `window: 0` before its cleanup |
 | Another case of `SaturatedStoreIT` | [A bug](small-packs-hedged-on-slow-link.md) | Fixed |
 | One case of `CompatibilityModeIT` | It required a clean `status`, which rightly reports that no point is taken while every table falls back | It accepts only that problem |
-| One case of `RetentionIT` | [An open bug](point-pin-stops-cleanup.md) | The class uses snapshots until it is fixed |
-| Three cases of `FullRepositoryIT` | Two show that a full store cannot be freed of its window, a known issue. In the third, a backup succeeded on the filled file system; the cause was not established | The class keeps its earlier settings until that issue is fixed |
+| One case of `RetentionIT` | [A bug](point-pin-stops-cleanup.md) | Fixed |
+| Three cases of `FullRepositoryIT` | Two show that a full store cannot be freed of its window, a known issue. In the third, a backup succeeded on the filled file system; the cause was not established | [Fixed](full-store-keeps-window.md) |
 
 **A failed attempt.** At first every class used that default. Three classes that had passed then failed in the next full run:
 `UnreachableNodeRestoreIT` compared two audits, between which a series had opened; `TableLayoutIT` downloaded 189 MB against its bound of 176 MB,
 probably because its renewal left some log; and `CatalogIntegrityIT` saw no `catalog_damaged`, probably because its setup accepted
 the mark of an earlier test's catalog, which it now rejects. Many classes assume in such ways that an
-idle cluster writes nothing. So those that nobody has checked for that assumption have `@SnapshotMode`, which is how they ran before. Remove it class by class.
+idle cluster writes nothing. So 56 classes got `@SnapshotMode`. We then searched each for assertions on audits, catalog positions, listings and byte counts, and
+removed it from those without one. Two classes now compare audits without sessions and series. `RetentionIT` and `FullRepositoryIT` lost it with their bugs' fixes.
 
-**Left.** `ContinuousCampaignIT` takes and restores points only with `campaign.window.seconds`. At first it inherited the window of 24 h, and an
+**Left.** `ManagerFailoverIT`, `CatalogIntegrityIT`, `OwnershipIT`, `RollingUpgradeIT` and `StoredHistoryIT` assume an idle repository. `EncryptedS3IT`,
+`RestoreEstimateIT` and `TableLayoutIT` bound the bytes of files. They run only with snapshots.
+
+`CrashCampaignIT` and `ContinuityCampaignIT` restore points under faults in each build. `ContinuousCampaignIT` takes and restores points only with `campaign.window.seconds`. At first it inherited the window of 24 h, and an
 independent reader noticed that its cleanups then had almost nothing to delete.
