@@ -3,6 +3,7 @@ package io.schemafence.acceptance.retention;
 import static io.schemafence.acceptance.retention.ClusterOperator.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.agent.reuse.LocalCache;
@@ -96,7 +97,7 @@ class DataLossIT {
     }
 
     @Test
-    void statusSkipsTheBackupsFromWhileATableWasDropped() {
+    void statusAndLatestSkipTheBackupsFromWhileATableWasDropped() {
         operator.createTables("billing", "invoices", "customers");
         String lastId = operator.takeBackup();
         cluster.executeDdl("DROP TABLE billing.invoices");
@@ -107,6 +108,9 @@ class DataLossIT {
         try {
             assertThat(cluster.runCli("backup", "--json").stdout()).contains("restore_unfinished");
             assertThat(operator.readProblems("table_not_restorable")).contains("billing.invoices", lastId);
+            JsonNode plan = cluster.runJson(
+                    "restore", "latest", "--include", "billing.invoices", "--rename", "billing=earlier", "--dry-run");
+            assertThat(plan.path("backup_id").asText()).isEqualTo(lastId);
         } finally {
             cluster.executeDdl("DROP KEYSPACE billing");
         }

@@ -1,5 +1,7 @@
 package io.schemafence.repository.backup;
 
+import io.schemafence.protocol.format.RootManifest;
+import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.protocol.selection.TableSet;
@@ -8,9 +10,11 @@ import io.schemafence.repository.catalog.BackupHistory;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.LossPoints;
+import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.catalog.RecoveryPoints;
 import io.schemafence.repository.catalog.RecoveryState;
 import io.schemafence.repository.catalog.Refusal;
+import io.schemafence.repository.schema.SchemaStore;
 import io.schemafence.repository.store.ObjectStore;
 import java.util.List;
 import java.util.Optional;
@@ -28,12 +32,17 @@ public final class BackupResolver {
      * return old data or omit a table. It is also refused if it was taken between an adoption and the restore.
      */
     public static ResolvedBackup resolveBackup(CatalogState state, String idOrLatest, TableSelection selection) {
-        if (!idOrLatest.equals(BackupViews.LATEST)) {
-            return resolveId(state, idOrLatest);
-        }
+        return idOrLatest.equals(BackupViews.LATEST)
+                ? resolveLatest(state, selection, backup -> false)
+                : resolveId(state, idOrLatest);
+    }
+
+    private static ResolvedBackup resolveLatest(
+            CatalogState state, TableSelection selection, Predicate<BackupEntry> lacksTable) {
         BackupHistory history = new BackupHistory(state);
         TableSet requested = TableSet.of(selection);
-        Optional<BackupEntry> complete = history.findNewest(backup -> backup.restoresTables(requested));
+        Optional<BackupEntry> complete =
+                history.findNewest(backup -> backup.restoresTables(requested) && !lacksTable.test(backup));
         Optional<String> recoveryWarning = history.findNewest(
                         backup -> backup.getRestorableTables().mayOverlap(requested))
                 .flatMap(backup -> describeUnrestored(history, backup))
@@ -46,7 +55,9 @@ public final class BackupResolver {
         boolean isStillScheduled = complete.filter(backup -> history.getScheduledSelections()
                         .containsValue(backup.parameters().selection()))
                 .isPresent();
-        List<BackupEntry> newer = listNewer(history, complete, requested);
+        List<BackupEntry> newer = listNewer(history, complete, requested).stream()
+                .filter(backup -> !backup.restoresTables(requested))
+                .toList();
         for (BackupEntry backup : newer) {
             if ((!isStillScheduled || selectsAll(backup, requested))
                     && backup.getRestorableTables().mayOverlap(requested)) {
@@ -80,7 +91,8 @@ public final class BackupResolver {
         if (!name.equals(BackupViews.LATEST)) {
             return PointResolver.findPoint(store, state, name, selection).orElseGet(() -> resolveId(state, name));
         }
-        ResolvedBackup latest = resolveBackup(state, name, selection);
+        ResolvedBackup latest = resolveLatest(
+                state, selection, backup -> lacksUnfinishedTable(store, state, backup, TableSet.of(selection)));
         Optional<String> warning = new RecoveryPoints(store)
                 .findNewestPoint(state)
                 .filter(point ->
@@ -90,6 +102,29 @@ public final class BackupResolver {
         return new ResolvedBackup(
                 latest.backup(),
                 Stream.concat(latest.warnings().stream(), warning.stream()).toList());
+    }
+
+    /** Returns whether {@code backup} is from while one of {@code requested} was dropped, and a later restore of that table is unfinished. */
+    private static boolean lacksUnfinishedTable(
+            ObjectStore store, CatalogState state, BackupEntry backup, TableSet requested) {
+        List<TableSet> unfinished = new BackupHistory(state)
+                .listNewestFirst().stream()
+                        .takeWhile(newer -> !newer.restoresTables(requested))
+                        .flatMap(newer -> newer.getUnrestorableTables().reasonsByGlob().entrySet().stream())
+                        .filter(entry -> entry.getValue() == ReasonCode.RESTORE_UNFINISHED)
+                        .map(entry -> TableSet.of(entry.getKey()))
+                        .distinct()
+                        .filter(requested::mayOverlap)
+                        .toList();
+        if (unfinished.isEmpty()) {
+            return false;
+        }
+        RootManifest root = RootManifests.read(store, backup.requireResult().rootManifest());
+        List<TableDefinition> tables =
+                new SchemaStore(store).read(root.getSchema()).getTablesList();
+        return unfinished.stream()
+                .anyMatch(glob -> tables.stream()
+                        .noneMatch(table -> glob.mayOverlap(TableSet.of(table.getKeyspace() + "." + table.getName()))));
     }
 
     /** Returns the backup to show or hold: for {@code latest}, the newest restorable backup of the cluster. */
