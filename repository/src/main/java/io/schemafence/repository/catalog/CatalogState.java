@@ -13,6 +13,7 @@ import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.SessionId;
 import io.schemafence.protocol.id.WriterId;
 import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.protocol.selection.TableSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
@@ -147,13 +148,27 @@ public record CatalogState(
     public List<PointSeries> listExpirableSeries() {
         return pointSeries.stream()
                 .filter(series -> !series.held()
-                        && Collections.disjoint(
-                                series.pins().backups(),
-                                recovery.lostKeyspaces().keySet())
+                        && recovery.lostKeyspaces().entrySet().stream()
+                                .noneMatch(loss -> followsBackup(series, loss.getKey(), loss.getValue()))
                         && restores.values().stream()
                                 .noneMatch(restore -> restore.isRunning()
                                         && restore.backupId().isPointOf(series.id())))
                 .toList();
+    }
+
+    /** Returns whether {@code id} can be the last backup of {@code keyspaces} before {@code series}, which pins only the backups that it reuses. */
+    boolean followsBackup(PointSeries series, BackupId id, List<String> keyspaces) {
+        long position = findBackup(id).map(backup -> backup.start().position()).orElse(Long.MAX_VALUE);
+        List<BackupEntry> newer = series.pins().backups().stream()
+                .map(this::getBackupIncludingExpired)
+                .filter(pinned -> pinned.start().position() > position)
+                .toList();
+        return series.pins().backups().contains(id)
+                || (!newer.isEmpty()
+                        && newer.stream()
+                                .noneMatch(pinned -> keyspaces.stream()
+                                        .anyMatch(keyspace -> pinned.getRestorableTables()
+                                                .mayOverlap(TableSet.of(keyspace + ".*")))));
     }
 
     /** Refuses unless {@code id} names a listed backup, or a recovery point of a retained series. */

@@ -61,19 +61,27 @@ public final class LossPoints {
                 .orElse(loss);
     }
 
-    /** Returns the unreleased losses through which {@code source} may lack rows of the user tables in {@code tables}. */
+    /** Returns the unreleased losses through which the newest {@code source} may lack rows of the user tables in {@code tables}. */
     public List<Loss> listLossesBefore(BackupEntry source, TableSet tables) {
         return listLosses(source.requireResult().losses()).stream()
                 .filter(loss -> loss.keyspaces().stream()
                         .anyMatch(keyspace ->
                                 !SystemKeyspaces.contains(keyspace) && tables.mayOverlap(TableSet.of(keyspace + ".*"))))
+                .map(this::addLastPoint)
                 .filter(loss -> state.findBackup(loss.backupId())
                         .filter(backup ->
                                 backup.start().position() <= source.start().position()
-                                        && !getLossIds(backup).containsAll(getLossIds(source)))
+                                        && (followsRecordedLoss(loss, source)
+                                                || !getLossIds(backup).containsAll(getLossIds(source))))
                         .isPresent())
-                .map(this::addLastPoint)
                 .toList();
+    }
+
+    /** A recorded loss also concerns sources without its ID, which leaves the cluster with its node. */
+    private static boolean followsRecordedLoss(Loss loss, BackupEntry source) {
+        return loss.recorded()
+                && !source.id().equals(loss.backupId())
+                && !source.id().equals(loss.pointId());
     }
 
     private static Set<String> getLossIds(BackupEntry backup) {
@@ -83,7 +91,7 @@ public final class LossPoints {
     /** A node keeps its loss ID, so a binary search finds the first point that reports it. */
     private Optional<BackupEntry> findLastPoint(BackupEntry backup, List<String> keyspaces) {
         List<BackupId> ids = state.pointSeries().stream()
-                .filter(series -> series.pins().backups().contains(backup.id()))
+                .filter(series -> state.followsBackup(series, backup.id(), keyspaces))
                 .flatMap(series -> points.listPoints(series).stream())
                 .toList();
         int lowIndex = 0;

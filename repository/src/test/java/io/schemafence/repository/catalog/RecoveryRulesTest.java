@@ -184,6 +184,23 @@ class RecoveryRulesTest {
                 .containsExactly("disk-3");
     }
 
+    @Test
+    void lossOutlastsItsNodeAndKeepsPointsThatDoNotPinItsBackup() {
+        BackupId full = history.addHourly(Map.of());
+        history.addManual("tester", SHOP);
+        BackupId point = history.addPoint(history.addManual("tester", BILLING), full);
+        history.setLosses(new DataLosses(Map.of("loss", List.of("shop")), false));
+        history.addHourly(Map.of());
+        assertThat(history.getState().listExpirableSeries()).isEmpty();
+
+        history.setLosses(DataLosses.NONE);
+        history.addPoint(history.addHourly(Map.of()));
+        assertThat(history.getState().listExpirableSeries()).hasSize(1);
+        for (String name : List.of("latest", "latest-point")) {
+            assertThatThrownBy(() -> resolveName(name, SHOP)).hasMessageContaining(point.value());
+        }
+    }
+
     private List<BackupId> selectExpired() {
         return Retention.selectExpired(history.getState(), new RetentionPolicy(1, 0, 0, 0, 0, ZoneOffset.UTC));
     }
