@@ -32,7 +32,9 @@ class AgentStatusIT {
     @BeforeAll
     static void startCluster() {
         cluster = FIXTURE.startCluster(settings -> settings.nodeCount(1)
-                .configureNodes(node -> node.skipSchemaFlushes().putYaml("authenticator", "PasswordAuthenticator")));
+                .configureNodes(node -> node.skipSchemaFlushes()
+                        .putYaml("authenticator", "PasswordAuthenticator")
+                        .putYaml("authorizer", "CassandraAuthorizer")));
     }
 
     @Test
@@ -87,10 +89,10 @@ class AgentStatusIT {
             session.execute(
                     "CREATE KEYSPACE shop WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}");
             session.execute("CREATE TABLE shop.orders (id int PRIMARY KEY)");
-            // Long random names exceed 8 MiB with few statements, also after compression.
+            // The creator's grants on roles with long random names exceed 8 MiB with few statements.
             Random random = new Random(1);
             byte[] name = new byte[25_000];
-            for (int index = 0; index < 360; index++) {
+            for (int index = 0; index < 400; index++) {
                 random.nextBytes(name);
                 session.execute("CREATE ROLE r" + HexFormat.of().formatHex(name));
             }
