@@ -11,6 +11,6 @@ We first suspected the backup's sync points, which raise the bound that the node
 `shard_durability_cycle` of 15 s. Eleven stops under transactions had no such exception, and each catch-up took about 20 s. The twelfth had it, and the node was
 still waiting when we ended the run after three minutes. So a backup can bring the wait about after a shorter stop, but the stuck store is Cassandra's defect. docs/install.md lists it.
 
-**Change.** The test holds its writers while it stops the node, once the node has applied their transactions. They continue before the backup starts,
-so the backup still runs under transactions with a replica down, and the assertions are the same. `catchup_on_start: DISABLED` would have hidden
-any delay that the backup does cause.
+**Change.** The test's nodes limit the catch-up to 90 s, after which Cassandra starts anyway. Its workload, fault and assertions are the same.
+
+The first change held the writers while the node stopped. An independent reader of the tests found it less strict, since no case then stopped a node during a transaction.

@@ -17,9 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -39,7 +37,6 @@ class AccordIT {
         private final String table;
         private final Set<Integer> acknowledgedKeys = ConcurrentHashMap.newKeySet();
         private final AtomicInteger nextKey = new AtomicInteger();
-        private final Lock insertLock = new ReentrantLock(/* fair= */ true);
         private final CompletableFuture<Void> task;
         private Set<Integer> requiredKeys = Set.of();
         private volatile boolean stopped;
@@ -49,12 +46,7 @@ class AccordIT {
             task = CompletableFuture.runAsync(
                     () -> {
                         while (!stopped) {
-                            insertLock.lock();
-                            try {
-                                insertNextKey(keyspace + "." + table);
-                            } finally {
-                                insertLock.unlock();
-                            }
+                            insertNextKey(keyspace + "." + table);
                         }
                     },
                     work -> new Thread(work, "writer").start());
@@ -82,8 +74,9 @@ class AccordIT {
 
     @BeforeAll
     static void startCluster() {
-        // A replica whose messages a test drops lags by this much.
-        Map<String, Object> accord = Map.of("enabled", true, "fetch_txn", "5s");
+        // A replica whose messages a test drops lags by fetch_txn.
+        // A node's catch-up can last for its whole limit, by default 900 s (journal/accord-shutdown-blocks-start.md).
+        Map<String, Object> accord = Map.of("enabled", true, "fetch_txn", "5s", "catchup_on_start_fail_latency", "90s");
         cluster = FIXTURE.startCluster(settings -> settings.nodeCount(3)
                 .cmsCount(1)
                 .configureNodes(node -> node.putYaml("accord", accord).putYaml("paxos_variant", "v2")));
@@ -110,7 +103,7 @@ class AccordIT {
     @Test
     void transactionsAreRestoredWithAReplicaDown() {
         startWriters("degraded", Map.of("accounts", "full", "transfers", "mixed_reads"));
-        stopNodeBetweenTransactions(3, "degraded");
+        cluster.getNode(3).stop();
 
         assertRestoresTransactions("degraded", "quorum");
     }
@@ -152,25 +145,6 @@ class AccordIT {
                 + " (id int PRIMARY KEY, value int) WITH transactional_mode = '" + mode + "'"));
         modesByTable.keySet().forEach(table -> writers.add(new Writer(keyspace, table)));
         writers.forEach(Writer::awaitMoreRows);
-    }
-
-    /** A node that stops while it applies a transaction can take 15 minutes to start (journal/accord-shutdown-blocks-start.md). */
-    private void stopNodeBetweenTransactions(int number, String keyspace) {
-        writers.forEach(writer -> writer.insertLock.lock());
-        try {
-            for (Writer writer : writers) {
-                String metric = "org.apache.cassandra.metrics:type=Table,keyspace=" + keyspace + ",scope="
-                        + writer.table + ",name=WriteLatency";
-                Polling.waitUntil(
-                        "node " + number + " has applied the transactions of " + writer.table,
-                        () -> (Long) cluster.getNode(number).getJmx().getAttribute(metric, "Count")
-                                >= writer.acknowledgedKeys.size());
-                cluster.getNode(number).flushTables(keyspace, writer.table);
-            }
-            cluster.getNode(number).stop();
-        } finally {
-            writers.forEach(writer -> writer.insertLock.unlock());
-        }
     }
 
     private void stopWriters() {

@@ -248,6 +248,7 @@ class AddedSstablesIT {
             Files.deleteIfExists(file);
         }
         assertNodeStartsWithRows("resampled");
+        assertThat(node.readLog().contains("Unexpected files detected")).isEqualTo(failure != null);
         assertThat(failure).as("failure of the first start").isNull();
     }
 

@@ -101,12 +101,13 @@ class PaxosCommitIT {
 
     @Test
     void backupDoesNotCommitProposalsFromBeforeATruncation() {
-        cluster.executeDdl(RestoredKeys.describeKeyspace("truncated", 3));
-        insertWithoutCommit(1, "truncated.items");
+        cluster.executeDdl(
+                RestoredKeys.describeKeyspace("truncated", 3), "CREATE TABLE truncated.items (id int PRIMARY KEY)");
+        cluster.getManagers().forEach(ManagedProcess::stop);
+        executeWithoutCommit(1, "INSERT INTO truncated.items (id) VALUES (?) IF NOT EXISTS");
         cluster.executeCql("TRUNCATE truncated.items");
-        // A recovery point's repair may be in flight. It ends before this backup does.
-        cluster.runCli("backup", "--include", "truncated.*");
         cluster.clearMessageFilters();
+        cluster.start();
 
         String copy = RestoredKeys.restoreKeyspace(
                 cluster, cluster.runJson("backup", "--include", "truncated.*"), "truncated");
