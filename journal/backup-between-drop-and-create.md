@@ -30,3 +30,4 @@ backups treat the table as dropped by a client.
 
 `InterruptedDropsIT.backupsNameTheDroppedTableUntilAnUndoThatKeepsTheOtherTable` and
 `backupsNameATableThatWasDroppedWithoutASafetyBackup`. No test has over 500 tables.
+`backupsNameATableThatAReadOnlyRestoreHasDropped` is the expected failure of the remainder.

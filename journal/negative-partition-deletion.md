@@ -16,3 +16,4 @@ Cassandra or an earlier image that has one stays unreadable.
 
 **Test.** `EncodingDefectsTest.negativePartitionDeletionDeletesExactlyTheOlderCells` and
 `storedNegativePartitionDeletionIsDecoded`, and `AlteredSchemaIT.deletionsThatCassandraCannotSerializeAreRestored`.
+`EncodingDefectsTest.storedPartitionDeletionNearTheLowestTimestampIsDecoded` is the expected failure of the remainder.

@@ -17,6 +17,7 @@ after the first drop confirmed nothing.
 - After a change, and always in a successor, the undropped tables are backed up again. After the first drop, that is an
   additional backup, which a warning names.
 - From that last comparison on, an import or stream that adds an SSTable to the table fails, so it is not acknowledged.
+- A plugin that starts under a block assumes that the last comparison is past, unless its node is joining.
 - A stream into a table with a view or CDC uses the write path and adds no SSTable. The end of its session now changes the
   block ID too. No test covers this.
 
@@ -29,11 +30,12 @@ block by a backup. If no quorum can be blocked for five minutes, the undropped t
 
 ## Remainder
 
-The comparison and the drop are two calls. If the manager pauses between them, a replica can restart and accept an import, or
+The comparison and the drop are two calls. If the manager pauses between them, a replica can restart and accept an import before its plugin is attached, or
 a stream through the write path can end, unnoticed. Cassandra offers no way to make the drop conditional on other nodes'
 data.
 
 ## Test
 
 `InterruptedDropsIT.rowsImportedAfterTheFirstDropAreSavedBeforeTheNext`, with and without a successor, and
-`importFailsBetweenTheLastCheckOfATableAndItsDrop`.
+`importFailsBetweenTheLastCheckOfATableAndItsDrop`. `WriteBlockScopeIT.importIntoABlockedTableFailsAfterARestart` shows the
+restart, and its last assertion is the expected failure of the remainder.

@@ -1,4 +1,4 @@
-# A saturated store hides a restore's progress (open)
+# A saturated store hides a restore's progress
 
 **Found by** an independent tester of an earlier release.
 
@@ -8,6 +8,7 @@
 
 **Cause,** from reading the code. `RestoreLifecycle.findRestore` needs a store request for each poll.
 
-**Not fixed,** and no fix was tried. Workaround: set `rate-limit`; follow with `show`.
+**Fix.** The manager that runs a restore answers a poll with `wait_ms` from its cached catalog. The CLI therefore stays with that manager, whose
+progress is newer than the recorded one. A request without `wait_ms`, as that of `show`, still reads the store, so it sees another manager's `cancel` at once.
 
-**Test.** None yet.
+**Test.** `WriteBlockOutageIT` polls while the store answers nothing. The tester's run with a saturated store was not repeated.

@@ -16,3 +16,4 @@ all of them, and its part of half the views' SSTables.
 **Open.** Cassandra's index builds have no floor, and a node at the floor still receives the view rows of other nodes. Only the estimate covers those.
 
 **Test.** `FullDataDiskIT.estimateIncludesViewsAndIndexes` and `viewRowsStopAtTheFloor`.
+`RestoredSchemaStateIT.estimateIncludesAViewThatTheBackupLacks` is the expected failure for a view that only the target has.

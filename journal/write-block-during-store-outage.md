@@ -10,7 +10,9 @@ a table that was altered after the block, so the restore repeats its safety back
 
 **Cost.** An outage of over a minute repeats the safety backup, or fails the restore.
 
-**Open.** `cancel` itself still waits for the store, and a restore whose cancellation was never recorded goes on afterwards. A manager that restarts during the outage
-knows no restore, so the block then needs `DROP TRIGGER`.
+A manager that restarts during the outage knows no restore. So one that has not read the catalog for 60 polls asks the nodes for their blocks, and removes
+those of each restore for which no manager has polled any agent in 30 s. Without that condition, one manager that is cut off would fail the restores of the others.
 
-**Test.** `WriteBlockOutageIT` covers the timeout, but not `cancel`.
+`cancel` answers only once the store has recorded it, because a successor would otherwise resume a restore whose cancellation was confirmed.
+
+**Test.** `WriteBlockOutageIT` covers the timeout, with and without a restart, but not `cancel`.

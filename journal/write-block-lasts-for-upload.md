@@ -7,4 +7,4 @@
 **Not fixed,** and no fix was tried. A backup before the block would leave only the remainder to the blocked one. An operator gets that effect with `schemafence backup` just before
 the restore. The plan and `status` should also show the block.
 
-**Test.** None.
+**Test of the open bug.** `WriteBlockScopeIT.writesAreBlockedOnlyAfterTheEarlierRowsAreUploaded`.

@@ -139,7 +139,7 @@ public final class Agent implements AutoCloseable {
                 prioritizeCalls(new NodeRestoreService(staging), priority),
                 new NodeSchemaService(plugin),
                 new NodeCatalogMarkService(settings.stateDirectory().resolve("catalog")),
-                new NodeReplicaFillService(plugin));
+                new NodeReplicaFillService(plugin, staging::listPolledRestoreIds));
         Server server = startServer(
                 new InetSocketAddress(settings.listenAddress().orElse(null), settings.port()), tls, services);
         resources.register(server::shutdownNow);

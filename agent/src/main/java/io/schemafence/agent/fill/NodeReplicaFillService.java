@@ -19,15 +19,19 @@ import io.schemafence.protocol.fill.WriteViewRowsRequest;
 import io.schemafence.protocol.fill.WriteViewRowsResponse;
 import io.schemafence.protocol.plugin.PluginClient;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
 
 /** Passes the calls of replica_fill.proto to the plugin. */
 public final class NodeReplicaFillService extends NodeReplicaFillGrpc.NodeReplicaFillImplBase {
     private static final Duration PLUGIN_TIMEOUT = Duration.ofMinutes(1);
 
     private final PluginClient plugin;
+    private final Supplier<List<String>> polledRestoreIds;
 
-    public NodeReplicaFillService(PluginClient plugin) {
+    public NodeReplicaFillService(PluginClient plugin, Supplier<List<String>> polledRestoreIds) {
         this.plugin = plugin;
+        this.polledRestoreIds = polledRestoreIds;
     }
 
     @Override
@@ -52,7 +56,11 @@ public final class NodeReplicaFillService extends NodeReplicaFillGrpc.NodeReplic
 
     @Override
     public void listUnfinishedRestores(Empty request, StreamObserver<UnfinishedRestores> observer) {
-        CallErrors.forwardCall(plugin, FillMethods.LIST_UNFINISHED_RESTORES, request, PLUGIN_TIMEOUT, observer);
+        CallErrors.answerCall(
+                observer,
+                () -> plugin.call(FillMethods.LIST_UNFINISHED_RESTORES, request, PLUGIN_TIMEOUT).toBuilder()
+                        .addAllPolledRestoreIds(polledRestoreIds.get())
+                        .build());
     }
 
     @Override

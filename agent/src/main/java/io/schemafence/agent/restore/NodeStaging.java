@@ -1,6 +1,7 @@
 package io.schemafence.agent.restore;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Maps;
 import io.schemafence.agent.rate.RateGovernor;
 import io.schemafence.agent.restore.estimate.PlannedSizes;
 import io.schemafence.agent.restore.estimate.RestoreEstimator;
@@ -20,6 +21,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -40,6 +42,7 @@ public final class NodeStaging implements Closeable {
     /** A manager polls a running restore every few seconds. */
     private static final Duration ABANDONMENT_TIMEOUT = Duration.ofHours(1);
 
+    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration TRIAL_TIMEOUT = Duration.ofSeconds(20);
     private static final Duration CLEANING_INTERVAL = Duration.ofMinutes(1);
 
@@ -143,6 +146,13 @@ public final class NodeStaging implements Closeable {
     Optional<RestoreJob> findJob(RestoreId restoreId) {
         idleTimes.put(restoreId.value(), Stopwatch.createStarted());
         return Optional.ofNullable(jobs.get(restoreId));
+    }
+
+    /** Returns the restores for which a manager has asked within {@link #POLL_TIMEOUT}. */
+    public List<String> listPolledRestoreIds() {
+        return List.copyOf(
+                Maps.filterValues(idleTimes, idleTime -> idleTime.elapsed().compareTo(POLL_TIMEOUT) < 0)
+                        .keySet());
     }
 
     synchronized void endRestore(RestoreId restoreId) throws IOException {

@@ -14,6 +14,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ObjectArrays;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.protocol.fill.DrainClientRequestsRequest;
 import io.schemafence.protocol.fill.FillMethods;
 import io.schemafence.protocol.id.TableId;
@@ -65,6 +66,11 @@ class InterruptedDropsIT {
         JsonNode whileRunning = runBackup("cancelled");
         String safetyBackupId = cancelRestore(restoreId).get("safety_backup_id").asText();
         cluster.executeCql("INSERT INTO cancelled.items (k) VALUES (-1)");
+        assertThat(cluster.runCli("cancel", restoreId).exitCode())
+                .as("a repeated cancellation")
+                .isZero();
+        // A copy is no undo.
+        cluster.runJson("restore", safetyBackupId, "--rename", "cancelled=inspected");
 
         for (JsonNode backup : List.of(whileRunning, runBackup("cancelled"))) {
             assertThat(backup.path("reason_code").asText()).as("%s", backup).isEqualTo("restore_unfinished");
@@ -76,6 +82,7 @@ class InterruptedDropsIT {
         assertThat(readLocalKeys(cluster, 1, "SELECT k FROM cancelled.early")).containsExactly(7);
         assertThat(readLocalKeys(cluster, 1, "SELECT k FROM cancelled.items")).contains(-1);
         cluster.executeDdl("DROP TABLE cancelled.early");
+        assertThat(Restores.readProblems(cluster, "replace_unfinished")).doesNotContain(restoreId);
         assertThat(runBackup("cancelled").get("status").asText()).isEqualTo("restorable");
     }
 
@@ -185,6 +192,23 @@ class InterruptedDropsIT {
         cluster.executeCql("INSERT INTO viewed.items (k, v) VALUES (-1, 0x01)");
         cluster.runJson("restore", safetyBackupId, "--exclude", "viewed.early", "--replace", "--yes");
         assertThat(TableRows.readRows(cluster, "SELECT k FROM viewed.dropped")).hasSize(101);
+    }
+
+    @Test
+    @ExpectedFailure("backup during a read-only replacement")
+    void backupsNameATableThatAReadOnlyRestoreHasDropped() {
+        String backupId = createAndBackUpTables("unrecorded");
+        cluster.getNode(2).blockLogReplication();
+        String restoreId = startRestore(cluster, backupId, "--replace", "--read-only", "--skip-safety-backup", "--yes");
+        awaitFirstDrop("unrecorded");
+
+        JsonNode backup = runBackup("unrecorded");
+        resumeLogReplication();
+
+        assertCompleted(awaitEnd(cluster, restoreId));
+        assertThat(backup.get("status").asText())
+                .as("backup during a read-only replacement")
+                .isEqualTo("incomplete");
     }
 
     /** Returns the result of {@code cancel}, once the restore is released. */

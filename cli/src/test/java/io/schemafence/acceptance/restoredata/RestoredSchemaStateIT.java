@@ -13,6 +13,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.testkit.process.Polling;
 import java.io.IOException;
@@ -144,6 +145,27 @@ class RestoredSchemaStateIT {
         Polling.waitUntil(
                 "the view has every row",
                 () -> readLocalKeys(cluster, 1, "SELECT k FROM loaded.by_value").size() == 100);
+    }
+
+    @Test
+    @ExpectedFailure("estimate with the target's view")
+    void estimateIncludesAViewThatTheBackupLacks() {
+        String backupId = createAndBackUpItems(cluster, "widened", 1);
+        cluster.executeCql("TRUNCATE widened.items");
+        long tableBytes = estimateBytes(backupId);
+
+        cluster.executeDdl(
+                "CREATE MATERIALIZED VIEW widened.by_value AS SELECT * FROM widened.items WHERE k IS NOT NULL AND v IS NOT NULL PRIMARY KEY (v, k)");
+
+        assertThat(estimateBytes(backupId))
+                .as("estimate with the target's view")
+                .isGreaterThan(tableBytes * 3 / 2);
+    }
+
+    private static long estimateBytes(String backupId) {
+        return cluster.runJson("restore", backupId, "--dry-run")
+                .requiredAt("/nodes/0/restored_bytes")
+                .asLong();
     }
 
     /** Returns the ID of a restore of {@code keyspace} that has created its table, and downloads until the limit is removed. */

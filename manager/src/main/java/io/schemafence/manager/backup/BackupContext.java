@@ -109,14 +109,16 @@ final class BackupContext {
                 .reduce(parameters.requestEpoch(), Epoch::max);
     }
 
+    /** Reads the catalog, because another manager may have started a restore before {@code metadata} was captured. */
     RestoreOverlap findRestoreOverlap(CapturedMetadata metadata, List<NodeSnapshot> snapshots) {
         return RestoreOverlap.findOverlap(
                 metadata,
                 parameters.selection(),
                 RestoreOverlap.computeStartEpoch(getRequestEpoch(), snapshots),
-                RestoreOverlap.findPlannedTables(state, dependencies.catalog().getCachedState()));
+                RestoreOverlap.findPlannedTables(state, dependencies.catalog().read()));
     }
 
+    /** Must follow {@link #findRestoreOverlap} of the same {@code metadata}. */
     List<DroppedByRestore> findTablesDroppedByRestores(CapturedMetadata metadata) {
         return DroppedByRestore.findTables(
                 state, dependencies.catalog().getCachedState(), metadata.schema(), parameters.selection());

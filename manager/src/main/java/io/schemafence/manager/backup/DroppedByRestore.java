@@ -1,5 +1,6 @@
 package io.schemafence.manager.backup;
 
+import io.schemafence.manager.restore.ReplacementHistory;
 import io.schemafence.manager.restore.plan.RestorePlanner;
 import io.schemafence.manager.restore.plan.TableName;
 import io.schemafence.manager.restore.plan.TablePlans;
@@ -10,7 +11,6 @@ import io.schemafence.protocol.format.TableProblem;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.selection.TableSelection;
-import io.schemafence.protocol.selection.TableSet;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.RestoreEntry;
@@ -96,7 +96,7 @@ record DroppedByRestore(
                         safetyBackup.get().parameters().selection().includes().stream())
                 .filter(name -> !name.endsWith("*"))
                 .distinct()
-                .filter(name -> !wasSavedAfter(restore, name, start))
+                .filter(name -> !ReplacementHistory.wasSavedAfter(restore, name, start))
                 .map(TableName::parse);
     }
 
@@ -111,17 +111,6 @@ record DroppedByRestore(
     /** Returns whether {@code restore} ended before it had created every table, and has not been undone. */
     private static boolean mayHaveLeftTablesDropped(RestoreEntry restore, CatalogState state) {
         return restore.progress().phase() == RestorePhase.CREATING_SCHEMA
-                && state.restores().values().stream()
-                        .noneMatch(undo -> undo.isCompleted()
-                                && undo.scope().loadsAllTables()
-                                && undo.backupId().equals(restore.progress().safetyBackupId()));
-    }
-
-    /** A table that a later backup holds has existed again, so a client has dropped it since. */
-    private static boolean wasSavedAfter(RestoreEntry restore, String tableName, CatalogState state) {
-        return state.backups().values().stream()
-                .anyMatch(backup ->
-                        backup.start().position() > restore.lastUpdate().position()
-                                && backup.restoresTables(TableSet.of(tableName)));
+                && !ReplacementHistory.isUndone(restore, state);
     }
 }

@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +47,7 @@ public final class OperationRunner implements AutoCloseable {
     private final Map<Lease, Integer> pollCountsByLease = new HashMap<>();
     private final Map<OperationId, Set<Lease>> observedLeases = new HashMap<>();
     private final List<OperationResumer> resumers = new CopyOnWriteArrayList<>();
+    private final AtomicLong catalogReadCount = new AtomicLong();
     private final Catalog catalog;
     private final ManagerLiveness liveness;
 
@@ -62,6 +64,11 @@ public final class OperationRunner implements AutoCloseable {
     /** Returns how many of this manager's heartbeats the store has accepted. */
     public long getHeartbeatCount() {
         return liveness.getHeartbeatCount();
+    }
+
+    /** Returns how often {@link #pollLeases} has read the catalog. */
+    public long getCatalogReadCount() {
+        return catalogReadCount.get();
     }
 
     public void addResumer(OperationResumer resumer) {
@@ -94,6 +101,10 @@ public final class OperationRunner implements AutoCloseable {
         }
     }
 
+    public boolean runsOperation(OperationId id) {
+        return localRuns.containsKey(id);
+    }
+
     public boolean hasRunningOperations() {
         return !localRuns.isEmpty();
     }
@@ -124,6 +135,7 @@ public final class OperationRunner implements AutoCloseable {
         // A run that starts after this copy may have a lease that the state does not show yet.
         Map<OperationId, LocalRun> earlierRuns = Map.copyOf(localRuns);
         CatalogState state = catalog.read();
+        catalogReadCount.incrementAndGet();
         earlierRuns.forEach((id, run) -> {
             if (run.lease() != null && !run.lease().equals(state.leases().get(id))) {
 

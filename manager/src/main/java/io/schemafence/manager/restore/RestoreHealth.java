@@ -11,6 +11,7 @@ import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.schema.SchemaDescription;
+import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.RestoreEntry;
 import java.time.Instant;
 import java.util.List;
@@ -59,6 +60,7 @@ public record RestoreHealth(
     /** Combines the restores from {@code before} and {@code after} the reading of {@code schema} with the nodes' {@code records}. */
     static RestoreHealth assessRestores(
             ClusterView view,
+            CatalogState state,
             List<RestoreEntry> before,
             List<RestoreEntry> after,
             SchemaDescription schema,
@@ -86,7 +88,7 @@ public record RestoreHealth(
                         .toList(),
                 before.stream()
                         .filter(RestoreHealth::isFailedReplacement)
-                        .flatMap(restore -> findFailedReplacement(restore, schema).stream())
+                        .flatMap(restore -> findFailedReplacement(restore, schema, state).stream())
                         .toList(),
                 pendingNodes,
                 fillErrors);
@@ -97,12 +99,16 @@ public record RestoreHealth(
     }
 
     /** Only a CMS member describes tables, so another node's answer shows just the marked ones. */
-    private static Optional<FailedReplacement> findFailedReplacement(RestoreEntry restore, SchemaDescription schema) {
+    private static Optional<FailedReplacement> findFailedReplacement(
+            RestoreEntry restore, SchemaDescription schema, CatalogState state) {
         Set<String> existing = schema.getSchema().getTablesList().stream()
                 .map(table -> TableName.of(table).toString())
                 .collect(toSet());
         List<String> tables = restore.scope().replacedTables().stream()
-                .filter(table -> (schema.getCmsMember() && !existing.contains(table))
+                .filter(table -> (schema.getCmsMember()
+                                && !existing.contains(table)
+                                && !ReplacementHistory.isUndone(restore, state)
+                                && !ReplacementHistory.wasSavedAfter(restore, table, state))
                         || restore.id()
                                 .value()
                                 .equals(schema.getFillingRestoreIdsMap().get(table)))

@@ -168,7 +168,7 @@ public final class RestoreLifecycle implements PendingNodeFiller.Restores {
         return new CatalogRefusalException(Refusal.NOT_FOUND, "Restore " + id + " does not exist");
     }
 
-    private RestoreEntry addLocalProgress(RestoreEntry restore) {
+    RestoreEntry addLocalProgress(RestoreEntry restore) {
         RestoreProgress progress = localProgress.get(restore.id());
         return progress == null || !restore.isRunning() || restore.progress().phase() != progress.phase()
                 ? restore

@@ -153,7 +153,9 @@ final class RestorePreparation {
                         readOnly,
                         !plan.getSchemaOnly()
                                 && selection.includesAllTables()
-                                && request.renames().isEmpty(),
+                                && request.renames().isEmpty()
+                                // Another cluster's restore of a safety backup is no undo.
+                                && (!backup.isSafetyBackup() || catalog.acceptsCluster(view.getIdentity())),
                         replicas.stream()
                                 .mapToLong(RestorePreview.Node::restoredBytes)
                                 .sum(),

@@ -24,6 +24,8 @@ import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.OwnershipEvents;
+import io.schemafence.repository.catalog.ReasonCode;
+import io.schemafence.repository.catalog.Refusal;
 import io.schemafence.repository.catalog.RestoreEntry;
 import io.schemafence.repository.verify.DamageRecorder;
 import java.time.Clock;
@@ -109,13 +111,29 @@ public final class RestoreService {
 
     /** Returns the restore once it has ended and is released, or after {@code timeout}. */
     public RestoreView awaitRestore(RestoreId id, Duration timeout) throws InterruptedException {
-        runner.awaitEnd(id, timeout);
-        return getExisting(id);
+        CatalogState state = runner.awaitEnd(id, timeout);
+        // The restore may saturate the store, so a poll of its own manager sends no request to it.
+        return state.findRestore(id)
+                .filter(restore -> !timeout.isZero() && runner.runsOperation(id))
+                .map(restore -> RestoreView.describeEntry(lifecycle.addLocalProgress(restore)))
+                .orElseGet(() -> getExisting(id));
     }
 
     /** Stops a running restore. What it has created stays, marked as incomplete. */
     public RestoreView cancelRestore(RestoreId id, String actor) {
-        watchdog.watchCancellation(id, () -> lifecycle.cancelRestore(id, actor));
+        try {
+            watchdog.watchCancellation(id, () -> lifecycle.cancelRestore(id, actor));
+        } catch (CatalogRefusalException e) {
+            // A client repeats its request on another manager if the first one is slow.
+            if (e.getRefusal() != Refusal.NOT_RUNNING
+                    || lifecycle
+                            .findRestore(id)
+                            .map(RestoreEntry::failure)
+                            .filter(failure -> failure.code() == ReasonCode.CANCELLED)
+                            .isEmpty()) {
+                throw e;
+            }
+        }
         return getExisting(id);
     }
 
@@ -170,6 +188,7 @@ public final class RestoreService {
                 schema.getFillingRestoreIdsCount() == 0 ? before : lifecycle.listRestores(stateReader.get());
         return RestoreHealth.assessRestores(
                 view,
+                state,
                 before,
                 after,
                 removeMarksOfPeers(schema, after, runsOnPeer),

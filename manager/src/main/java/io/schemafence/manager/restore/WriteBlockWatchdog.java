@@ -1,11 +1,16 @@
 package io.schemafence.manager.restore;
 
 import io.schemafence.manager.operation.OperationRunner;
+import io.schemafence.manager.restore.node.TargetNodes;
+import io.schemafence.manager.restore.schema.SchemaClient;
+import io.schemafence.manager.restore.schema.WriteBlocks;
+import io.schemafence.protocol.fill.UnfinishedRestores;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.RestoreEntry;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
@@ -30,6 +35,8 @@ final class WriteBlockWatchdog {
     private final OperationRunner runner;
     private long lastHeartbeatCount;
     private int outagePollCount;
+    private long lastCatalogReadCount;
+    private int unreadablePollCount;
 
     WriteBlockWatchdog(RestoreDependencies dependencies, OperationRunner runner) {
         this.dependencies = dependencies;
@@ -72,7 +79,30 @@ final class WriteBlockWatchdog {
         }
         pendingCancellations.values().removeIf(pollCount -> pollCount >= CANCELLATION_POLL_COUNT);
         outagePollCount %= OUTAGE_POLL_COUNT;
+
+        long catalogReadCount = runner.getCatalogReadCount();
+        unreadablePollCount = catalogReadCount == lastCatalogReadCount ? unreadablePollCount + 1 : 0;
+        lastCatalogReadCount = catalogReadCount;
+        if (unreadablePollCount >= OUTAGE_POLL_COUNT) {
+            removeAbandonedBlocks();
+            unreadablePollCount = 0;
+        }
         return POLL_INTERVAL;
+    }
+
+    /** Without the catalog, no manager can take over a restore whose own manager has stopped, or even knows of it. */
+    private void removeAbandonedBlocks() throws InterruptedException {
+        TargetNodes nodes = dependencies.discoverNodes(RETRY_TIMEOUT);
+        Collection<UnfinishedRestores> listings = nodes.tryNodes(
+                        nodes.getAvailableNodes(),
+                        (hostId, endpoint) -> nodes.getAgents().listUnfinishedRestores(endpoint))
+                .values();
+        WriteBlocks.unblockListedTables(
+                nodes.getLoop(),
+                new SchemaClient(nodes),
+                listings,
+                id -> listings.stream()
+                        .noneMatch(listing -> listing.getPolledRestoreIdsList().contains(id.value())));
     }
 
     private boolean holdsLease(CatalogState state, RestoreEntry restore) {

@@ -23,7 +23,7 @@ public final class FillHandlers implements AutoCloseable {
     public FillHandlers(FillRecords records) {
         this.records = records;
         // The node or its plugin may have restarted during a safety backup.
-        writeBlock.rejectBlockedWrites();
+        writeBlock.resumeBlocks();
     }
 
     public void register(MethodTable methods) {

@@ -18,6 +18,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.IMutation;
+import org.apache.cassandra.db.SystemKeyspace;
 import org.apache.cassandra.db.lifecycle.Tracker;
 import org.apache.cassandra.exceptions.RequestFailureReason;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
@@ -76,8 +77,17 @@ final class ReplicaWriteBlock implements AutoCloseable {
                 .build();
     }
 
+    /** Enforces the blocks that precede this plugin. A manager may have read an earlier plugin's block ID for the last time. */
+    synchronized void resumeBlocks() {
+        rejectBlockedWrites();
+        // A joining node streams only what other replicas hold.
+        if (!tableIds.isEmpty() && SystemKeyspace.bootstrapComplete()) {
+            tableIds.forEach(id -> droppingTableIds.add(SchemaConverter.convertId(id)));
+        }
+    }
+
     /** Starts to reject the writes to the tables that are blocked now, each until its block is removed. */
-    synchronized void rejectBlockedWrites() {
+    private synchronized void rejectBlockedWrites() {
         ClusterMetadata metadata = ClusterMetadata.current();
         checkedEpoch = metadata.epoch.getEpoch();
         setTableIds(metadata.schema.getKeyspaces().stream()

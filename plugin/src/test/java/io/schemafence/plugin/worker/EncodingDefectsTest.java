@@ -3,6 +3,7 @@ package io.schemafence.plugin.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.plugin.base.BaseRules;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.log.LogRecords.LogRecord;
@@ -19,7 +20,6 @@ import org.apache.cassandra.db.partitions.PartitionUpdate;
 import org.apache.cassandra.db.rows.EncodingStats;
 import org.apache.cassandra.db.rows.RowIterator;
 import org.apache.cassandra.db.rows.UnfilteredRowIterators;
-import org.apache.cassandra.io.sstable.format.Version;
 import org.apache.cassandra.io.sstable.format.big.BigFormat;
 import org.apache.cassandra.io.util.DataInputBuffer;
 import org.apache.cassandra.io.util.DataOutputBuffer;
@@ -113,20 +113,39 @@ class EncodingDefectsTest {
 
     @Test
     void storedNegativePartitionDeletionIsDecoded() throws IOException {
-        TableLayout layout = new TableLayout(new SchemaConverter().convertTable(parseTable("(k int PRIMARY KEY)")));
-        Version version = BigFormat.getInstance().getLatestVersion();
-        PartitionDecoder decoder = new PartitionDecoder(
-                layout, layout.createHeader(EncodingStats.NO_STATS).toComponent(), version);
+        PartitionDecoder decoder = createDecoder();
         for (DeletionTime deletion : List.of(
                 DeletionTime.LIVE, DeletionTime.build(Long.MAX_VALUE, 3_000_000_000L), DeletionTime.build(-5, 7))) {
             assertThat(decoder.hasNegativeDeletion()).isFalse();
-            try (DataOutputBuffer output = new DataOutputBuffer()) {
-                DeletionTime.getSerializer(version).serialize(deletion, output);
-                assertThat(decoder.readDeletion(new DataInputBuffer(output.toByteArray())))
-                        .isEqualTo(deletion);
-            }
+            assertThat(encodeAndDecode(decoder, deletion)).isEqualTo(deletion);
         }
         assertThat(decoder.hasNegativeDeletion()).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure("deletion that starts with the flag byte")
+    void storedPartitionDeletionNearTheLowestTimestampIsDecoded() throws IOException {
+        DeletionTime deletion = DeletionTime.build(Long.MIN_VALUE + 5, 7);
+
+        assertThat(encodeAndDecode(createDecoder(), deletion))
+                .as("deletion that starts with the flag byte")
+                .isEqualTo(deletion);
+    }
+
+    private PartitionDecoder createDecoder() throws IOException {
+        TableLayout layout = new TableLayout(new SchemaConverter().convertTable(parseTable("(k int PRIMARY KEY)")));
+        return new PartitionDecoder(
+                layout,
+                layout.createHeader(EncodingStats.NO_STATS).toComponent(),
+                BigFormat.getInstance().getLatestVersion());
+    }
+
+    private static DeletionTime encodeAndDecode(PartitionDecoder decoder, DeletionTime deletion) throws IOException {
+        try (DataOutputBuffer output = new DataOutputBuffer()) {
+            DeletionTime.getSerializer(BigFormat.getInstance().getLatestVersion())
+                    .serialize(deletion, output);
+            return decoder.readDeletion(new DataInputBuffer(output.toByteArray()));
+        }
     }
 
     private ImmutableBTreePartition restorePartition(TableMetadata table, List<PartitionUpdate> updates)

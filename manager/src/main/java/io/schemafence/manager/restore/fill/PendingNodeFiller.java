@@ -9,7 +9,6 @@ import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.manager.eventloop.LoopFutures;
 import io.schemafence.manager.eventloop.TaskQueue;
 import io.schemafence.manager.restore.node.TargetNodes;
-import io.schemafence.manager.restore.plan.TableName;
 import io.schemafence.manager.restore.ring.Ring;
 import io.schemafence.manager.restore.schema.SchemaClient;
 import io.schemafence.manager.restore.schema.WriteBlocks;
@@ -24,12 +23,10 @@ import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.plugin.ClusterMember;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -100,7 +97,7 @@ public final class PendingNodeFiller {
                 .mapToObj(index -> cluster.getEndpoint(members.get(Math.floorMod(sampleIndex++, members.size()))))
                 .toList();
         return listUnfinishedRestores(endpoints).stream()
-                .anyMatch(listing -> !listing.equals(UnfinishedRestores.getDefaultInstance()));
+                .anyMatch(listing -> listing.getRecordsCount() + listing.getBlockedTablesCount() > 0);
     }
 
     /** Returns the answers of those of {@code endpoints} that give one. Any thread may call this. */
@@ -131,16 +128,8 @@ public final class PendingNodeFiller {
                                 .keySet());
             }
         }
-        Set<UnfinishedRestores.BlockedTable> blockedTables = new LinkedHashSet<>();
-        listings.values().stream()
-                .map(UnfinishedRestores::getBlockedTablesList)
-                .distinct()
-                .forEach(blockedTables::addAll);
-        for (Map.Entry<String, List<UnfinishedRestores.BlockedTable>> blocked : blockedTables.stream()
-                .collect(Collectors.groupingBy(UnfinishedRestores.BlockedTable::getRestoreId))
-                .entrySet()) {
-            unblockWrites(nodes, schema, RestoreId.parse(blocked.getKey()), blocked.getValue());
-        }
+        // A manager that was paused can block writes after its restore has been released.
+        WriteBlocks.unblockListedTables(nodes.getLoop(), schema, listings.values(), restores::isReleased);
     }
 
     /** A finished record is deleted only once every member has it, so that no older version can return. */
@@ -169,21 +158,6 @@ public final class PendingNodeFiller {
         if (FillRecordFormat.isSettled(record) && currentHolders.containsAll(nodes.getMembers())) {
             nodes.tryNodes(holders, (hostId, endpoint) -> agents.deleteFillRecord(endpoint, key));
             LOGGER.info("Every replica of {} is filled", id);
-        }
-    }
-
-    /** A manager that was paused can block writes after its restore has been released. */
-    private void unblockWrites(
-            TargetNodes nodes, SchemaClient schema, RestoreId id, List<UnfinishedRestores.BlockedTable> tables)
-            throws InterruptedException {
-        if (restores.isReleased(id)) {
-            WriteBlocks.unblockWrites(
-                    nodes.getLoop(),
-                    schema,
-                    id,
-                    tables.stream()
-                            .map(table -> new TableName(table.getKeyspace(), table.getName()))
-                            .toList());
         }
     }
 }
