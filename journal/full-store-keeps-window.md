@@ -12,6 +12,9 @@ knows whether space is about to be added.
 The first version learned of a loss only from the newest point, and a full store takes none. An independent verifier had it delete the only point with a
 sole replica's rows. Now every node must confirm before each expiry that it has no new loss, or `cleanup` fails. A dry run tests for space too, and counts the series at risk.
 
+The same verifier lost every point under a MinIO quota, which still counted 100 MiB that the cleanup had just deleted. Trusting its own deletions would miss those of an earlier
+cleanup, so points now expire only on a full file system. **Open:** a full bucket or a quota keeps its window until `continuous.window` is 0.
+
 The opening of a series no longer takes from the space reserve, which the expiries need.
 
 An `expire POINT` was rejected: points expire in series, so it would remove points that it does not name.

@@ -9,6 +9,7 @@ import io.schemafence.repository.store.StoreErrorKind;
 import io.schemafence.repository.store.StoreException;
 import io.schemafence.repository.store.StoredObject;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Occupies 1 MiB of the store, which is given up piece by piece so that a full store still accepts catalog records. */
@@ -40,14 +41,25 @@ public final class SpaceReserve {
 
     /** Returns whether the store accepts an object of {@code byteCount} bytes, which it deletes again. */
     public boolean hasFreeSpace(int byteCount) {
+        return findWriteRefusal(byteCount).isEmpty();
+    }
+
+    /** Returns whether a file system lacks {@code byteCount} bytes. Unlike a quota or a bucket, it gains what is deleted at once. */
+    public boolean isFileSystemFull(int byteCount) {
+        return findWriteRefusal(byteCount)
+                .filter(message -> message.contains("No space left on device"))
+                .isPresent();
+    }
+
+    private Optional<String> findWriteRefusal(int byteCount) {
         try {
             store.delete(List.of(writePiece(byteCount)));
-            return true;
+            return Optional.empty();
         } catch (StoreException e) {
             if (e.getKind() != StoreErrorKind.FULL) {
                 throw e;
             }
-            return false;
+            return Optional.of(String.valueOf(e.getMessage()));
         }
     }
 

@@ -174,7 +174,8 @@ public final class Cleanup {
     }
 
     private boolean isPointExpirySuspended(CatalogState state) {
-        return state.schedulePaused()
+        return !new SpaceReserve(store).isFileSystemFull(Extents.MAX_LENGTH)
+                || state.schedulePaused()
                 || state.managerPolicies().containsKey(ManagerPolicy.REPAIR_NAME)
                 || new RecoveryPoints(store)
                         .findNewestPoint(state)

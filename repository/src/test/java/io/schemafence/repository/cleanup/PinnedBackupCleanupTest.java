@@ -41,6 +41,7 @@ class PinnedBackupCleanupTest {
     private final ObjectStore store = fixture.getStore();
     private final RandomHistory history = new RandomHistory(fixture, random);
     private boolean isClusterIntact = true;
+    private String refusalMessage = "No space left on device";
 
     @ParameterizedTest
     @ValueSource(strings = {"backups/", "nodes/"})
@@ -106,6 +107,17 @@ class PinnedBackupCleanupTest {
     }
 
     @Test
+    void quotaThatStillCountsTheDeletedObjectsCostsNoPoint() {
+        refusalMessage = "Bucket quota exceeded";
+        BackupId pinnedId = history.takeBackup();
+        openSeries(pinnedId);
+
+        expireInFullStore(pinnedId);
+
+        assertThat(fixture.getCatalog().read().pointSeries()).hasSize(1);
+    }
+
+    @Test
     void fullStoreLosesItsOpenSeriesLast() {
         BackupId largeId = history.takeBackup();
         openSeries(largeId);
@@ -139,7 +151,7 @@ class PinnedBackupCleanupTest {
             @Override
             public void put(String key, ObjectContent content) {
                 if (findSize(rootKey).isPresent()) {
-                    throw new StoreException(StoreErrorKind.FULL, "No space left on device");
+                    throw new StoreException(StoreErrorKind.FULL, refusalMessage);
                 }
                 super.put(key, content);
             }
