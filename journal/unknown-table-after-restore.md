@@ -21,3 +21,4 @@ A node that is up but cannot fetch the log delays the end of a restore by 30 s, 
 ## Test
 
 `ReplicaStateAfterRestoreIT.nodeWithoutAnAgentHasTheTableWhenTheRestoreCompletes`.
+`nodeThatCannotFetchTheLogHasTheTableWhenTheRestoreCompletes` is the expected failure for a node that lags longer.

@@ -15,6 +15,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Comparators;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.testkit.cluster.ClusterSettings;
 import io.schemafence.testkit.process.Polling;
 import java.nio.ByteBuffer;
@@ -142,6 +143,23 @@ class ReplicaStateAfterRestoreIT {
         assertCompleted(restore);
         assertThat(Instant.parse(restore.get("finished_at").asText()))
                 .isAfterOrEqualTo(Comparators.min(catchUpTime, earliestTimeout));
+    }
+
+    @Test
+    @ExpectedFailure("tables of the lagging node")
+    void nodeThatCannotFetchTheLogHasTheTableWhenTheRestoreCompletes() {
+        String backupId = createAndBackUpItems(cluster, "known", 3);
+        cluster.getAgent(3).kill();
+        cluster.getNode(3).blockLogReplication();
+
+        cluster.runJson("restore", backupId, "--rename", "known=lagging");
+
+        int tableCount = cluster.executeOnNode(
+                        3, ConsistencyLevel.ONE, "SELECT id FROM system_schema.tables WHERE keyspace_name = 'lagging'")
+                .all()
+                .size();
+        cluster.clearMessageFilters();
+        assertThat(tableCount).as("tables of the lagging node").isOne();
     }
 
     @Test
