@@ -21,7 +21,7 @@ code, the tests and this journal. "Known issue" means a row in [the README](../R
 | Ring changes before Cassandra 6.0 | [Fixed](crash-without-plugin.md): the earlier process had no plugin, so the node needs a full repair. No test upgrades Cassandra |
 | A stream from a node with lost files to one without a plugin | [Fixed](gaps-of-stream-sources.md). **Open, and not in the README:** a loss in a stream's last seconds is not passed on |
 | Crashes under earlier versions left no record | [Fixed](crash-without-plugin.md) for new backups. Stored ones cannot gain writes; the changelog says so |
-| A backup stays `restorable` after a range lost all replicas | No backup can hold those rows. The last source that has them is held, and [`latest` is refused](latest-point-after-data-loss.md) |
+| A backup stays `restorable` after a range lost all replicas | No backup can hold those rows. The last source that has them is held, and [`latest` is refused](latest-point-after-data-loss.md). A decommission before the next backup is a [known issue](decommission-hides-loss.md) |
 | That hold does not cover `system_auth` | [Fixed](roles-backup-displaced.md) |
 | A backup keeps its status without the roles of a node that is down | Nobody can read them. The backup and `status` say so, and the newest backup with all roles is kept |
 | A table that is dropped between repeated snapshots is absent | Outside the promises: the drop supersedes its writes |
