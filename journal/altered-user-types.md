@@ -21,5 +21,5 @@ the truncated table. Such an index is built during the import instead of after i
 **Test.** `AlteredSchemaIT.typesThatGainedCollectionsAndDurationsAreRestored`, which also restarts the node and runs the script,
 and `randomTypeHistoryIsRestored`.
 
-**Test of the open bug.** [key_of_type_with_duration_refuses_restore.py](../cli/src/test/known-issues/key_of_type_with_duration_refuses_restore.py),
+**Test of the open bug.** `key_of_type_with_duration_refuses_restore.py`,
 which `KnownIssuesIT` expects to fail.

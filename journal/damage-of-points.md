@@ -18,4 +18,4 @@ Repair checks every point. The newest of each series would not do, because runs 
 A [truncated object](truncated-object-in-points.md) was a separate bug.
 
 **What remains.** Only a read finds changed bytes in an object of the right length. Until one does, later points and backups reference it.
-[point_references_corrupt_pack.py](../cli/src/test/known-issues/point_references_corrupt_pack.py) shows that, and is expected to fail.
+`point_references_corrupt_pack.py` shows that, and is expected to fail.

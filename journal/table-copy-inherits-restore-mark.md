@@ -24,4 +24,4 @@ gets a comment of its own, since the rest of its mark names no restore. `status`
 ## Test
 
 `RestoredSchemaStateIT.copyOfATableThatIsBeingRestoredLosesTheMark`. For the remainder,
-[table_copy_inherits_restore_mark.py](../cli/src/test/known-issues/table_copy_inherits_restore_mark.py), which `KnownIssuesIT` expects to fail.
+`table_copy_inherits_restore_mark.py`, which `KnownIssuesIT` expects to fail.

@@ -33,7 +33,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -117,6 +119,21 @@ class InstallIT {
         awaitAttachedPlugins();
         runCli("certificate", "renew", "--validity", "3000d");
         AGENTS.forEach(agent -> copyFile("tls/agent.pem", agent.getDirectory()));
+    }
+
+    @Test
+    void linksOfTheManualResolveInsideTheDistribution() throws IOException {
+        Pattern relativeLink = Pattern.compile("]\\(([^)#:]+)[)#]");
+        try (Stream<Path> files = Files.walk(distribution.directory())) {
+            assertThat(files.filter(file -> file.toString().endsWith(".md"))
+                            .flatMap(page -> relativeLink
+                                    .matcher(Unchecked.call(() -> Files.readString(page)))
+                                    .results()
+                                    .map(link -> page.resolveSibling(link.group(1)))))
+                    .isNotEmpty()
+                    .filteredOn(Files::notExists)
+                    .isEmpty();
+        }
     }
 
     @Test
