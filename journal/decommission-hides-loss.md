@@ -8,7 +8,8 @@
 
 **Cause,** from reading the code. Only a backup's commit records a loss, and its ID leaves with the node. A sole replica has no gap to pass on.
 
-**Not fixed,** and no fix was tried. The receivers could inherit the loss ID, or a manager could record a loss when it first sees one.
+**Not fixed.** The receivers could inherit the loss ID by gossip, unchanged, so that a recorded loss is not reported again. A draft of that
+was not merged, because its checks did not finish. Alternatively, a manager could record a loss when it first sees one.
 Workaround: run `backup` first, as `status` advises.
 
-**Test.** None yet.
+**Test.** `cli/src/test/known-issues/decommission_hides_loss.py`, which is expected to fail.
