@@ -7,8 +7,9 @@ Cause: the command looped over an empty list, and `tokens.lock` belonged to its 
 
 Fix: without the list, the command edits the local file and exits 1 with `revocation_incomplete`. The lock file gets the
 owner of `tokens`. A third fault: after revoking one's own token while a manager was down, a repeat exited 1, because
-the first manager answered 401. The response now says whether the token is the caller's, and a 401 then counts as a
-confirmation. Once no manager accepts the token, nothing can tell its name, and the message says to use another.
+the first manager answered 401. That stays open. We counted a 401 as a confirmation once another manager had named the token as the caller's.
+An independent tester of that change created one name with different secrets on two managers: the command reported a revocation on both, and the second still
+accepted its token. A 401 says nothing about a name, so the change was undone.
 
-Test: `ApiServerTest.repeatedRevocationOfOwnTokenSucceedsButRefusalConfirmsNoOtherToken`,
+Test: `ApiServerTest.refusalOfTheCallersTokenConfirmsNoRevocation`,
 `MainTest.revocationWithoutManagerUrlsIsIncomplete` and `TokenFileTest.givesLockFileTheOwnerOfTokensFile`.

@@ -1,6 +1,5 @@
 package io.schemafence.cli.setup;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.cli.client.ApiCall;
 import io.schemafence.cli.command.ExitCode;
 import io.schemafence.cli.command.Subcommand;
@@ -9,7 +8,6 @@ import io.schemafence.cli.output.JsonTrees;
 import io.schemafence.manager.api.ApiException;
 import io.schemafence.manager.token.TokenFile;
 import java.io.IOException;
-import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,27 +27,16 @@ final class RevokeTokenCommand extends Subcommand {
     @Override
     public Integer call() throws IOException {
         boolean removed = false;
-        boolean isOwnToken = false;
-        List<URI> refusingManagers = new ArrayList<>();
         List<String> failures = new ArrayList<>();
         for (URI manager : getConfiguration().getManagerUrls()) {
             try {
-                JsonNode response = getClient().sendRequestTo(manager, ApiCall.of("DELETE", "tokens", name));
-                removed |= response.path("removed").asBoolean();
-                isOwnToken |= response.path("own_token").asBoolean();
+                removed |= getClient()
+                        .sendRequestTo(manager, ApiCall.of("DELETE", "tokens", name))
+                        .path("removed")
+                        .asBoolean();
             } catch (IOException | ApiException | ConfigurationException e) {
-                if (e instanceof ApiException refusal
-                        && refusal.getHttpStatus() == HttpURLConnection.HTTP_UNAUTHORIZED) {
-                    refusingManagers.add(manager);
-                } else {
-                    failures.add(manager + " (" + e.getMessage() + ")");
-                }
+                failures.add(manager + " (" + e.getMessage() + ")");
             }
-        }
-        // A manager that refuses the very token that is being revoked has confirmed the revocation.
-        if (!isOwnToken) {
-            refusingManagers.forEach(manager -> failures.add(
-                    manager + " (it refuses the caller's token as unknown or revoked; use another token)"));
         }
         // This comes last, because the token may be the one that authorizes the calls above.
         Path tokensFile = getConfiguration().getTokensFile();

@@ -23,7 +23,7 @@ class TopologyCampaignIT {
 
     private static final int MAX_ATTEMPT_COUNT = 5;
     private static final Pattern SCHEMA_CONFLICT = Pattern.compile(
-            "(Streaming error occurred|Stream failed).*(\\n.*){1,3}(Unknown(Column|Table)Exception|Unknown CF|was dropped during streaming|getIfExists)");
+            "(Streaming error occurred|Stream failed).*(\\n.*){1,3}(Unknown(Column|Table)Exception|Unknown CF|Unknown keyspace/cf pair|was dropped during streaming|getIfExists)");
     /** JMX cannot serialize the table ID in an UnknownTableException. */
     private static final Pattern DROPPED_TABLE_OUTPUT =
             Pattern.compile("Unknown CF|NotSerializableException: \\S+TableId");

@@ -144,6 +144,22 @@ class PaxosCommitIT {
     }
 
     @Test
+    void conditionalRowDeletionsThatNoReplicaHasCommittedAreRestored() {
+        cluster.executeDdl(
+                RestoredKeys.describeKeyspace("deleted", 3),
+                "CREATE TABLE deleted.items (id int, position int, PRIMARY KEY (id, position))");
+        KEYS.forEach(key -> cluster.executeOnNode(
+                1, ConsistencyLevel.ALL, "INSERT INTO deleted.items (id, position) VALUES (?, 1)", key));
+        executeWithoutCommit(1, "DELETE FROM deleted.items WHERE id = ? AND position = 1 IF EXISTS");
+        cluster.clearMessageFilters();
+
+        String copy =
+                RestoredKeys.restoreKeyspace(cluster, cluster.runJson("backup", "--include", "deleted.*"), "deleted");
+
+        assertThat(RestoredKeys.readKeys(cluster, copy + ".items")).isEmpty();
+    }
+
+    @Test
     void backupDoesNotCommitProposalsWhoseColumnIsNowAKey() {
         cluster.executeDdl(
                 RestoredKeys.describeKeyspace("renamed", 3),

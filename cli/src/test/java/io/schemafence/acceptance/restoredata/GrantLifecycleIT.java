@@ -204,6 +204,42 @@ class GrantLifecycleIT {
     }
 
     @Test
+    void functionWithAVectorOfAUserTypeGetsItsGrant() {
+        String backupId = createAndBackUpTable(
+                "vectors",
+                "CREATE TYPE vectors.point (x int)",
+                "CREATE FUNCTION vectors.f(a vector<point, 2>) CALLED ON NULL INPUT RETURNS int LANGUAGE java AS 'return 1;'",
+                "GRANT EXECUTE ON FUNCTION vectors.f(vector<point, 2>) TO vectors");
+        List<String> expected = listPermissions("vectors");
+        executeStatements(
+                "REVOKE EXECUTE ON FUNCTION vectors.f(vector<point, 2>) FROM vectors", "DROP KEYSPACE vectors");
+        Polling.waitUntil(
+                "the drop has revoked the grants",
+                () -> listPermissions("vectors").isEmpty());
+
+        cluster.runJson("restore", backupId);
+
+        assertThat(listPermissions("vectors")).hasSize(2).isEqualTo(expected);
+    }
+
+    @Test
+    void dropOfARestoredTableKeepsTheGrantsOfATableWithItsFormerViewsName() {
+        String backupId = createAndBackUpTable("renamed", VIEW_DEFINITION, "GRANT SELECT ON renamed.by_v TO renamed");
+        executeStatements("DROP KEYSPACE renamed");
+        cluster.runJson("restore", backupId);
+
+        executeStatements(
+                "DROP MATERIALIZED VIEW renamed.by_v",
+                "CREATE TABLE renamed.by_v (k int PRIMARY KEY)",
+                "GRANT MODIFY ON renamed.by_v TO renamed",
+                "DROP TABLE renamed.items");
+        // The node applies this change only after the listeners of the drop.
+        executeStatements("CREATE TYPE renamed.unused (x int)");
+
+        assertThat(listPermissions("renamed")).containsExactly("MODIFY <table renamed.by_v>");
+    }
+
+    @Test
     void roleCanLogInFromARestoredCidrGroup() {
         executeStatements(
                 "INSERT INTO system_auth.cidr_groups (cidr_group, cidrs) VALUES ('loopback', {('127.0.0.0', 8)})",

@@ -257,7 +257,7 @@ class ApiServerTest {
     }
 
     @Test
-    void repeatedRevocationOfOwnTokenSucceedsButRefusalConfirmsNoOtherToken() throws IOException {
+    void refusalOfTheCallersTokenConfirmsNoRevocation() throws IOException {
         Path tokensFile = directory.resolve("unrevoked-tokens");
         new TokenFile(tokensFile).createToken("alice", Role.ADMINISTRATOR, directory.resolve("alice.token"));
         new TokenFile(tokensFile).createToken("bob", Role.READ_ONLY);
@@ -271,7 +271,7 @@ class ApiServerTest {
                     .isEqualTo(1);
             assertThat(InProcessCli.runCli("token", "revoke", "alice", "--config", configFile)
                             .exitCode())
-                    .isZero();
+                    .isEqualTo(1);
             assertThat(new TokenFile(tokensFile).listTokens()).isEmpty();
         }
     }

@@ -26,6 +26,6 @@ final class TokenRoute {
         if (removed) {
             LOGGER.info("Token {} was revoked by {}", request.getId(), request.actor());
         }
-        return Map.of("removed", removed, "own_token", request.getId().equals(request.actor()));
+        return Map.of("removed", removed);
     }
 }

@@ -271,7 +271,7 @@ paths:
       responses:
         "200":
           description: Whether this manager had the token, and whether it authorized this request
-          content: {application/json: {schema: {type: object, properties: {removed: {type: boolean}, own_token: {type: boolean}}}}}
+          content: {application/json: {schema: {type: object, properties: {removed: {type: boolean}}}}}
         default: {$ref: "#/components/responses/Failure"}
   /api/v1/audit:
     get:

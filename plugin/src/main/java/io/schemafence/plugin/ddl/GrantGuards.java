@@ -135,7 +135,8 @@ public final class GrantGuards {
         /** A node can apply a drop and a later creation in one step, so only {@code tableId} tells two tables apart. */
         private void revokeGrants(IResource resource, ByteString tableId) {
             takeWatch(getWatchKey(resource.getName(), tableId))
-                    .ifPresent(watch -> watch.resources()
+                    .ifPresent(watch -> watch.resources().stream()
+                            .filter(name -> name.equals(resource.getName()) || !namesCurrentTable(name))
                             .forEach(name -> revokeGuarded(
                                     tableId.isEmpty() ? resource : DataResource.fromName(name),
                                     watch.timestampMicros())));
@@ -146,6 +147,12 @@ public final class GrantGuards {
                     revokeGuarded(resource, guard.getTimestampMicros());
                 }
             }
+        }
+
+        /** A watch outlasts its restore, so another table can have taken the name of one of its views. */
+        private static boolean namesCurrentTable(String resourceName) {
+            DataResource resource = DataResource.fromName(resourceName);
+            return Schema.instance.getTableMetadata(resource.getKeyspace(), resource.getTable()) != null;
         }
 
         private static void revokeGuarded(IResource resource, long guardTimestampMicros) {

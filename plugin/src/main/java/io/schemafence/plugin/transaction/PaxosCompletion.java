@@ -205,6 +205,10 @@ final class PaxosCompletion implements TableCompletion {
         if (Iterables.any(update.columns(), ColumnMetadata::isPrimaryKeyColumn)) {
             return Optional.of("a Paxos proposal writes a dropped column whose name a primary key column has taken");
         }
+        // An update that only deletes rows has no timestamp here, and can undo no deletion.
+        if (update.maxTimestamp() == Long.MIN_VALUE) {
+            return Optional.empty();
+        }
         long ageMillis = System.currentTimeMillis() - TimeUnit.MICROSECONDS.toMillis(update.maxTimestamp());
         if (ageMillis >= TimeUnit.SECONDS.toMillis(table.params.gcGraceSeconds)) {
             return Optional.of("a Paxos proposal is older than gc_grace_seconds (" + table.params.gcGraceSeconds

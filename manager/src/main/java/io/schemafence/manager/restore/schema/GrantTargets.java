@@ -3,6 +3,7 @@ package io.schemafence.manager.restore.schema;
 import com.google.common.base.Splitter;
 import io.schemafence.manager.restore.plan.SchemaIndex;
 import io.schemafence.manager.restore.plan.TableName;
+import io.schemafence.protocol.format.DataType;
 import io.schemafence.protocol.format.FunctionDefinition;
 import io.schemafence.protocol.format.KeyspaceDefinition;
 import io.schemafence.protocol.format.TableDefinition;
@@ -56,14 +57,26 @@ public final class GrantTargets {
     static boolean hasFunction(KeyspaceDefinition keyspace, FunctionDefinition expected) {
         return Stream.concat(
                         keyspace.getFunctionsList().stream()
-                                .map(function -> KeyspaceStatements.renderSignature(
-                                        function.getName(), function.getArgumentTypesList())),
+                                .map(function -> renderSignature(function.getName(), function.getArgumentTypesList())),
                         keyspace.getAggregatesList().stream()
-                                .map(aggregate -> KeyspaceStatements.renderSignature(
-                                        aggregate.getName(), aggregate.getArgumentTypesList())))
-                .anyMatch(
-                        KeyspaceStatements.renderSignature(expected.getName(), expected.getArgumentTypesList())
-                                ::equals);
+                                .map(aggregate ->
+                                        renderSignature(aggregate.getName(), aggregate.getArgumentTypesList())))
+                .anyMatch(renderSignature(expected.getName(), expected.getArgumentTypesList())::equals);
+    }
+
+    /** A resource's name and a function's definition can differ in which nested types are frozen. */
+    private static String renderSignature(String name, List<DataType> argumentTypes) {
+        return KeyspaceStatements.renderSignature(name, freezeTypes(argumentTypes));
+    }
+
+    private static List<DataType> freezeTypes(List<DataType> types) {
+        return types.stream()
+                .map(type -> type.toBuilder()
+                        .setMultiCell(false)
+                        .clearParameters()
+                        .addAllParameters(freezeTypes(type.getParametersList()))
+                        .build())
+                .toList();
     }
 
     /** Classifies {@code named}, which has the name of the table of {@code plan} or of one of its views. */
