@@ -213,10 +213,14 @@ class LiveRestoreIT {
                 .allSatisfy(table -> assertThat(
                                 cluster.executeCql("SELECT * FROM " + table).all())
                         .hasSize(1));
-        assertThat(cluster.executeCql("SELECT comment FROM system_schema.tables WHERE keyspace_name = 'raced'")
-                        .map(row -> row.getString(0))
+        assertThat(cluster.executeCql(
+                                "SELECT table_name, comment FROM system_schema.tables WHERE keyspace_name = 'raced'")
                         .all())
-                .containsOnly("");
+                .filteredOn(row -> !row.getString(1).isEmpty())
+                .map(row -> row.getString(0) + " " + row.getString(1))
+                .singleElement()
+                .asString()
+                .startsWith("table_0 [incomplete: schemafence");
         assertThat(restore.join().parseJson().get("reason").asText())
                 .contains("created table raced.table_0", "Restored 5 of 6 tables");
     }
