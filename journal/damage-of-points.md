@@ -19,3 +19,5 @@ A [truncated object](truncated-object-in-points.md) was a separate bug.
 
 **What remains.** Only a read finds changed bytes in an object of the right length. Until one does, later points and backups reference it.
 `point_references_corrupt_pack.py` shows that, and is expected to fail.
+
+**Expected to fail:** `DirectoryFaultsIT.recoveryWindowMarksADamagedPoint`.

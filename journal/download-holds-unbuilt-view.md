@@ -17,3 +17,5 @@ They get a warning that names the script.
 For those, a warning names `restore`, which writes the view's rows itself.
 
 **Test.** `RestoredSchemaStateIT.downloadBuildsAViewFromItsLoadedTable`.
+
+**Expected to fail:** `RestoreCommandsIT.downloadHasAllRowsOfAViewThatCannotBeCreatedAgain`.

@@ -22,3 +22,5 @@ An `expire POINT` was rejected: points expire in series, so it would remove poin
 **Cost.** The window shrinks, and is lost if other files have filled the store. The report has `expired_series_count`.
 
 **Tests.** `PinnedBackupCleanupTest.fullStore*`, and `FullRepositoryIT`, which now runs with recovery points.
+
+**Expected to fail:** `PinnedBackupCleanupTest.fullBucketLosesItsOldestSeries`.

@@ -16,3 +16,5 @@ My first version checked in `FileRegion.openStream`, where `PackReader` would ha
 otherwise. The estimate is then about the log's size, not that of the rows.
 
 **Test.** `FullDataDiskIT.sortOfOnePartitionsLogStopsAtTheFloor`.
+
+**Expected to fail:** `LogSorterTest.overwritesOfOneCellNeedLessSpaceThanTheirLog`.

@@ -13,3 +13,5 @@ An oversized update that is not stored when the log is sealed still ends the log
 **Cost.** A new base of the table for each such update.
 
 **Tests.** `LogIsolationIT.oversizedUpdateCostsOnlyItsTableANewBase`, and `ContinuousBackupTest.oversizedUpdateThatIsReadAfterTheCutDiscardsOnlyItsBase` for the race.
+
+**Expected to fail:** `NodeStateIT.logResumesAfterARestartWithAnUnstoredOversizedUpdate`.

@@ -33,3 +33,5 @@
 
 Three later changes had outdated other statements, which are corrected too: the spool's encryption, the size of the gossip state, and the
 price of requests with `window: 0`.
+
+**Expected to fail:** `DirectoryFaultsIT.pointSurvivesTheLossOfItsEntry` and `RestoreCommandsIT.readOnlyReplacementRecordsTheTokenName`.

@@ -17,3 +17,5 @@ The age is that of the cells, because an earlier repair may have proposed them a
 
 **Test.** `PaxosCommitIT.backupDoesNotCommitProposalsWhoseTombstonesArePurged`. Without the fix, the live table had rows again.
 The class turns Cassandra's periodic repair off, so that only ours can commit a proposal.
+
+**Expected to fail:** `NodeStateIT.tableWithAnOldUnfinishedTransactionIsRestorable`.

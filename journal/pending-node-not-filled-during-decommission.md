@@ -13,3 +13,5 @@ and Cassandra refuses to stream that range.
 be copied from every replica, as after `--own-files`, still waits for the end of the move.
 
 **Test.** `FilledRangesTest.copiesNoRangeFromANodeThatIsStillGainingIt`.
+
+**Expected to fail:** `FilledRangesTest.copiesFromDifferingReplicasDuringADecommission`.

@@ -17,3 +17,5 @@ Refusing only the first backup was rejected: the descriptor would let that host'
 Only writes are guarded, so `list` still finds no backup there, and `cleanup` has nothing to do.
 
 **Test.** `CatalogIntegrityIT.managerOnABareMountPointCreatesNoRepositoryUntilItIsAdopted`.
+
+**Expected to fail:** `DirectoryFaultsIT.listAndCleanupFailOnABareMountPoint`.

@@ -13,3 +13,5 @@ restore needs `--allow-incomplete`, as with a backup.
 **What remains.** The table itself stays `incomplete`. `PaxosCompletion` decodes an old commit even for a key without a proposal; reading `proposal_ballot` first is untried.
 
 **Test.** `BackupOutcomeTest.problemOfOneTableOnEveryReplicaDoesNotLowerTheCoverageOfAPoint`.
+
+**Expected to fail:** `NodeStateIT.tableWithTheIdOfADroppedTableIsRestorable`.

@@ -14,3 +14,5 @@ before its first drop. So does a restore whose roles fail, because no mark would
 the start still refuses all tables, and changes nothing.
 
 **Test.** `AlteredSchemaIT.tableWithoutAReadableReplicaFailsAlone`.
+
+**Expected to fail:** `DirectoryFaultsIT.corruptTableFailsAloneInAReplacement`.

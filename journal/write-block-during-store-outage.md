@@ -16,3 +16,5 @@ those of each restore for which no manager has polled any agent in 30 s. Without
 `cancel` answers only once the store has recorded it, because a successor would otherwise resume a restore whose cancellation was confirmed.
 
 **Test.** `WriteBlockOutageIT` covers the timeout, with and without a restart, but not `cancel`.
+
+**Expected to fail:** `RestoreCommandsIT.cancelAnswersDuringAStoreOutage`.

@@ -2,6 +2,7 @@ package io.schemafence.plugin.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemafence.junit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -12,7 +13,16 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.apache.cassandra.db.Clustering;
+import org.apache.cassandra.db.partitions.PartitionUpdate;
+import org.apache.cassandra.db.rows.BTreeRow;
+import org.apache.cassandra.db.rows.BufferCell;
+import org.apache.cassandra.db.rows.Cell;
+import org.apache.cassandra.schema.TableMetadata;
+import org.apache.cassandra.schema.Types;
+import org.apache.cassandra.utils.ByteBufferUtil;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,6 +75,32 @@ class LogSorterTest {
             assertThat(sorted).isExhausted();
         }
         assertThat(directory).isEmptyDirectory();
+    }
+
+    /** journal/hot-partition-log-fills-disk.md */
+    @Test
+    @ExpectedFailure("temporary bytes for one overwritten cell")
+    void overwritesOfOneCellNeedLessSpaceThanTheirLog() throws IOException {
+        TableMetadata table = LogFixture.parseTable("(k int PRIMARY KEY, v blob)", Types.none());
+        Random random = new Random(1);
+        try (LogSorter sorter = new LogSorter(directory, 8 << 20, 0)) {
+            for (int timestamp = 1; timestamp <= UPDATE_COUNT; timestamp++) {
+                byte[] value = new byte[UPDATE_BYTES];
+                random.nextBytes(value);
+                Cell<?> cell = BufferCell.live(table.regularColumns().getSimple(0), timestamp, ByteBuffer.wrap(value));
+                PartitionUpdate update = PartitionUpdate.singleRowUpdate(
+                        table, ByteBufferUtil.bytes(1), BTreeRow.singleCellRow(Clustering.EMPTY, cell));
+                sorter.addUpdate(new LogUpdate(
+                        0,
+                        LogFixture.MESSAGING_VERSION,
+                        LogFixture.createRecord(timestamp, update).update().toByteArray()));
+            }
+            assertThat(sorter.sortUpdates().peek().getKeyBytes()).isEqualTo(ByteBufferUtil.bytes(1));
+
+            assertThat(sumFileSizes())
+                    .as("temporary bytes for one overwritten cell")
+                    .isLessThan(DISTINCT_BYTES / 2);
+        }
     }
 
     /** Returns an incompressible update, of which only the key can be parsed. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.id.BackupId;
@@ -136,6 +137,25 @@ class PinnedBackupCleanupTest {
         expireInFullStore(largeId);
 
         assertThat(fixture.getCatalog().read().pointSeries()).hasSize(1);
+    }
+
+    /** journal/full-store-keeps-window.md */
+    @Test
+    @ExpectedFailure("series that a full bucket has expired")
+    void fullBucketLosesItsOldestSeries() {
+        refusalMessage = "Storage backend has reached its minimum free drive threshold";
+        BackupId largeId = history.takeBackup();
+        openSeries(largeId);
+        SessionId newerSeriesId = openSeries(history.takeBackup());
+
+        CleanupReport report = expireInFullStore(largeId);
+
+        assertThat(fixture.getCatalog().read().pointSeries())
+                .extracting(PointSeries::id)
+                .contains(newerSeriesId);
+        assertThat(report.expiredSeriesCount())
+                .as("series that a full bucket has expired")
+                .isOne();
     }
 
     /** Runs an operator's cleanup on a store that is full while it has the root manifest of {@code id}. */

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.protocol.fill.RingDescription;
 import io.schemafence.protocol.format.TokenRange;
 import io.schemafence.protocol.id.HostId;
@@ -72,6 +73,23 @@ class FilledRangesTest {
 
         assertThat(findSources(filled, 2, getHostIds(0, 1, 3), false)).contains(getHostIds(1));
         assertThat(findSources(filled, 2, getHostIds(0), false)).isEmpty();
+    }
+
+    /** journal/pending-node-not-filled-during-decommission.md */
+    @Test
+    @ExpectedFailure("sources during the decommission")
+    void copiesFromDifferingReplicasDuringADecommission() {
+        RingDescription.Builder moving = describeRing(1, 2, 3).toBuilder();
+        moving.getPlacementsBuilder(0)
+                .addAllRanges(describeRing(0, 1, 2).getPlacements(0).getRangesList())
+                .setFutureRangeCount(1);
+        Ring ring = new Ring(moving.build(), Set.of());
+        Set<HostId> available = getHostIds(0, 1, 3);
+        assertThat(findSources(createState(ring, 1, 3), 2, available, true)).contains(getHostIds(1, 3));
+
+        assertThat(findSources(createState(ring, 0, 1, 3), 2, available, true).orElse(Set.of()))
+                .as("sources during the decommission")
+                .containsAll(getHostIds(1, 3));
     }
 
     private static Optional<Set<HostId>> findSources(
