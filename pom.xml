@@ -36,7 +36,7 @@
     <excluded.test.tags>external</excluded.test.tags>
     <unit.fork.count>0.13C</unit.fork.count>
     <unit.jvm.flags />
-    <acceptance.fork.count>0.4C</acceptance.fork.count>
+    <acceptance.fork.count>0.5C</acceptance.fork.count>
     <error.prone.argument>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -XepOpt:NullAway:OnlyNullMarked=true -Xep:StringSplitter:OFF -Xep:AddressSelection:OFF</error.prone.argument>
     <awaitility.version>4.4.0</awaitility.version>
     <aws.version>2.59.7</aws.version>
