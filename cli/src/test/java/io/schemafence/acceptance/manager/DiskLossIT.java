@@ -176,8 +176,7 @@ class DiskLossIT {
         node.start();
         cluster.awaitConnectivity();
         checks.awaitNodes();
-        assertThat(checks.getCauses(cluster.runJson("backup", "--include", table.getName()), 2))
-                .contains("files_lost");
+        checks.assertSavedWithGap(2, "files_lost", table);
         checks.runNodetool(2, "repair", "--full", "unreadable");
         GapChecks.assertQuorum(checks.backUpWithoutAgent(3, table));
     }
@@ -271,7 +270,7 @@ class DiskLossIT {
         node.kill();
         node.start();
         checks.awaitNodes();
-        assertThat(checks.getCauses(cluster.runJson("backup"), 2)).contains("disk_rolled_back");
+        checks.assertSavedWithGap(2, "disk_rolled_back");
 
         checks.runNodetool(2, "repair", "--full", "rolled_back");
         JsonNode repaired = checks.backUpWithoutAgent(3, table);

@@ -52,10 +52,26 @@ final class GapChecks {
     }
 
     JsonNode backUpWithoutAgent(int number, SequenceTable... tables) {
+        return callWithoutAgent(number, () -> runBackup(List.of(), tables));
+    }
+
+    /** A backup names only the gaps of the nodes that it saves, and by default omits a slow node that coverage does not need. */
+    JsonNode backUpAllReplicas(SequenceTable... tables) {
+        return runBackup(List.of("--require-all-replicas"), tables);
+    }
+
+    private JsonNode runBackup(List<String> options, SequenceTable... tables) {
         List<String> arguments = new ArrayList<>(List.of("backup", "--json"));
+        arguments.addAll(options);
         Stream.of(tables).forEach(table -> arguments.addAll(List.of("--include", table.getName())));
-        return callWithoutAgent(
-                number, () -> cluster.runCli(arguments.toArray(String[]::new)).parseJson());
+        return cluster.runCli(arguments.toArray(String[]::new)).parseJson();
+    }
+
+    /** Asserts that a backup of all replicas is restorable, and names node {@code number} with {@code cause}. */
+    void assertSavedWithGap(int number, String cause, SequenceTable... tables) {
+        JsonNode backup = backUpAllReplicas(tables);
+        assertStatus(backup, "restorable");
+        assertThat(getCauses(backup, number)).as("causes in %s", backup).contains(cause);
     }
 
     /** Asserts that the backup is incomplete, and names node {@code number} with {@code cause}. */

@@ -128,6 +128,6 @@ class InheritedGapIT {
     }
 
     private static List<String> listUncountedKeyspaces(int number, String cause) {
-        return checks.getKeyspaces(cluster.runCli("backup", "--json").parseJson(), number, cause);
+        return checks.getKeyspaces(checks.backUpAllReplicas(), number, cause);
     }
 }
