@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Maps;
+import com.google.common.collect.RangeMap;
 import com.google.common.collect.Sets;
+import com.google.common.collect.TreeRangeMap;
 import com.google.protobuf.ByteString;
 import io.schemafence.protocol.fill.FilledKeyspaces;
 import io.schemafence.protocol.fill.KeyspaceTables;
@@ -38,6 +41,21 @@ public final class FilledRanges {
 
         ImmutableRangeSet<Long> getMissing(HostId hostId) {
             return placement.getRanges(hostId).difference(getFilled(hostId));
+        }
+
+        /** Returns the ranges of whose present replicas a majority is filled. */
+        ImmutableRangeSet<Long> findRangesWithPresentQuorum() {
+            RangeMap<Long, Integer> balances = TreeRangeMap.create();
+            placement.presentRangesByNode().forEach((hostId, ranges) -> {
+                ranges.intersection(getFilled(hostId))
+                        .asRanges()
+                        .forEach(range -> balances.merge(range, 1, Integer::sum));
+                ranges.difference(getFilled(hostId))
+                        .asRanges()
+                        .forEach(range -> balances.merge(range, -1, Integer::sum));
+            });
+            return ImmutableRangeSet.unionOf(Maps.filterValues(balances.asMapOfRanges(), balance -> balance > 0)
+                    .keySet());
         }
 
         /** A node may delete the rows of a range that it does not replicate. */
@@ -182,11 +200,17 @@ public final class FilledRanges {
         }
         ImmutableRangeSet<Long> withoutSource = missing.difference(withoutFilledReplica);
         ImmutableRangeSet<Long> blocked = ImmutableRangeSet.of();
+        ImmutableRangeSet<Long> withPresentQuorum =
+                replicasDiffer ? group.findRangesWithPresentQuorum() : ImmutableRangeSet.of();
         Map<HostId, ImmutableRangeSet<Long>> sources = new TreeMap<>();
         for (HostId peer : peers) {
+            // A node that is still gaining a range cannot stream it, and is not needed beside a quorum of the present
+            // replicas.
+            ImmutableRangeSet<Long> distinct = group.getFilled(peer)
+                    .difference(withPresentQuorum.difference(group.placement().getPresentRanges(peer)));
             ImmutableRangeSet<Long> required = withoutFilledReplica
                     .intersection(group.placement().getRanges(peer))
-                    .union(replicasDiffer ? missing.intersection(group.getFilled(peer)) : ImmutableRangeSet.of());
+                    .union(replicasDiffer ? missing.intersection(distinct) : ImmutableRangeSet.of());
             ImmutableRangeSet<Long> streamable =
                     available.contains(peer) ? group.placement().getPresentRanges(peer) : ImmutableRangeSet.of();
             ImmutableRangeSet<Long> offered = group.getFilled(peer).intersection(streamable);

@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.protocol.fill.RingDescription;
 import io.schemafence.protocol.format.TokenRange;
 import io.schemafence.protocol.id.HostId;
@@ -75,9 +74,7 @@ class FilledRangesTest {
         assertThat(findSources(filled, 2, getHostIds(0), false)).isEmpty();
     }
 
-    /** journal/pending-node-not-filled-during-decommission.md */
     @Test
-    @ExpectedFailure("sources during the decommission")
     void copiesFromDifferingReplicasDuringADecommission() {
         RingDescription.Builder moving = describeRing(1, 2, 3).toBuilder();
         moving.getPlacementsBuilder(0)
@@ -90,6 +87,9 @@ class FilledRangesTest {
         assertThat(findSources(createState(ring, 0, 1, 3), 2, available, true).orElse(Set.of()))
                 .as("sources during the decommission")
                 .containsAll(getHostIds(1, 3));
+        assertThat(findSources(createState(ring, 0, 1), 2, available, true))
+                .as("sources without a filled quorum of the present replicas")
+                .isEmpty();
     }
 
     private static Optional<Set<HostId>> findSources(
