@@ -12,8 +12,10 @@ removes the guard, and revokes the grants on the table and its planned views. An
 
 Cost: one call to each node. The IDs are in memory, so the fix needs one node that has not restarted since that call.
 
-Still open, from reading the code: without such a node the drop keeps the grants while the guard exists, which after the
-crash of a `--read-only` restore's manager is until the next restore of that table. A table that a client creates just
-before the restore does [has the saved grants briefly](revoke-during-restore.md).
+A table that a client creates just before the restore does [loses the saved grants as it is created](table-inherits-view-grants.md).
 
-Test: `GrantLifecycleIT.dropDuringTheImportRevokesTheGrantsOfTheTableAndItsView`.
+Still open: without such a node the drop keeps the grants while the guard exists. The end of the restore retracts those that it wrote, but not those that
+a replaced table had, and a `--read-only` restore whose manager crashed has no end. Storing the IDs would not suffice, because a node applies drops before its plugin is attached.
+
+Test: `GrantLifecycleIT.dropDuringTheImportRevokesTheGrantsOfTheTableAndItsView`. `dropAfterARestartRevokesTheSavedGrants` shows the retraction, and its last
+assertion is the expected failure.

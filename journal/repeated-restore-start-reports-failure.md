@@ -12,8 +12,11 @@ no catalog record.
 **Fix.** After a refusal, and before it starts a read-only restore, the manager looks for the ID again, in the catalog and
 [on the other managers](read-only-restore-unknown-to-peer.md). If it exists, that restore is the answer.
 
-**What remains.** A read-only restore has no record that could order two starts. If its manager does not answer or has
+After the manager's restart, the repeated start of a `--replace` planned to drop the table that it had restored, with the writes since. The planner now recognizes
+the table's ID or mark, and refuses with "has already restored" or "has not finished".
+
+**What remains.** That refusal is still the answer `failed`. The tables cannot prove `completed`: they lose their marks before the last steps, and hold no result. A read-only restore has no record that could order two starts. If its manager does not answer or has
 restarted, or both managers finish planning within one request's time, the repeated start counts as new. Refusing while a
 manager is silent was rejected: after a disaster, `client.managers` may name a lost host, and no read-only restore could start.
 
-**Tests.** `PeerRestoreIT`. Its `repeatedStartOfAReadOnlyRestoreOutlastsItsManager` is expected to fail.
+**Tests.** `RestorePlannerTest.repeatedStartDoesNotReplaceTheTableThatItHasRestored` and `PeerRestoreIT`, whose `repeatedStartOfAReadOnlyRestoreOutlastsItsManager` is expected to fail.

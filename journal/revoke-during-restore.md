@@ -9,12 +9,11 @@ Fix: `RestoreGrants.writeFirstGrants` writes them before the schema is created, 
 Writing them just after the creation was rejected, because it only shortens the interval. The restore retracts the grants on
 whatever it did not create.
 
-Cost: roles can use a table while it is being filled. If a client creates a table of that name during phase
-`creating_schema`, it has the saved grants until that phase ends, and the retraction then removes all permissions of those
-roles on it. If `system_auth` is unavailable, the restore takes 10 s longer.
+Cost: roles can use a table while it is being filled. If `system_auth` is unavailable, the restore takes 10 s longer.
 
 Still open: in that last case the grants are written after the import, as before. A `REVOKE` between the return of
 `system_auth` and that write is undone, and if the restore fails before it, a second one does not write the keyspace's
 grants. Waiting for `system_auth` was rejected: it often has one replica, whose outage must not prevent a restore.
+An earlier retry would only shorten the interval, and the ignored `REVOKE` leaves nothing that a later write could read.
 
 Test: `GrantLifecycleIT.revocationDuringTheImportHolds`.

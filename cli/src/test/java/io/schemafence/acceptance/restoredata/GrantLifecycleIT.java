@@ -54,11 +54,15 @@ class GrantLifecycleIT {
                         .putYaml("materialized_views_enabled", true)
                         .putYaml("auth_read_consistency_level", "ONE")
                         .putYaml("user_defined_functions_enabled", true)));
+        openSession();
+        executeStatements(TableRows.createKeyspace("stalls", 1));
+    }
+
+    private static void openSession() {
         session = FIXTURE.registerResource(Awaitility.await()
                 .atMost(Polling.TIMEOUT)
                 .ignoreExceptions()
                 .until(() -> logIn("cassandra"), Objects::nonNull));
-        executeStatements(TableRows.createKeyspace("stalls", 1));
     }
 
     @Test
@@ -125,6 +129,57 @@ class GrantLifecycleIT {
 
         Restores.awaitEnd(cluster, restoreId);
         assertThat(listPermissions(keyspace)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void tableWithTheNameOfAPlannedViewInheritsNoGrant(boolean replacesTable) {
+        String keyspace = "taken_" + replacesTable;
+        String backupId = createAndBackUpTable(keyspace, VIEW_DEFINITION, "GRANT SELECT ON %1$s.by_v TO %1$s");
+        if (!replacesTable) {
+            executeStatements("DROP KEYSPACE " + keyspace);
+        }
+        List<String> expected =
+                List.of("SELECT <table " + keyspace + ".items>", "MODIFY <table " + keyspace + ".by_v>");
+
+        String restoreId = runDuringImport(
+                replacesTable ? "system_auth" : "stalls",
+                replacesTable ? "role_permissions" : keyspace,
+                id -> {
+                    executeStatements(
+                            "CREATE TABLE " + keyspace + ".by_v (k int PRIMARY KEY)",
+                            "GRANT MODIFY ON " + keyspace + ".by_v TO " + keyspace,
+                            // The node applies this change only after the listeners of the creation.
+                            "CREATE TYPE " + keyspace + ".unused (x int)");
+                    assertThat(listPermissions(keyspace)).hasSameElementsAs(expected);
+                },
+                replacesTable
+                        ? new String[] {backupId, "--roles", "--replace", "--skip-safety-backup", "--yes"}
+                        : new String[] {backupId});
+
+        awaitRelease(restoreId);
+        assertThat(listPermissions(keyspace)).hasSameElementsAs(expected);
+    }
+
+    @Test
+    @ExpectedFailure("permissions before the restore ends")
+    void dropAfterARestartRevokesTheSavedGrants() {
+        String backupId = createAndBackUpTable("restarted");
+        executeStatements("DROP TABLE restarted.items");
+        String restoreId = runDuringImport(
+                "stalls", "restarted", id -> cluster.getManager(1).kill(), backupId);
+        cluster.getAgent(1).kill();
+        cluster.getNode(1).stop();
+        cluster.getNode(1).start();
+        openSession();
+
+        executeStatements("DROP TABLE restarted.items", "CREATE TABLE restarted.items (k int PRIMARY KEY)");
+        List<String> earlyPermissions = listPermissions("restarted");
+        cluster.start();
+        awaitRelease(restoreId);
+
+        assertThat(listPermissions("restarted")).isEmpty();
+        assertThat(earlyPermissions).as("permissions before the restore ends").isEmpty();
     }
 
     @Test

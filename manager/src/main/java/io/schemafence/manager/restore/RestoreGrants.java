@@ -25,7 +25,6 @@ import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.schema.GrantGuard;
 import io.schemafence.protocol.schema.Grants;
 import io.schemafence.repository.catalog.RestoreEntry;
-import io.schemafence.repository.catalog.RestorePhase;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -149,11 +148,7 @@ final class RestoreGrants {
     FillRecord.Builder finishGrants(RestoreEntry restore, Epoch epoch) throws InterruptedException {
         FillRecord.Builder record = FillRecordFormat.createRecord(restore.id(), epoch);
         GrantGuard recorded = ResumptionCodec.decodeGrants(restore).getGuard();
-        retractGrants(
-                recorded,
-                restore.progress().phase() == RestorePhase.CREATING_SCHEMA
-                        ? Set.of(State.ABSENT, State.PENDING_VIEW, State.OF_CLIENT)
-                        : Set.of(State.ABSENT, State.PENDING_VIEW));
+        retractGrants(recorded, Set.of(State.ABSENT, State.PENDING_VIEW, State.OF_CLIENT));
         if (unretractedGrants.getGrantsCount() > 0) {
             unwrittenGrants =
                     unwrittenGrants.toBuilder().setRetracted(unretractedGrants).build();
@@ -199,14 +194,20 @@ final class RestoreGrants {
     /** A view is created last, so the drop of its table must revoke its grants too. */
     private void watchDrops(GrantGuard guard) throws InterruptedException {
         GrantGuard.Builder watched = guard.toBuilder();
+        Grants.Builder request = Grants.newBuilder();
         for (TablePlan table : plan.getTablesList()) {
             GrantClient.listResources(List.of(table)).stream()
                     .filter(guard::containsResources)
-                    .forEach(resource ->
-                            watched.putResources(resource, table.getTarget().getId()));
+                    .forEach(resource -> {
+                        watched.putResources(resource, table.getTarget().getId());
+                        request.putReservedResources(resource, table.getTarget().getName());
+                    });
+            if (table.getAction() != TablePlan.Action.CREATE) {
+                // The undo of a replacement needs the grants, even if a client has created the table again.
+                request.removeReservedResources(GrantClient.formatResource(TableName.of(table.getTarget())));
+            }
         }
-        client.broadcastRequest(Grants.newBuilder()
-                .setWatchedGuard(watched)
+        client.broadcastRequest(request.setWatchedGuard(watched)
                 .setWatchEpoch(schema.readLatestEpoch().value())
                 .build());
     }

@@ -110,6 +110,17 @@ public final class GrantGuards {
     }
 
     private record DropListener(Supplier<List<FillRecord>> records) implements SchemaChangeListener {
+        /** Cassandra calls this for views too. */
+        @Override
+        public void onCreateTable(TableMetadata table) {
+            try {
+                GrantReservations.revokeInheritedGrants(
+                        DataResource.table(table.keyspace, table.name).getName());
+            } catch (RuntimeException e) {
+                PluginThreads.logFailure("Cannot revoke the grants that table " + table + " has inherited", e);
+            }
+        }
+
         @Override
         public void onDropTable(TableMetadata table, boolean dropData) {
             revokeGrants(DataResource.table(table.keyspace, table.name), SchemaConverter.convertId(table.id));

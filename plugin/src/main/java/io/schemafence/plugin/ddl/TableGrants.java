@@ -5,6 +5,7 @@ import io.schemafence.protocol.schema.Grants;
 import io.schemafence.protocol.schema.ReadGrantsRequest;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -35,10 +36,7 @@ final class TableGrants {
                     .forEach(resource -> grants.getGuardBuilder().putResources(resource, ByteString.EMPTY));
         }
         for (String resource : request.getResourcesList()) {
-            for (UntypedResultSet.Row grantee : executeQuery(
-                    "SELECT role FROM system_auth.resource_role_permissons_index WHERE resource = ? AND role > ''",
-                    resource)) {
-                String role = grantee.getString("role");
+            for (String role : listGrantees(resource)) {
                 for (UntypedResultSet.Row row : executeQuery(
                         "SELECT permissions FROM system_auth.role_permissions WHERE role = ? AND resource = ?",
                         role,
@@ -66,6 +64,7 @@ final class TableGrants {
             return;
         }
         GrantGuards.watchGuard(grants.getWatchedGuard(), grants.getWatchEpoch());
+        GrantReservations.reserveResources(grants);
         grants.getRetracted()
                 .getGrantsList()
                 .forEach(grant ->
@@ -102,7 +101,30 @@ final class TableGrants {
                     "INSERT INTO system_auth.resource_role_permissons_index (resource, role) VALUES (?, ?)",
                     grant.getResource(),
                     grant.getRole());
+            GrantReservations.revokeInheritedGrants(grant.getResource());
         }
+    }
+
+    /** Deletes each role's permissions on {@code resource} that were granted up to {@code timestampMicros}. */
+    static void deleteGrants(String resource, long timestampMicros) {
+        listGrantees(resource).forEach(role -> deleteGrant(role, resource, timestampMicros));
+    }
+
+    private static List<String> listGrantees(String resource) {
+        return executeQuery(
+                        "SELECT role FROM system_auth.resource_role_permissons_index WHERE resource = ? AND role > ''",
+                        resource)
+                .stream()
+                .map(row -> row.getString("role"))
+                .toList();
+    }
+
+    private static void deleteGrant(String role, String resource, long timestampMicros) {
+        executeQuery(
+                "DELETE FROM system_auth.role_permissions USING TIMESTAMP ? WHERE role = ? AND resource = ?",
+                timestampMicros,
+                role,
+                resource);
     }
 
     /** Deletes the row only if it was written at {@code timestampMicros}. A cell tombstone would pass for a {@code REVOKE}. */
@@ -112,11 +134,7 @@ final class TableGrants {
                 grant.getRole(),
                 grant.getResource())) {
             if (row.has("times") && row.getList("times", LongType.instance).contains(timestampMicros)) {
-                executeQuery(
-                        "DELETE FROM system_auth.role_permissions USING TIMESTAMP ? WHERE role = ? AND resource = ?",
-                        timestampMicros,
-                        grant.getRole(),
-                        grant.getResource());
+                deleteGrant(grant.getRole(), grant.getResource(), timestampMicros);
             }
         }
     }

@@ -34,7 +34,6 @@ import java.util.stream.IntStream;
 /** Decides what happens to each selected keyspace and table on the target. */
 public final class RestorePlanner {
     private static final int MAX_NAMED_TABLE_COUNT = 10;
-    private static final int NAME_BASED_UUID_VERSION = 3;
 
     private final RestoreId id;
     private final RestoreRequest request;
@@ -262,6 +261,14 @@ public final class RestorePlanner {
                         TableName.of(existing) + " is a materialized view on the target; drop it, or use --rename");
             } else if (owner.isPresent()) {
                 findings.addProblem("Table " + TableName.of(existing) + " is being filled by " + owner.get());
+            } else if (existing.getId().equals(plan.getTarget().getId())
+                    || existing.getFillingRestoreId().equals(id.value())) {
+                // The start of a read-only restore was repeated. Replacing the table would discard the writes since.
+                findings.addProblem("An earlier start of " + id
+                        + (existing.getFillingRestoreId().isEmpty()
+                                ? " has already restored table "
+                                : " has not finished table ")
+                        + TableName.of(existing) + "; another restore needs another ID");
             } else if (SystemKeyspaces.contains(existing.getKeyspace())) {
                 plan.setAction(Action.MERGE).getTargetBuilder().setId(existing.getId());
             } else if (request.hasOption(RestoreOption.REPLACE)) {
@@ -313,11 +320,6 @@ public final class RestorePlanner {
     /** Source IDs derive from an epoch and repeat across clusters, so each restore derives its own. */
     public static ByteString deriveTargetId(RestoreId id, TableName table) {
         return new TableId(UUID.nameUUIDFromBytes((id + "/" + table).getBytes(UTF_8))).toBytes();
-    }
-
-    /** Returns whether some restore has derived {@code tableId}. Cassandra gives no user table a name-based UUID. */
-    static boolean isDerivedId(ByteString tableId) {
-        return TableId.fromBytes(tableId).value().version() == NAME_BASED_UUID_VERSION;
     }
 
     private void warnOfLostViews(TableDefinition replaced, List<TableDefinition> restoredViews) {

@@ -111,7 +111,7 @@ public final class TablePlans {
         return plan.getAction() == TablePlan.Action.REPLACE
                 && !current.hasView()
                 && !current.getId().equals(plan.getReplacedId())
-                && !RestorePlanner.isDerivedId(current.getId());
+                && !TableId.fromBytes(current.getId()).isDerived();
     }
 
     public static List<TableId> getTargetIds(List<TablePlan> tables) {

@@ -8,6 +8,7 @@ import io.schemafence.protocol.format.FunctionDefinition;
 import io.schemafence.protocol.format.KeyspaceDefinition;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TablePlan;
+import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.schema.Grants;
 import io.schemafence.repository.cql.KeyspaceStatements;
 import java.util.HashMap;
@@ -27,7 +28,7 @@ public final class GrantTargets {
         PRESENT,
         /** A table or view that a client has created. */
         OF_CLIENT,
-        /** A table that another restore fills, or a view that is planned for it. */
+        /** A table that another restore fills or has created, or a view that is planned for it. */
         OF_OTHER_RESTORE
     }
 
@@ -92,7 +93,9 @@ public final class GrantTargets {
                                     : State.OF_CLIENT)
                     .orElse(State.PENDING_VIEW);
         }
-        if (base.filter(table -> !table.getFillingRestoreId().isEmpty()).isPresent()) {
+        if (base.filter(table -> !table.getFillingRestoreId().isEmpty()
+                        || TableId.fromBytes(table.getId()).isDerived())
+                .isPresent()) {
             return State.OF_OTHER_RESTORE;
         }
         return named.isPresent() ? State.OF_CLIENT : State.ABSENT;

@@ -170,6 +170,20 @@ class RestorePlannerTest {
     }
 
     @Test
+    void repeatedStartDoesNotReplaceTheTableThatItHasRestored() {
+        RestoreRequest request = createRequest(List.of("shop.orders"), Map.of(), RestoreOption.REPLACE);
+        TableDefinition restored = planRestore(request, ORDERS).getTables(0).getTarget();
+
+        planRestore(request, restored);
+        assertThat(findings.getProblems())
+                .singleElement()
+                .asString()
+                .contains("has already restored table shop.orders");
+        planRestore(request, ORDERS.toBuilder().setFillingRestoreId(ID.value()).build());
+        assertThat(findings.getProblems()).singleElement().asString().contains("has not finished table shop.orders");
+    }
+
+    @Test
     void undoSkipsTheTablesThatWereNeverDroppedUnlessTheyAreNamed() {
         isSafetyBackup = true;
         RestoreRequest undo = createRequest(List.of(), Map.of(), RestoreOption.REPLACE);
