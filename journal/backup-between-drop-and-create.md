@@ -21,13 +21,17 @@ Dropping and creating table by table was rejected: it only shortens the window.
 A released restore no longer has its plan, and only its safety backup names up to 500 tables. So with `--skip-safety-backup`, or
 with more tables, the release creates each dropped table again, empty and marked.
 
+A `--replace --read-only` is not in the catalog, so backups treated its table as dropped by a client. The cluster that owns the repository now refuses
+that combination. A record on the nodes was rejected: [no manager could delete it safely](read-only-restore-unmarked.md). The cost: while its catalog
+is damaged or its store is full, the owner must use `--rename`, or drop the table itself.
+
 ## Remainder
 
-A `--replace --read-only` is not in the catalog. Between its drop and its create, and for good if its manager stops there,
-backups treat the table as dropped by a client.
+A cluster can restore from one repository while other managers back it up to another. That catalog has no record of the restore, with or without `--read-only`,
+so between the drop and the create its backups treat the table as dropped by a client. This is from reading the code.
 
 ## Test
 
 `InterruptedDropsIT.backupsNameTheDroppedTableUntilAnUndoThatKeepsTheOtherTable` and
 `backupsNameATableThatWasDroppedWithoutASafetyBackup`. No test has over 500 tables.
-`backupsNameATableThatAReadOnlyRestoreHasDropped` is the expected failure of the remainder.
+`readOnlyRestoreDropsNoTableOfTheOwner` shows the refusal.

@@ -43,13 +43,15 @@ class PointAdoptionIT {
             target.runJson("restore", newestId, "--rename", "shop=inspection");
             assertThat(operator.readProblems("recovery_pending")).contains(newestId);
 
-            String[] restore = {"restore", pointId, "--read-only", "--replace", "--skip-safety-backup", "--yes"};
+            String[] restore = {"restore", pointId, "--read-only"};
+            target.executeDdl("DROP TABLE shop.orders");
             target.runJson(restore);
             target.getNode(1).flushTables("shop");
             target.executeCql("TRUNCATE shop.orders");
             target.runJson("repository", "adopt");
             assertThat(operator.readProblems("recovery_pending")).contains(newestId);
 
+            target.executeDdl("DROP TABLE shop.orders");
             target.runJson(restore);
             target.runJson("repository", "adopt");
             assertThat(operator.readProblems("recovery_pending")).isEmpty();

@@ -107,15 +107,8 @@ class RecoveryIT {
 
             for (String table : List.of("shop.migrations", "shop.orders")) {
                 assertThat(operator.readProblems("recovery_pending")).contains(lastId);
-                target.runJson(
-                        "restore",
-                        lastId,
-                        "--include",
-                        table,
-                        "--read-only",
-                        "--replace",
-                        "--skip-safety-backup",
-                        "--yes");
+                target.executeDdl("DROP TABLE " + table);
+                target.runJson("restore", lastId, "--include", table, "--read-only");
                 target.runJson("repository", "adopt");
             }
             assertThat(operator.readProblems("recovery_pending")).isEmpty();

@@ -9,7 +9,10 @@ import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.manager.eventloop.LoopFutures;
 import io.schemafence.manager.restore.fill.PendingNodeFiller;
 import io.schemafence.manager.restore.node.TargetNodes;
+import io.schemafence.manager.restore.plan.TableName;
+import io.schemafence.manager.restore.plan.TablePlans;
 import io.schemafence.manager.restore.ring.Ring;
+import io.schemafence.protocol.format.TablePlan;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.RestoreId;
@@ -68,6 +71,14 @@ public final class RestoreLifecycle implements PendingNodeFiller.Restores {
                     start.id(),
                     catalog.append(actor, start).findLease(start.id()).orElseThrow());
         }
+        LOGGER.info(
+                "Token {} starts the read-only {} of backup {}, which replaces the tables {}",
+                actor,
+                start.id(),
+                prepared.backupId(),
+                TablePlans.filterByAction(prepared.plan(), TablePlan.Action.REPLACE).stream()
+                        .map(table -> TableName.of(table.getTarget()))
+                        .toList());
         RecordHeader header = new RecordHeader(catalog.getCachedState().position(), clock.instant(), actor);
         return readOnlyLogs.computeIfAbsent(
                 start.id(), id -> new MemoryRestoreLog(RestoreEntry.createStarted(start, header), clock));

@@ -130,6 +130,7 @@ final class RestorePreparation {
                 ? new ReplicaChecks(nodes, findings).checkReplicas(id, plan, selection, dryRun)
                 : List.of();
         checkTablesAreEmpty(filterByAction(plan, Action.FILL), epoch);
+        checkReplacementIsRecorded(plan, view.getIdentity());
         checkSafetyBackupIsPossible(plan, view.getIdentity());
         boolean readOnly = request.hasOption(RestoreOption.READ_ONLY) || !checkMayRecord(view.getIdentity());
         Grants keptGrants = findings.getProblems().isEmpty()
@@ -277,6 +278,17 @@ final class RestorePreparation {
         findings.addWarning(
                 "The restore runs as with --read-only, because the repository's owner writes to another address or in format 1");
         return false;
+    }
+
+    /** Backups learn only from the catalog that a restore has dropped a table. */
+    private void checkReplacementIsRecorded(RestorePlan plan, ClusterIdentity identity) {
+        if (request.hasOption(RestoreOption.READ_ONLY)
+                && catalog.acceptsCluster(identity)
+                && !filterByAction(plan, Action.REPLACE).isEmpty()) {
+            findings.addProblem(
+                    "--read-only cannot replace tables of the cluster that owns the repository, because its backups"
+                            + " would omit them; omit --read-only, use --rename, or drop the tables first");
+        }
     }
 
     private void checkSafetyBackupIsPossible(RestorePlan plan, ClusterIdentity identity) {
