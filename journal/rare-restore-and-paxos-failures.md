@@ -13,6 +13,9 @@ started those of an undropped table again. The release now does. `InterruptedDro
 **Cause** of the other two. Unknown. [The restore campaign](restore-campaign.md), [views](restore-views.md) and [transactions](transactions.md)
 describe the runs.
 
+Cassandra's source suggests a cause for the trigger, which was not reproduced. `DistributedSchema` copies each schema change to `system_schema` after the log has it,
+and `Startup` only adds the current rows. A node that is killed in between keeps the dropped table's rows there. Writes use the log's schema, so such a row blocks nothing.
+
 **Not fixed,** and no fix was tried. Workaround: drop the trigger; back up again.
 
 **Test.** None yet.

@@ -17,6 +17,7 @@ test's wait is removed.
 ## Cost
 
 A node that is up but cannot fetch the log delays the end of a restore by 30 s, and then counts as unreachable.
+A wait without a limit was rejected: a restore must go on without a node whose agent is down, and `GrantRestoreIT` requires that of a node that cannot fetch the log.
 
 ## Test
 

@@ -5,6 +5,8 @@
 **Cause.** `SafetyBackup.backUpTables` blocks writes before its first backup.
 
 **Not fixed,** and no fix was tried. A backup before the block would leave only the remainder to the blocked one. An operator gets that effect with `schemafence backup` just before
-the restore. The plan and `status` should also show the block.
+the restore.
+
+**Reported.** `status` now has `writes_blocked` with the tables, which `WriteBlockScopeIT` checks. The block is as long as before.
 
 **Test of the open bug.** `WriteBlockScopeIT.writesAreBlockedOnlyAfterTheEarlierRowsAreUploaded`.

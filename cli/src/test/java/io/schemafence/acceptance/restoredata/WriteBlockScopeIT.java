@@ -78,6 +78,9 @@ class WriteBlockScopeIT {
         SafetyBackups.throttleUploads(cluster, keyspace);
         String restoreId = Restores.startRestore(cluster, backupId, "--replace", "--yes");
         SafetyBackups.awaitSnapshots(cluster, 1);
+        Polling.waitUntil(
+                "status names the blocked table",
+                () -> Restores.readProblems(cluster, "writes_blocked").contains(keyspace + ".items"));
         return restoreId;
     }
 

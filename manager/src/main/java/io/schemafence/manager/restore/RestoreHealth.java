@@ -1,12 +1,16 @@
 package io.schemafence.manager.restore;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Maps;
 import io.schemafence.manager.cluster.ClusterView;
+import io.schemafence.manager.restore.fill.FillRecordFormat;
 import io.schemafence.manager.restore.plan.TableName;
-import io.schemafence.protocol.fill.FillSummary;
+import io.schemafence.protocol.fill.UnfinishedRestores;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.plugin.ClusterMember;
@@ -19,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -26,6 +31,7 @@ import java.util.stream.Stream;
  *
  * @param running the restores into this cluster that are running
  * @param abandonedTables the tables that a failed or cancelled restore has left incomplete, with compaction off
+ * @param blockedTables by restore, the tables whose writes it blocks
  * @param pendingNodes by restore, the addresses of the replicas that are still to be filled
  * @param fillErrors why they are not; empty, or starts with a separator
  */
@@ -33,6 +39,7 @@ public record RestoreHealth(
         List<RestoreEntry> running,
         List<String> abandonedTables,
         List<FailedReplacement> failedReplacements,
+        Map<String, Set<String>> blockedTables,
         Map<RestoreId, List<String>> pendingNodes,
         String fillErrors) {
     /** A restore that has dropped {@code tables}, which are still absent or incomplete. */
@@ -57,21 +64,21 @@ public record RestoreHealth(
                 .toList();
     }
 
-    /** Combines the restores from {@code before} and {@code after} the reading of {@code schema} with the nodes' {@code records}. */
+    /** Combines the restores from {@code before} and {@code after} the reading of {@code schema} with the nodes' {@code listings}. */
     static RestoreHealth assessRestores(
             ClusterView view,
             CatalogState state,
             List<RestoreEntry> before,
             List<RestoreEntry> after,
             SchemaDescription schema,
-            Map<RestoreId, FillSummary> records,
+            List<UnfinishedRestores> listings,
             String fillErrors) {
         Set<String> runningIds = Stream.concat(before.stream(), after.stream())
                 .filter(RestoreEntry::isRunning)
                 .map(restore -> restore.id().value())
                 .collect(toSet());
         Map<RestoreId, List<String>> pendingNodes = new TreeMap<>(Maps.transformValues(
-                records,
+                FillRecordFormat.selectNewestSummaries(listings),
                 record -> view.nodes().stream()
                         .map(ClusterView.Node::member)
                         .filter(member -> record.getPendingHostIdsList().contains(member.getHostId()))
@@ -90,6 +97,13 @@ public record RestoreHealth(
                         .filter(RestoreHealth::isFailedReplacement)
                         .flatMap(restore -> findFailedReplacement(restore, schema, state).stream())
                         .toList(),
+                listings.stream()
+                        .flatMap(listing -> listing.getBlockedTablesList().stream())
+                        .collect(groupingBy(
+                                table -> table.getRestoreId(),
+                                mapping(
+                                        table -> table.getKeyspace() + "." + table.getName(),
+                                        toCollection(TreeSet::new)))),
                 pendingNodes,
                 fillErrors);
     }

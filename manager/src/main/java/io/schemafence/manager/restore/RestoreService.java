@@ -9,7 +9,6 @@ import io.schemafence.manager.eventloop.HedgedCall;
 import io.schemafence.manager.eventloop.LoopFutures;
 import io.schemafence.manager.operation.Operation;
 import io.schemafence.manager.operation.OperationRunner;
-import io.schemafence.manager.restore.fill.FillRecordFormat;
 import io.schemafence.manager.restore.fill.PendingNodeFiller;
 import io.schemafence.manager.restore.plan.RestoreOption;
 import io.schemafence.manager.restore.plan.RestoreRequest;
@@ -192,7 +191,7 @@ public final class RestoreService {
                 before,
                 after,
                 removeMarksOfPeers(schema, after, runsOnPeer),
-                FillRecordFormat.selectNewestSummaries(filler.listUnfinishedRestores(endpoints)),
+                filler.listUnfinishedRestores(endpoints),
                 filler.describeErrors());
     }
 

@@ -283,6 +283,12 @@ final class StatusProblems {
                                         + String.join(", ", failed.tables()),
                                 "Run `" + failed.undoCommand()
                                         + "` to bring them back, or repeat the restore; if they are not needed, expire that backup"));
+        health.blockedTables()
+                .forEach((id, tables) -> addProblem(
+                        "writes_blocked",
+                        id + " blocks the writes to these tables until it has saved and replaced them: "
+                                + String.join(", ", tables),
+                        "Wait for its safety backup, or run `schemafence cancel " + id + "`"));
         health.pendingNodes()
                 .forEach((id, addresses) -> addProblem(
                         "restore_pending_nodes",
