@@ -7,25 +7,31 @@ import static io.schemafence.acceptance.restoredata.Restores.createItems;
 import static io.schemafence.acceptance.restoredata.Restores.readLocalKeys;
 import static io.schemafence.acceptance.restoredata.Restores.startRestore;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ObjectArrays;
+import com.google.protobuf.ByteString;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
-import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.protocol.fill.DrainClientRequestsRequest;
 import io.schemafence.protocol.fill.FillMethods;
+import io.schemafence.protocol.format.WriteBlock;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.PluginClient;
+import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
+import io.schemafence.protocol.schema.SchemaChange;
+import io.schemafence.protocol.schema.SchemaMethods;
 import io.schemafence.testkit.cluster.ClusterSettings;
 import io.schemafence.testkit.cluster.CqlSessions;
 import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
@@ -115,25 +121,63 @@ class InterruptedDropsIT {
     void importFailsBetweenTheLastCheckOfATableAndItsDrop() {
         Path snapshot = exportRows("checked");
         String restoreId = suspendAfterFirstDrop("checked");
-        UUID tableId = cluster.executeOnNode(
-                        1,
-                        ConsistencyLevel.ONE,
-                        "SELECT id FROM system_schema.tables WHERE keyspace_name = 'checked' AND table_name = 'items'")
-                .one()
-                .getUuid(0);
-        // The manager sends this request directly before the drop, where no fault can suspend it.
-        new PluginClient(cluster.getNode(1).getPluginSocket())
-                .call(
-                        FillMethods.DRAIN_CLIENT_REQUESTS,
-                        DrainClientRequestsRequest.newBuilder()
-                                .addDroppingTableIds(new TableId(tableId).toBytes())
-                                .build());
+        sendLastCheck("checked");
 
         CommandResult result = cluster.getNode(1).runNodetool("import", "checked", "items", snapshot.toString());
 
         resumeLogReplication();
         assertCompleted(awaitEnd(cluster, restoreId));
         assertThat(result.exitCode()).as("%s", result).isNotZero();
+    }
+
+    /** The stream into a table with a view adds no SSTable. */
+    @Test
+    void bulkLoadFailsBetweenTheLastCheckOfATableAndItsDrop() throws IOException {
+        Path directory = Files.createDirectories(FIXTURE.createDirectory().resolve("streamed/items"));
+        for (Path file : TableFiles.listFiles(exportRows("streamed"))) {
+            Files.copy(file, directory.resolve(file.getFileName()));
+        }
+        String restoreId = suspendAfterFirstDrop(
+                "streamed",
+                "CREATE MATERIALIZED VIEW streamed.by_v AS SELECT * FROM streamed.items WHERE k IS NOT NULL AND v IS NOT NULL PRIMARY KEY (v, k)");
+        Runnable bulkLoad = () -> cluster.getNode(2)
+                .getJmx()
+                .invoke("org.apache.cassandra.db:type=StorageService", "bulkLoad", directory.toString());
+        bulkLoad.run();
+        sendLastCheck("streamed");
+
+        Throwable failure = catchThrowable(bulkLoad::run);
+
+        resumeLogReplication();
+        assertCompleted(awaitEnd(cluster, restoreId));
+        assertThat(failure).as("failure of the second bulk load").isNotNull();
+    }
+
+    @Test
+    void dropIsRejectedOnceItsLastCheckHasExpired() throws InterruptedException {
+        String restoreId = suspendAfterFirstDrop("delayed");
+        sendLastCheck("delayed");
+        // A longer delay has the same result.
+        Thread.sleep(WriteBlock.DROP_LEASE_DURATION.toMillis() + 1);
+
+        List<String> rejections = new PluginClient(cluster.getNode(1).getPluginSocket())
+                .call(
+                        SchemaMethods.APPLY_SCHEMA_CHANGES,
+                        ApplySchemaChangesRequest.newBuilder()
+                                .addChanges(SchemaChange.newBuilder()
+                                        .setKeyspace("delayed")
+                                        .setTableName("items")
+                                        .setTableId(readTableId("delayed"))
+                                        .setPrecondition(SchemaChange.Precondition.SAME_TABLE_ID)
+                                        .setUnchangedSinceEpoch(
+                                                cluster.getNode(1).getEpoch())
+                                        .addStatements("DROP TABLE delayed.items"))
+                                .build())
+                .getRejectionsList();
+
+        resumeLogReplication();
+        assertCompleted(awaitEnd(cluster, restoreId));
+        assertThat(rejections).singleElement().asString().contains(WriteBlock.DROP_LEASE_EXPIRED);
     }
 
     @Test
@@ -195,20 +239,36 @@ class InterruptedDropsIT {
     }
 
     @Test
-    @ExpectedFailure("backup during a read-only replacement")
-    void backupsNameATableThatAReadOnlyRestoreHasDropped() {
+    void readOnlyRestoreDropsNoTableOfTheOwner() {
         String backupId = createAndBackUpTables("unrecorded");
-        cluster.getNode(2).blockLogReplication();
-        String restoreId = startRestore(cluster, backupId, "--replace", "--read-only", "--skip-safety-backup", "--yes");
-        awaitFirstDrop("unrecorded");
+        cluster.executeCql("INSERT INTO unrecorded.early (k) VALUES (8)");
 
-        JsonNode backup = runBackup("unrecorded");
-        resumeLogReplication();
+        CommandResult result =
+                cluster.runCli("restore", backupId, "--replace", "--read-only", "--skip-safety-backup", "--yes");
 
-        assertCompleted(awaitEnd(cluster, restoreId));
-        assertThat(backup.get("status").asText())
-                .as("backup during a read-only replacement")
-                .isEqualTo("incomplete");
+        assertThat(result.stderr()).contains("nothing was changed", "--read-only cannot replace");
+        assertThat(readLocalKeys(cluster, 1, "SELECT k FROM unrecorded.early")).containsExactlyInAnyOrder(7, 8);
+    }
+
+    /** The manager sends this request directly before the drop of {@code keyspace.items}, where no fault can suspend it. */
+    private static void sendLastCheck(String keyspace) {
+        new PluginClient(cluster.getNode(1).getPluginSocket())
+                .call(
+                        FillMethods.DRAIN_CLIENT_REQUESTS,
+                        DrainClientRequestsRequest.newBuilder()
+                                .addDroppingTableIds(readTableId(keyspace))
+                                .build());
+    }
+
+    private static ByteString readTableId(String keyspace) {
+        return new TableId(cluster.executeOnNode(
+                                1,
+                                ConsistencyLevel.ONE,
+                                "SELECT id FROM system_schema.tables WHERE keyspace_name = ? AND table_name = 'items'",
+                                keyspace)
+                        .one()
+                        .getUuid(0))
+                .toBytes();
     }
 
     /** Returns the result of {@code cancel}, once the restore is released. */

@@ -13,6 +13,8 @@ enum PlantedRestoreBug {
     NEW_DISK_KEEPS_FINGERPRINT,
     /** A drop revokes grants in spite of their guard. */
     DROP_IGNORES_GUARD,
+    /** A table is dropped however long ago its write block was confirmed. */
+    DROP_IGNORES_LEASE,
     TRUNCATION_NOT_REPORTED,
     /** Writes are acknowledged in spite of the trigger. */
     WRITES_NOT_BLOCKED,

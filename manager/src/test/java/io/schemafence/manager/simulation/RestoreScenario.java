@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** One restore under random faults, range movements and racing clients. Then the faults end, and the outcome is checked. */
@@ -53,8 +54,14 @@ final class RestoreScenario {
 
     /** Returns how often each kind of event occurred, or throws an {@link AssertionError} that names the seed. */
     static Map<String, Long> runSeed(long seed, PlantedRestoreBug bug) {
+        return runSeed(seed, bug, target -> {});
+    }
+
+    static Map<String, Long> runSeed(long seed, PlantedRestoreBug bug, Consumer<SimulatedTarget> setup) {
         try (Environment environment = new Environment(seed, PlantedBug.NONE)) {
-            new RestoreScenario(environment, bug).runScenario();
+            RestoreScenario scenario = new RestoreScenario(environment, bug);
+            setup.accept(scenario.target);
+            scenario.runScenario();
             return environment.getCounts();
         } catch (AssertionError | RuntimeException | InterruptedException e) {
             throw new AssertionError("Seed " + seed + ": " + e.getMessage(), e);

@@ -1,10 +1,12 @@
 package io.schemafence.manager.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -44,6 +46,17 @@ class RestoreSimulationTest {
             assertThat(RestoreScenario.runSeed(seed, PlantedRestoreBug.NONE))
                     .isEqualTo(RestoreScenario.runSeed(seed, PlantedRestoreBug.NONE));
         }
+    }
+
+    @Test
+    void delayedDropLosesNoRowThatARestartedNodeImported() {
+        // This seed replaces a table while every node is reachable.
+        long seed = 17;
+        Consumer<SimulatedTarget> setup = target -> target.delaysNextDrop = true;
+
+        assertThat(RestoreScenario.runSeed(seed, PlantedRestoreBug.NONE, setup)).containsKey("completed REPLACE");
+        assertThatThrownBy(() -> RestoreScenario.runSeed(seed, PlantedRestoreBug.DROP_IGNORES_LEASE, setup))
+                .hasMessageContaining("lost an acknowledged write");
     }
 
     @ParameterizedTest

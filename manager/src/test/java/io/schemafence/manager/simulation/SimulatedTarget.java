@@ -30,6 +30,8 @@ final class SimulatedTarget {
     /** The restored keys that no client has deleted. */
     final Set<Integer> expectedKeys = new TreeSet<>(KEYS);
 
+    boolean delaysNextDrop;
+
     private List<TargetNode> ring;
     private List<TargetNode> futureRing;
     private int replicationFactor = 3;
@@ -156,6 +158,19 @@ final class SimulatedTarget {
             filledByOtherRestore = true;
             table.alterAndRevert();
         }
+    }
+
+    /** Returns the delay of a drop's request in milliseconds. During a delay, a node restarts and accepts an import. */
+    long injectDropDelay() {
+        if (!delaysNextDrop) {
+            return 0;
+        }
+        delaysNextDrop = false;
+        environment.scheduler.schedule(10_000, () -> {
+            Iterables.getLast(ring).resumeNode();
+            acknowledgedWriteCount++;
+        });
+        return 11_000;
     }
 
     void takeSafetyBackup() {

@@ -6,7 +6,7 @@ import io.schemafence.protocol.agent.ImportTablesRequest;
 import io.schemafence.protocol.agent.StagingPlan;
 import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.fill.DescribeRingRequest;
-import io.schemafence.protocol.fill.DrainClientRequestsResponse;
+import io.schemafence.protocol.fill.DrainClientRequestsRequest;
 import io.schemafence.protocol.fill.FillRecord;
 import io.schemafence.protocol.fill.KeyspaceStream;
 import io.schemafence.protocol.fill.StreamRangesRequest;
@@ -14,6 +14,7 @@ import io.schemafence.protocol.fill.StreamRangesResponse;
 import io.schemafence.protocol.fill.UnfinishedRestores;
 import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.format.WriteBlock;
 import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
 import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
 import io.schemafence.protocol.schema.GrantGuard;
@@ -52,7 +53,8 @@ final class TargetNetwork {
     private CompletableFuture<Object> sendCall(TargetNode node, String method, Object request) {
         CompletableFuture<Object> call = new CompletableFuture<>();
         if (caller.isAlive()) {
-            sendMessage(node, call, method.equals("awaitRestore") ? 500 : 0, () -> {
+            long delayMillis = isDrop(request) ? target.injectDropDelay() : 0;
+            sendMessage(node, call, method.equals("awaitRestore") ? 500 : delayMillis, () -> {
                 try {
                     Object reply = answerCall(node, method, request);
                     sendMessage(node, call, 0, () -> call.complete(reply));
@@ -62,6 +64,12 @@ final class TargetNetwork {
             });
         }
         return call;
+    }
+
+    private static boolean isDrop(Object request) {
+        return request instanceof ApplySchemaChangesRequest changes
+                && !changes.getDryRun()
+                && changes.getChangesList().stream().anyMatch(WriteBlock::isGuardedDrop);
     }
 
     private void sendMessage(TargetNode node, CompletableFuture<?> call, long delayMillis, Runnable delivery) {
@@ -83,7 +91,7 @@ final class TargetNetwork {
             case "getNodeState" -> node.describeState();
             case "describeRing" -> target.describeRing((DescribeRingRequest) request);
             case "describeSchema" -> describeSchema();
-            case "applySchemaChanges" -> applyChanges((ApplySchemaChangesRequest) request);
+            case "applySchemaChanges" -> applyChanges(node, (ApplySchemaChangesRequest) request);
             case "inspectTables" -> TableInspection.getDefaultInstance();
             case "readGrants" ->
                 Grants.newBuilder()
@@ -95,10 +103,7 @@ final class TargetNetwork {
             case "readFillRecord" ->
                 Optional.ofNullable(node.fillRecord)
                         .orElseThrow(() -> new AgentException(AgentException.Kind.UNKNOWN_OPERATION, "No record"));
-            case "drainClientRequests" ->
-                DrainClientRequestsResponse.newBuilder()
-                        .setBlockId("start-" + node.startCount)
-                        .build();
+            case "drainClientRequests" -> node.confirmBlock((DrainClientRequestsRequest) request);
             case "streamRanges" -> streamRanges(node, (StreamRangesRequest) request);
             default -> executeCommand(node, method, request);
         };
@@ -133,7 +138,12 @@ final class TargetNetwork {
                 .build();
     }
 
-    private ApplySchemaChangesResponse applyChanges(ApplySchemaChangesRequest request) {
+    private ApplySchemaChangesResponse applyChanges(TargetNode node, ApplySchemaChangesRequest request) {
+        if (isDrop(request) && !node.hasDropLease()) {
+            return ApplySchemaChangesResponse.newBuilder()
+                    .addRejections(WriteBlock.DROP_LEASE_EXPIRED)
+                    .build();
+        }
         if (request.getChangesList().stream().anyMatch(target.table::isRejected)) {
             return ApplySchemaChangesResponse.newBuilder()
                     .addRejections("The table has changed since the plan")

@@ -9,10 +9,13 @@ import io.schemafence.protocol.agent.NodeRestoreProgress;
 import io.schemafence.protocol.agent.StagingPlan;
 import io.schemafence.protocol.agent.TableMapping;
 import io.schemafence.protocol.error.AgentException;
+import io.schemafence.protocol.fill.DrainClientRequestsRequest;
+import io.schemafence.protocol.fill.DrainClientRequestsResponse;
 import io.schemafence.protocol.fill.FillRecord;
 import io.schemafence.protocol.fill.RestoreProtocol;
 import io.schemafence.protocol.format.TokenRange;
 import io.schemafence.protocol.format.TokenRanges;
+import io.schemafence.protocol.format.WriteBlock;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.NodeState;
@@ -40,6 +43,7 @@ final class TargetNode {
     /** Null if the node has none. */
     FillRecord fillRecord;
 
+    private long dropLeaseEndMillis = -1;
     private int diskNumber;
     private List<TruncationRecord> truncations = List.of();
     private Job job;
@@ -99,10 +103,25 @@ final class TargetNode {
     void resumeNode() {
         running = true;
         startCount++;
+        dropLeaseEndMillis = -1;
         if (missedDrop && target.getMembers().contains(this)) {
             target.table.revokeGrants();
         }
         missedDrop = false;
+    }
+
+    DrainClientRequestsResponse confirmBlock(DrainClientRequestsRequest request) {
+        if (request.getDroppingTableIdsCount() > 0 && request.getDrainedHostIdsCount() == 0) {
+            dropLeaseEndMillis = environment.scheduler.getTimeMillis() + WriteBlock.DROP_LEASE_DURATION.toMillis();
+        }
+        return DrainClientRequestsResponse.newBuilder()
+                .setBlockId("start-" + startCount)
+                .build();
+    }
+
+    boolean hasDropLease() {
+        return environment.scheduler.getTimeMillis() <= dropLeaseEndMillis
+                || target.bug == PlantedRestoreBug.DROP_IGNORES_LEASE;
     }
 
     void eraseDisk() {

@@ -40,6 +40,7 @@ final class SchemaChanges {
         requireCmsMember();
         try {
             if (changes.stream().mapToInt(SchemaChange::getStatementsCount).sum() >= MIN_BULK_STATEMENT_COUNT
+                    && changes.stream().noneMatch(DropLeases::lacksLease)
                     && bulkCommit.tryCommit(
                             changes,
                             Epoch.create(request.getAgreedEpoch()),

@@ -1,5 +1,6 @@
 package io.schemafence.plugin.ddl;
 
+import io.schemafence.protocol.format.WriteBlock;
 import io.schemafence.protocol.schema.SchemaChange;
 import io.schemafence.protocol.schema.SchemaChange.Precondition;
 import org.apache.cassandra.cql3.statements.schema.AlterSchemaStatement;
@@ -78,6 +79,9 @@ final class StatementCommit {
             if (!ChangeRules.isPreconditionTrue(
                     change, metadata.schema.getTableMetadata(change.getKeyspace(), change.getTableName()))) {
                 throw new InvalidRequestException(PRECONDITION_FALSE);
+            }
+            if (DropLeases.lacksLease(change)) {
+                throw new InvalidRequestException(WriteBlock.DROP_LEASE_EXPIRED);
             }
             return ChangeRules.applyStatement(statement, text, metadata);
         }

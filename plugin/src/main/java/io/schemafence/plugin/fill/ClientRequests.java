@@ -20,14 +20,17 @@ final class ClientRequests {
 
     private ClientRequests() {}
 
-    /** A coordinator's thread runs a request from the evaluation of its triggers to its response. */
-    static void drainRequests(long epoch) throws InterruptedException {
+    static void requireTriggers() {
         if (DatabaseDescriptor.getTriggersPolicy() == Config.TriggersPolicy.disabled) {
             throw new PluginException(
                     CallStatus.Code.FAILED_PRECONDITION,
                     "triggers_policy is disabled, so writes cannot be blocked during the safety backup;"
                             + " set it to enabled or forbidden, or stop the writers, back up the tables and use --skip-safety-backup");
         }
+    }
+
+    /** A coordinator's thread runs a request from the evaluation of its triggers to its response. */
+    static void drainRequests(long epoch) throws InterruptedException {
         LogCatchUp.awaitEpoch(epoch, TIMEOUT);
         // Prepared statements, which hold the earlier definition, are invalidated after the epoch is published.
         ClusterMetadataService.instance().log().waitForHighestConsecutive();

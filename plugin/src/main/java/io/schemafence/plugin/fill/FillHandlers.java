@@ -15,8 +15,7 @@ public final class FillHandlers implements AutoCloseable {
     private final StreamJobs streams = new StreamJobs();
     private final ViewJobs views = new ViewJobs();
     private final ReplicaWriteBlock writeBlock = new ReplicaWriteBlock();
-    private final StreamCompletionListener streamListener =
-            StreamCompletionListener.start(writeBlock::handleReceivedStream);
+    private final StreamCompletionListener streamListener = StreamCompletionListener.start(writeBlock);
     private final DroppedTableHints hints = DroppedTableHints.install();
     private final FillRecords records;
 
@@ -52,7 +51,11 @@ public final class FillHandlers implements AutoCloseable {
         });
         methods.register(FillMethods.WRITE_VIEW_ROWS, views::writeViewRows);
         methods.register(FillMethods.DRAIN_CLIENT_REQUESTS, request -> {
-            ClientRequests.drainRequests(request.getEpoch());
+            ClientRequests.requireTriggers();
+            // Slow reads would otherwise use up the lease of each drop.
+            if (request.getDroppingTableIdsCount() == 0 || !writeBlock.hasDrained(request.getEpoch())) {
+                ClientRequests.drainRequests(request.getEpoch());
+            }
             return writeBlock.confirmBlock(request);
         });
     }

@@ -2,6 +2,7 @@ package io.schemafence.plugin.fill;
 
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
+import io.schemafence.plugin.ddl.DropLeases;
 import io.schemafence.plugin.node.ClusterMembers;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.fill.DrainClientRequestsRequest;
@@ -10,6 +11,7 @@ import io.schemafence.protocol.format.WriteBlock;
 import java.lang.reflect.Field;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
@@ -32,6 +34,7 @@ import org.apache.cassandra.schema.TableId;
 import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.service.paxos.Commit;
 import org.apache.cassandra.service.paxos.PaxosPropose;
+import org.apache.cassandra.streaming.StreamResultFuture;
 import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.tcm.membership.NodeId;
 import org.apache.cassandra.utils.FBUtilities;
@@ -50,6 +53,7 @@ final class ReplicaWriteBlock implements AutoCloseable {
     private final Predicate<Message<?>> filter = this::acceptMessage;
     private final INotificationConsumer sstableListener = this::handleNotification;
     private final Set<ByteString> droppingTableIds = ConcurrentHashMap.newKeySet();
+    private final Map<StreamResultFuture, Set<TableId>> tableIdsByBulkLoad = new ConcurrentHashMap<>();
     private List<Tracker> trackers = List.of();
     private volatile Set<TableId> tableIds = Set.of();
     private volatile long checkedEpoch;
@@ -69,12 +73,25 @@ final class ReplicaWriteBlock implements AutoCloseable {
         if (request.getDrainedHostIdsCount() > 0 && request.getEpoch() >= lastDrain.getEpoch()) {
             lastDrain = request;
         }
+        if (request.getDrainedHostIdsCount() == 0) {
+            // The manager reads the block IDs in a second round of requests.
+            DropLeases.renewLeases(request.getDroppingTableIdsList());
+        }
         // This precedes the read of blockId, so an added SSTable is either reported or fails its operation.
         droppingTableIds.addAll(request.getDroppingTableIdsList());
         rejectBlockedWrites();
+        tableIdsByBulkLoad.keySet().removeIf(StreamResultFuture::isDone);
+        if (tableIdsByBulkLoad.values().stream().flatMap(Set::stream).anyMatch(this::isDropping)) {
+            blockId = UUID.randomUUID();
+        }
         return DrainClientRequestsResponse.newBuilder()
                 .setBlockId(blockId.toString())
                 .build();
+    }
+
+    /** Returns whether this node has drained the client requests that preceded the blocks of {@code epoch}. */
+    boolean hasDrained(long epoch) {
+        return lastDrain.getEpoch() >= epoch;
     }
 
     /** Enforces the blocks that precede this plugin. A manager may have read an earlier plugin's block ID for the last time. */
@@ -145,8 +162,7 @@ final class ReplicaWriteBlock implements AutoCloseable {
                 && added.memtable().isEmpty()) {
             blockId = UUID.randomUUID();
             for (SSTableReader sstable : added.added) {
-                if (droppingTableIds.contains(SchemaConverter.convertId(sstable.metadata().id))
-                        && isBlocked(sstable.metadata())) {
+                if (isDropping(sstable.metadata().id)) {
                     throw new IllegalStateException("A schemafence restore is dropping table " + sstable.metadata()
                             + ", and its safety backup lacks the added SSTable " + sstable.getFilename());
                 }
@@ -154,11 +170,24 @@ final class ReplicaWriteBlock implements AutoCloseable {
         }
     }
 
+    /** Returns false if the bulk load must fail, because the manager has read the block ID for the last time. */
+    boolean tryStartBulkLoad(StreamResultFuture stream, Set<TableId> receivedTableIds) {
+        // In this order, a concurrent confirmBlock either finds the load or makes it fail.
+        tableIdsByBulkLoad.put(stream, receivedTableIds);
+        return receivedTableIds.stream().noneMatch(this::isDropping);
+    }
+
     /** A stream into a table with a view or with CDC uses the write path, which adds no SSTable of its own. */
-    void handleReceivedStream(Set<TableId> receivedTableIds) {
+    void handleReceivedStream(StreamResultFuture stream, Set<TableId> receivedTableIds) {
         if (!Collections.disjoint(tableIds, receivedTableIds)) {
             blockId = UUID.randomUUID();
         }
+        tableIdsByBulkLoad.remove(stream);
+    }
+
+    private boolean isDropping(TableId id) {
+        return droppingTableIds.contains(SchemaConverter.convertId(id))
+                && isBlocked(ClusterMetadata.current().schema.getTableMetadata(id));
     }
 
     private synchronized void removeUnblockedTables() {

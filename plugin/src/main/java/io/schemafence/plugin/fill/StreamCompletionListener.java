@@ -2,24 +2,25 @@ package io.schemafence.plugin.fill;
 
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
+import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.schema.TableId;
 import org.apache.cassandra.streaming.StreamEvent;
 import org.apache.cassandra.streaming.StreamEventHandler;
 import org.apache.cassandra.streaming.StreamManager;
+import org.apache.cassandra.streaming.StreamOperation;
 import org.apache.cassandra.streaming.StreamResultFuture;
 import org.apache.cassandra.streaming.StreamState;
 
-/** Reports the tables that a stream has sent to this node, whenever one of its sessions ends. */
+/** Reports the tables that a stream has sent to this node, whenever one of its sessions ends, and fails the bulk loads that the block rejects. */
 final class StreamCompletionListener implements StreamManager.StreamListener, AutoCloseable {
-    private final Consumer<Set<TableId>> consumer;
+    private final ReplicaWriteBlock writeBlock;
 
-    private StreamCompletionListener(Consumer<Set<TableId>> consumer) {
-        this.consumer = consumer;
+    private StreamCompletionListener(ReplicaWriteBlock writeBlock) {
+        this.writeBlock = writeBlock;
     }
 
-    static StreamCompletionListener start(Consumer<Set<TableId>> consumer) {
-        StreamCompletionListener listener = new StreamCompletionListener(consumer);
+    static StreamCompletionListener start(ReplicaWriteBlock writeBlock) {
+        StreamCompletionListener listener = new StreamCompletionListener(writeBlock);
         StreamManager.instance.addListener(listener);
         return listener;
     }
@@ -32,8 +33,19 @@ final class StreamCompletionListener implements StreamManager.StreamListener, Au
             public void handleStreamEvent(StreamEvent event) {
                 if (event instanceof StreamEvent.SessionPreparedEvent prepared) {
                     prepared.session.receivingSummaries.forEach(summary -> tableIds.add(summary.tableId));
-                } else if (event instanceof StreamEvent.SessionCompleteEvent) {
-                    consumer.accept(tableIds);
+                    // Other streams carry only what other replicas hold.
+                    if (stream.streamOperation == StreamOperation.BULK_LOAD
+                            && !tableIds.isEmpty()
+                            && !writeBlock.tryStartBulkLoad(stream, tableIds)) {
+                        var unused = stream.getSession(
+                                        InetAddressAndPort.getByAddress(prepared.session.peer),
+                                        prepared.session.sessionIndex)
+                                .onError(
+                                        new IllegalStateException("A schemafence restore is dropping one of the tables "
+                                                + tableIds + ", and its safety backup lacks the streamed rows"));
+                    }
+                } else if (event instanceof StreamEvent.SessionCompleteEvent && !tableIds.isEmpty()) {
+                    writeBlock.handleReceivedStream(stream, tableIds);
                 }
             }
 

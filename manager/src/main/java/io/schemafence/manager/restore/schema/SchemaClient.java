@@ -14,6 +14,7 @@ import io.schemafence.manager.restore.plan.SchemaIndex;
 import io.schemafence.manager.restore.plan.TableName;
 import io.schemafence.manager.restore.plan.TargetChangedException;
 import io.schemafence.protocol.error.AgentException;
+import io.schemafence.protocol.format.WriteBlock;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.RestoreId;
@@ -318,6 +319,9 @@ public final class SchemaClient {
             if (blockedByRangeMovement) {
                 return LoopFutures.createTimer(loop, RANGE_MOVEMENT_POLL_INTERVAL)
                         .thenApply(delay -> round);
+            }
+            if (rejections.stream().anyMatch(rejection -> rejection.contains(WriteBlock.DROP_LEASE_EXPIRED))) {
+                throw new DropLeaseExpiredException(String.join("; ", rejections));
             }
             if (!rejections.isEmpty()) {
                 throw new TargetChangedException(String.join("; ", rejections));

@@ -20,6 +20,7 @@ import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.schema.ReserveTableCapacityRequest;
 import io.schemafence.protocol.schema.SchemaChange;
 import io.schemafence.protocol.schema.SchemaDescription;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -41,6 +42,7 @@ public final class TargetSchema {
     private static final int CONCURRENT_BATCH_COUNT = 2;
 
     private static final int SHARED_CLUSTER_BATCH_SIZE = 100;
+    private static final int MAX_DROP_ATTEMPT_COUNT = 30;
 
     /** Runs directly before each drop of a restore that takes a safety backup. */
     @FunctionalInterface
@@ -357,22 +359,46 @@ public final class TargetSchema {
             if (index > 0) {
                 schema.awaitAgreement();
             }
-            try {
-                if (plan.getSafetyBackup()) {
-                    dropCheck.confirmDrops(batches.get(index));
-                }
-            } catch (TargetChangedException e) {
+            Optional<RuntimeException> failure = dropBatch(batches.get(index), dropCheck);
+            if (failure.isPresent()) {
                 // The tables that have been dropped are still restored.
-                listPendingDrops().forEach(table -> failedTables.addTable(table, e));
+                listPendingDrops().forEach(table -> failedTables.addTable(table, failure.get()));
                 return;
             }
-            LoopFutures.awaitResult(
-                    loop,
-                    failedTables.isolateConflicts(
-                            batches.get(index),
-                            part -> runTableStep(part, (steps, table) -> steps.dropBlockedTable(table, blockEpoch))
-                                    .thenAccept(epoch -> {})));
         }
+    }
+
+    /** Repeats {@code dropCheck} whenever the target finds it too old. Returns the cause if no further table may be dropped. */
+    private Optional<RuntimeException> dropBatch(List<TablePlan> batch, DropCheck dropCheck)
+            throws InterruptedException {
+        List<TablePlan> remaining = new ArrayList<>(batch);
+        int attemptsWithoutProgress = 0;
+        while (!remaining.isEmpty()) {
+            try {
+                if (plan.getSafetyBackup()) {
+                    dropCheck.confirmDrops(remaining);
+                }
+            } catch (TargetChangedException e) {
+                return Optional.of(e);
+            }
+            try {
+                LoopFutures.awaitResult(
+                        loop,
+                        failedTables.isolateConflicts(
+                                remaining,
+                                part -> runTableStep(part, (steps, table) -> steps.dropBlockedTable(table, blockEpoch))
+                                        .thenAccept(epoch -> {})));
+                break;
+            } catch (DropLeaseExpiredException e) {
+                LOGGER.warn("{} checks its write block again: {}", id, e.getMessage());
+                attemptsWithoutProgress =
+                        remaining.retainAll(Set.copyOf(listPendingDrops())) ? 0 : attemptsWithoutProgress + 1;
+                if (attemptsWithoutProgress == MAX_DROP_ATTEMPT_COUNT) {
+                    return Optional.of(e);
+                }
+            }
+        }
+        return Optional.empty();
     }
 
     private CompletableFuture<Epoch> runTableStep(
