@@ -26,7 +26,7 @@
 | Roles are always saved | Not while their only replica is down, which no backup can avoid. `status` reports `roles_not_saved` | backup.md links to that condition |
 | A completed restore is readable | At `QUORUM`, and from every reachable replica. The result names the others | Unchanged: the next sentence of restore.md gives the condition |
 | Failover of a restore | Not with `--read-only`. Accord tables and views need all replicas | reliability.md corrected |
-| Audit | `restore --read-only --replace --skip-safety-backup` replaces tables, and neither the catalog nor the manager's log has the token's name | **Open.** security.md promises that name |
+| Audit | `restore --read-only --replace --skip-safety-backup` replaces tables, and neither the catalog nor the manager's log has the token's name | Fixed: the log has it, and the owner [refuses those options](backup-between-drop-and-create.md). `RestoreCommandsIT.readOnlyRestoreRecordsTheTokenName` shows it |
 | Clones | An identical clone can pass for the owner | [Known issue](identical-clone.md) |
 | Store outages | The log continues while the spool fits | continuous.md corrected |
 | Changed descriptor | Not every change is noticed. But a host with a key file refuses a missing or wrong `key_check`, and an unknown version | encryption.md says so |
@@ -34,4 +34,4 @@
 Three later changes had outdated other statements, which are corrected too: the spool's encryption, the size of the gossip state, and the
 price of requests with `window: 0`.
 
-**Expected to fail:** `DirectoryFaultsIT.pointSurvivesTheLossOfItsEntry` and `RestoreCommandsIT.readOnlyReplacementRecordsTheTokenName`.
+**Expected to fail:** `DirectoryFaultsIT.pointSurvivesTheLossOfItsEntry`.
