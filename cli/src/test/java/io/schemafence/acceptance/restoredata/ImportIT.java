@@ -6,15 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.MoreCollectors;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.acceptance.continuous.ContinuousBackups;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.testkit.cluster.ClusterSettings;
 import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Polling;
+import io.schemafence.testkit.process.Unchecked;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -70,6 +73,8 @@ class ImportIT {
         source.executeDdl("ALTER TABLE shop.altered DROP (name, home, note)", "ALTER TABLE shop.altered ADD note text");
         source.executeCql("INSERT INTO shop.altered (k, c, note, tags) VALUES (2, 2, 'new', [2, 3])");
         backupId = source.runJson("backup").get("id").asText();
+        // A recovery point would record a pack that one test has deleted, and the others' restores would be refused.
+        source.pauseRenewals();
         loads = FIXTURE.registerResource(new DirectLoads(target, repository, backupId));
     }
 
@@ -155,7 +160,7 @@ class ImportIT {
         target.executeDdl("CREATE TABLE existing.outage" + BLOB_COLUMNS);
         RestoreId restoreId = RestoreId.generate();
         DirectLoader loader = loads.createLoader(restoreId, "merged", "existing", "outage");
-        try (Closeable outage = Restores.injectIoError(FIXTURE, findPack(readValuePrefix("merged", 2500)))) {
+        try (Closeable outage = Restores.injectIoError(FIXTURE, findPack(backupId, "merged", 2500))) {
             loader.startStaging();
             awaitStagingFailure(target, restoreId.value());
         }
@@ -189,7 +194,7 @@ class ImportIT {
         TableRows.insertBlobs(source, "shop.expiring", 5000, 10, 2000);
         String expiringId =
                 source.runJson("backup", "--include", "shop.expiring").get("id").asText();
-        Path pack = findPack(readValuePrefix("expiring", 5005));
+        Path pack = findPack(expiringId, "expiring", 5005);
         Restores.injectIoError(FIXTURE, pack);
         String restoreId = target.runJson("restore", expiringId, "--rename", "shop=expired", "--read-only", "--detach")
                 .get("id")
@@ -210,7 +215,7 @@ class ImportIT {
         try (TestCluster growing = FIXTURE.startCluster(settings ->
                 settings.nodeCount(1).repository(repository.toUri()).configureNodes(TableRows::extendTimeouts))) {
             String restoreId;
-            try (Closeable outage = Restores.injectIoError(FIXTURE, findPack(readValuePrefix("merged", 2500)))) {
+            try (Closeable outage = Restores.injectIoError(FIXTURE, findPack(backupId, "merged", 2500))) {
                 restoreId = growing.runJson("restore", backupId, "--include", "shop.merged", "--detach")
                         .get("id")
                         .asText();
@@ -286,7 +291,7 @@ class ImportIT {
     @CsvSource({"copied, 500", "merged, 2500", "small, 1005"})
     void aCorruptObjectFailsTheRestoreAndIsNamedWithItsTable(String table, int key) throws IOException {
         byte[] value = readValuePrefix(table, key);
-        Path pack = findPack(value);
+        Path pack = findPack(backupId, table, key);
         byte[] original = Files.readAllBytes(pack);
         byte[] corrupt = original.clone();
         corrupt[Bytes.indexOf(original, value)] ^= 1;
@@ -357,13 +362,14 @@ class ImportIT {
                 .toByteArray();
     }
 
-    private static Path findPack(byte[] value) throws IOException {
-        for (Path file : TableFiles.listFiles(repository)) {
-            if (Bytes.indexOf(Files.readAllBytes(file), value) >= 0) {
-                return file;
-            }
-        }
-        throw new AssertionError("No object holds the value");
+    /** Returns the pack from which backup {@code id} reads a row. A later merge of the log copies rows into other packs. */
+    private static Path findPack(String id, String table, int key) {
+        byte[] value = readValuePrefix(table, key);
+        return ContinuousBackups.readTable(source, id, "shop." + table).stream()
+                .flatMap(replica -> replica.listPackKeys().stream())
+                .map(repository::resolve)
+                .filter(pack -> Bytes.indexOf(Unchecked.call(() -> Files.readAllBytes(pack)), value) >= 0)
+                .collect(MoreCollectors.onlyElement());
     }
 
     private static List<String> readSourceRows(String table) {
