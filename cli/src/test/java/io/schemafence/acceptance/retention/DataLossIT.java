@@ -14,13 +14,18 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Names the source that still has the rows, after they are gone from the cluster. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class DataLossIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
@@ -32,6 +37,7 @@ class DataLossIT {
     static void startCluster() {
         cluster = FIXTURE.startCluster(settings -> settings.nodeCount(2)
                 .cmsCount(1)
+                .configureNodes(node -> node.putYaml("transfer_hints_on_decommission", false))
                 .putConfig(ClusterSettings.CONTINUOUS_KEY, true)
                 .putConfig(ClusterSettings.WINDOW_KEY, "60s"));
         operator = new ClusterOperator(cluster);
@@ -42,13 +48,11 @@ class DataLossIT {
         cluster.executeDdl(
                 "CREATE KEYSPACE shop WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 2}");
         operator.createTables("shop", "orders");
+        awaitInventories("shop");
         String lastId = operator.takeBackup();
         cluster.runJson("hold", operator.awaitNewPoint());
         for (CassandraNode node : cluster.getNodes()) {
-            node.stop();
-            for (Path file : ClusterOperator.findFiles(node.getDataDirectory(), ".*/shop/[^/]+/[^/]+\\.\\w+")) {
-                Files.delete(file);
-            }
+            stopAndDeleteSstables(node, "shop");
         }
         cluster.start();
         cluster.awaitConnectivity();
@@ -113,6 +117,61 @@ class DataLossIT {
             assertThat(plan.path("backup_id").asText()).isEqualTo(lastId);
         } finally {
             cluster.executeDdl("DROP KEYSPACE billing");
+        }
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void lossOfASoleReplicaOutlastsItsDecommission() throws IOException {
+        CassandraNode node = cluster.getNode(2);
+        operator.createTables("single", "orders");
+        for (int id = 2; id <= 500; id++) {
+            operator.insertRow("single.orders", id);
+        }
+        node.flushTables("single");
+        awaitInventories("single");
+        String lastId = operator.takeBackup();
+        stopAndDeleteSstables(node, "single");
+        node.start();
+        cluster.awaitConnectivity();
+        waitUntil(
+                "node 2 reports the loss",
+                () -> operator.readProblems("data_lost").contains(lastId));
+
+        node.runNodetool("decommission", "--force").requireSuccess();
+        cluster.getAgent(2).kill();
+        node.kill();
+
+        waitUntil(
+                "node 1 reports the loss",
+                () -> operator.readProblems("data_lost").contains(lastId));
+        operator.takeBackup();
+        assertThat(operator.readProblems("data_lost")).contains(lastId + " is held");
+        assertThat(cluster.runCli("restore", "latest", "--include", "single.*", "--rename", "single=partial")
+                        .stderr())
+                .contains("follows a loss of data");
+    }
+
+    private static void stopAndDeleteSstables(CassandraNode node, String keyspace) throws IOException {
+        node.stop();
+        for (Path file : ClusterOperator.findFiles(node.getDataDirectory(), ".*/" + keyspace + "/[^/]+/[^/]+\\.\\w+")) {
+            Files.delete(file);
+        }
+    }
+
+    /** The plugin starts to record a new table's files within a second. */
+    private static void awaitInventories(String keyspace) {
+        UUID id = cluster.executeCql("SELECT id FROM system_schema.tables WHERE keyspace_name = ?", keyspace)
+                .one()
+                .getUuid(0);
+        String tableId = "tid:" + Long.toHexString(id.getLeastSignificantBits());
+        for (CassandraNode node : cluster.getNodes()) {
+            Path file = node.getDataDirectory().resolve("schemafence-plugin/sstable-inventory");
+            waitUntil(
+                    file + " has table " + tableId,
+                    () -> Files.exists(file)
+                            && Files.readString(file, StandardCharsets.ISO_8859_1)
+                                    .contains(tableId));
         }
     }
 }

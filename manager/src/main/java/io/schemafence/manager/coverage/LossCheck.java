@@ -31,6 +31,7 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Finds the nodes of a backup that have lost data in a range of which no other replica is intact. */
 public final class LossCheck {
@@ -57,6 +58,7 @@ public final class LossCheck {
         DataGapReport report = node.getDataGaps();
         return SavedNode.newBuilder()
                 .setLossId(report.getLossId())
+                .addAllInheritedLossIds(report.getInheritedLossIdsList())
                 .addAllClosedGaps(report.getClosedGapsList())
                 .setRoleLossEpoch(report.getRoleLossEpoch())
                 .setRequiresAuthentication(node.getRequiresAuthentication());
@@ -64,10 +66,11 @@ public final class LossCheck {
 
     /** Returns false if the newest backups know all losses of {@code node}. */
     public boolean mayHaveNewLoss(NodeState node) {
-        long lossId = node.getDataGaps().getLossId();
+        DataGapReport report = node.getDataGaps();
         return hasMovedRoles(describeLosses(node).build())
-                || (lossId != 0
-                        && history.listLastBeforeLoss(TableSet.ALL_TABLES).stream()
+                || Stream.concat(Stream.of(report.getLossId()), report.getInheritedLossIdsList().stream())
+                        .filter(lossId -> lossId != 0)
+                        .anyMatch(lossId -> history.listLastBeforeLoss(TableSet.ALL_TABLES).stream()
                                 .anyMatch(backup -> !listsId(backup, lossId)));
     }
 
@@ -87,7 +90,10 @@ public final class LossCheck {
                 .filter(epoch -> hasUnreplicatedRoles(root))
                 .forEach(epoch -> keyspacesByLossId.put(formatId(epoch), List.of(SystemKeyspaces.AUTH)));
         List<SavedNode> nodes = root.getNodesList().stream()
-                .filter(node -> node.getLossId() != 0 || node.getClosedGapsCount() > 0 || isUnchecked(node))
+                .filter(node -> node.getLossId() != 0
+                        || node.getInheritedLossIdsCount() > 0
+                        || node.getClosedGapsCount() > 0
+                        || isUnchecked(node))
                 .toList();
         if (nodes.isEmpty()) {
             return new DataLosses(keyspacesByLossId, false);
@@ -110,7 +116,43 @@ public final class LossCheck {
                 keyspacesByLossId.put(formatId(node.getLossId()), keyspaces);
             }
         }
+        if (nodes.stream().anyMatch(node -> node.getInheritedLossIdsCount() > 0)) {
+            addInheritedLosses(
+                    keyspacesByLossId,
+                    nodes,
+                    indexKeyspaces(root, gapsByKeyspace, LossCheck::findUnprotectedReceivers));
+        }
         return new DataLosses(keyspacesByLossId, unchecked);
+    }
+
+    /** Several nodes can have inherited one ID. */
+    private static void addInheritedLosses(
+            Map<String, List<String>> keyspacesByLossId,
+            List<SavedNode> nodes,
+            Map<ByteString, List<String>> keyspacesByHost) {
+        for (SavedNode node : nodes) {
+            for (long lossId : node.getInheritedLossIdsList()) {
+                keyspacesByLossId.merge(
+                        formatId(lossId),
+                        keyspacesByHost.getOrDefault(node.getNode().getHostId(), List.of()),
+                        (known, added) -> Stream.concat(known.stream(), added.stream())
+                                .distinct()
+                                .toList());
+            }
+        }
+    }
+
+    /** Returns the sole replicas, and those of a range without an intact one. In a shared range, an inherited loss leaves a gap. */
+    private static Set<ByteString> findUnprotectedReceivers(
+            KeyspaceOwnership ownership, Map<ByteString, List<TokenRange>> gapsByHost) {
+        RangeSet<Long> intact = TreeRangeSet.create();
+        ownership.getNodesList().forEach(node -> intact.addAll(computeIntactRanges(node, gapsByHost)));
+        Set<ByteString> soleReplicas = findUnprotectedHosts(ownership, Map.of());
+        return ownership.getNodesList().stream()
+                .filter(node -> soleReplicas.contains(node.getHostId())
+                        || !intact.enclosesAll(TokenRanges.toRangeSet(node.getRangesList())))
+                .map(NodeRanges::getHostId)
+                .collect(Collectors.toSet());
     }
 
     /** Epochs compare only within one cluster, so a former owner's backups are ignored. */

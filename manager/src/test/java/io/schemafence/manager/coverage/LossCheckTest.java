@@ -3,6 +3,7 @@ package io.schemafence.manager.coverage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.ClosedGaps;
 import io.schemafence.protocol.format.DataGap;
@@ -135,6 +136,39 @@ class LossCheckTest {
 
         catalog.append(MANAGER, new OwnershipEvents.RepositoryAdopted(CLUSTER));
         assertThat(findLosses()).isEqualTo(DataLosses.NONE);
+    }
+
+    @Test
+    void inheritedLossCountsOnlyWhereNoOtherReplicaIsIntact() {
+        addLoss(1);
+        root.getNodesBuilderList().forEach(node -> node.clearLossId().addInheritedLossIds(7));
+        assertThat(findLosses().keyspacesByLossId().values()).containsExactly(List.of("single"));
+        addLoss(0);
+        root.getNodesBuilder(0).clearLossId();
+        assertThat(findLosses().keyspacesByLossId().values()).containsExactly(List.of("shared", "single"));
+    }
+
+    @Test
+    void recordedLossIsNotReportedAgainByTheNodeThatInheritsIt() {
+        BackupId last = commitBackup();
+        addLoss(0);
+        commitBackup();
+        root.getNodesBuilder(0)
+                .addInheritedLossIds(root.getNodes(0).getLossId())
+                .clearLossId();
+        commitBackup();
+        assertThat(catalog.read().holds()).containsExactly(last);
+    }
+
+    /** The node reports nothing else if its commit log has lost only the newest writes. */
+    @Test
+    @ExpectedFailure("holds after the crash")
+    void crashOfASoleReplicaHoldsTheLastBackup() {
+        BackupId last = commitBackup();
+        addLoss(0);
+        root.getNodesBuilder(0).clearLossId().getDataGapsBuilder(0).setCause(DataGap.Cause.CRASHED);
+        commitBackup();
+        assertThat(catalog.read().holds()).as("holds after the crash").containsExactly(last);
     }
 
     private void addLoss(int nodeIndex) {

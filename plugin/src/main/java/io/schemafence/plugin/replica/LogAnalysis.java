@@ -391,6 +391,11 @@ final class LogAnalysis {
             RangeMovement movement = new RangeMovement(metadata, step, replication, scope);
             if (!findOlderTables(scope).isEmpty()) {
                 localEvents.addAll(movement.listLocalEvents(operation, summary, sources));
+                if (operation.isEmpty()) {
+                    movement.listInheritedLossIds(summary, sources).stream()
+                            .filter(id -> !summary.getInheritedLossIdsList().contains(id))
+                            .forEach(summary::addInheritedLossIds);
+                }
             }
             movement.findClusterEvent(operation).ifPresent(summary::addEvents);
         });
@@ -407,6 +412,7 @@ final class LogAnalysis {
         summary.clearDatacenters().addAllDatacenters(datacenters);
         if (node.equals(metadata.myNodeId())) {
             localEvents.clear();
+            summary.clearInheritedLossIds();
         }
     }
 

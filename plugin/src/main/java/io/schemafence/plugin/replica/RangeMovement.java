@@ -6,6 +6,7 @@ import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.plugin.LogSummaryOrBuilder;
 import io.schemafence.protocol.plugin.RingEvent;
 import io.schemafence.protocol.plugin.SourceState;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -78,10 +79,29 @@ final class RangeMovement {
         return events;
     }
 
+    /** Returns the loss IDs that would leave the cluster with a decommissioned source. One without a state may have had any loss. */
+    List<Long> listInheritedLossIds(LogSummaryOrBuilder log, StreamSources sources) {
+        if (step.kind() != Transformation.Kind.MID_LEAVE) {
+            return List.of();
+        }
+        return reads.removals.keySet().stream()
+                .filter(source -> !findStreamedRanges(source).isEmpty())
+                .flatMap(source -> sources
+                        .awaitState(source, log.getLastMovementEpoch())
+                        .map(SourceState::getLossIdsList)
+                        .orElseGet(() -> List.of(new SecureRandom().nextLong()))
+                        .stream())
+                .toList();
+    }
+
+    private ImmutableRangeSet<Long> findStreamedRanges(InetAddressAndPort source) {
+        return gainedRanges.intersection(collectRanges(reads.removals, source::equals));
+    }
+
     /** The replica that gives ranges up passes a gap on, unless it publishes that it had none while it streamed. */
     private List<RingEvent> inheritFromSource(
             InetAddressAndPort source, LogSummaryOrBuilder log, StreamSources sources) {
-        ImmutableRangeSet<Long> ranges = gainedRanges.intersection(collectRanges(reads.removals, source::equals));
+        ImmutableRangeSet<Long> ranges = findStreamedRanges(source);
         if (ranges.isEmpty()) {
             return List.of();
         }

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.cassandra.schema.TableId;
 import org.apache.cassandra.service.StorageService;
 import org.apache.cassandra.tcm.ClusterMetadata;
@@ -164,6 +165,10 @@ public final class ReplicaMonitor implements AutoCloseable {
                         .setCheckedEpoch(checkedEpoch)
                         .putAllLastGapEpochs(ledger.getLastGapEpochs())
                         .setConsistentRangeMovement(StorageService.useStrictConsistency)
+                        .addAllLossIds(Stream.of(ledger.getLossId())
+                                .filter(id -> id != 0)
+                                .toList())
+                        .addAllLossIds(log.getInheritedLossIdsList())
                         .build());
     }
 
@@ -259,6 +264,7 @@ public final class ReplicaMonitor implements AutoCloseable {
                 .setRunId(getRunId())
                 .setHasLostData(ledger.hasLostData())
                 .setLossId(ledger.getLossId())
+                .addAllInheritedLossIds(log.getInheritedLossIdsList())
                 .setEpoch(isDiskChecked ? log.getEpoch() : 0)
                 .setChecking(!isDiskChecked)
                 .addAllGaps(ledger.getPendingDiskLoss().stream()
