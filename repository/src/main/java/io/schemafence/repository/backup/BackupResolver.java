@@ -71,9 +71,11 @@ public final class BackupResolver {
     public static ResolvedBackup resolveBackup(
             ObjectStore store, CatalogState state, String name, TableSelection selection) {
         ResolvedBackup resolved = resolveSource(store, state, name, selection);
-        List<LossPoints.Loss> losses = BackupId.isValid(name)
-                ? List.of()
-                : new LossPoints(store, state).listLossesBefore(resolved.backup(), TableSet.of(selection));
+        if (BackupId.isValid(name)) {
+            return resolved;
+        }
+        LossPoints lossPoints = new LossPoints(store, state);
+        List<LossPoints.Loss> losses = lossPoints.listLossesBefore(resolved.backup(), TableSet.of(selection));
         if (!losses.isEmpty()) {
             throw new CatalogRefusalException(
                     Refusal.AMBIGUOUS_LATEST,
@@ -82,6 +84,17 @@ public final class BackupResolver {
                                     .map(loss -> loss.getNewestSource() + " for " + String.join(", ", loss.keyspaces()))
                                     .collect(Collectors.joining("; "))
                             + ". Name one by its ID");
+        }
+        if (resolved.backup().id().isPoint()
+                && resolved.backup().requireResult().losses().unchecked()) {
+            throw new CatalogRefusalException(
+                    Refusal.AMBIGUOUS_LATEST,
+                    name + " is " + resolved.backup().id()
+                            + ", for which no replica of some range had been checked for a loss of data. "
+                            + lossPoints
+                                    .findNewestCheckedPoint()
+                                    .map(point -> "The last checked point is " + point.id() + ". Name one by its ID")
+                                    .orElse("Name it or a backup by its ID"));
         }
         return resolved;
     }

@@ -1,6 +1,7 @@
 package io.schemafence.repository.catalog;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.selection.TableSet;
 import io.schemafence.repository.cql.SystemKeyspaces;
@@ -61,8 +62,29 @@ public final class LossPoints {
                 .orElse(loss);
     }
 
-    /** Returns the unreleased losses through which the newest {@code source} may lack rows of the user tables in {@code tables}. */
+    /** Returns the newest point whose nodes would have reported any loss. */
+    public Optional<BackupEntry> findNewestCheckedPoint() {
+        return Streams.stream(points.readNewestFirst(state))
+                .filter(point -> !point.requireResult().losses().unchecked())
+                .findFirst();
+    }
+
+    /**
+     * Returns the unreleased losses through which the newest {@code source} may lack rows of the user tables in {@code tables}.
+     * If it is unchecked, a loss that only a later point reports may have preceded it.
+     */
     public List<Loss> listLossesBefore(BackupEntry source, TableSet tables) {
+        List<Loss> losses = listKnownLossesBefore(source, tables);
+        if (!losses.isEmpty() || !source.requireResult().losses().unchecked()) {
+            return losses;
+        }
+        return points.findNewestPoint(state).stream()
+                .flatMap(point -> listKnownLossesBefore(point, tables).stream())
+                .filter(loss -> !loss.backupId().equals(source.id()))
+                .toList();
+    }
+
+    private List<Loss> listKnownLossesBefore(BackupEntry source, TableSet tables) {
         return listLosses(source.requireResult().losses()).stream()
                 .filter(loss -> loss.keyspaces().stream()
                         .anyMatch(keyspace ->

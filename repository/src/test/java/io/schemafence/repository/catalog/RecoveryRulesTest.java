@@ -2,7 +2,9 @@ package io.schemafence.repository.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.selection.TableSelection;
@@ -153,6 +155,44 @@ class RecoveryRulesTest {
         }
         history.appendEvent(new RetentionEvents.HoldChanged(last, false));
         assertThat(resolveName("latest", SHOP).backup().id()).isEqualTo(empty);
+    }
+
+    @Test
+    void uncheckedPointIsRefusedAsLatestPoint() {
+        BackupId last = history.addHourly(Map.of());
+        BackupId checkedPoint = history.addPoint(last);
+        history.setLosses(new DataLosses(Map.of(), true));
+        BackupId uncheckedPoint = history.addPoint(last);
+        assertThatThrownBy(() -> resolveName("latest-point", SHOP)).hasMessageContaining(checkedPoint.value());
+        assertThat(resolveName(uncheckedPoint.value(), SHOP).backup().id()).isEqualTo(uncheckedPoint);
+
+        history.setLosses(DataLosses.NONE);
+        BackupId nextPoint = history.addPoint(last);
+        assertThat(resolveName("latest-point", SHOP).backup().id()).isEqualTo(nextPoint);
+    }
+
+    @Test
+    void uncheckedBackupIsRefusedAsLatestOnceAPointReportsALoss() {
+        BackupId intactPoint = history.addPoint(history.addHourly(Map.of()));
+        history.setLosses(new DataLosses(Map.of(), true));
+        BackupId unchecked = history.addHourly(Map.of());
+        history.setLosses(new DataLosses(Map.of("loss", List.of("shop")), false));
+        history.addPoint(unchecked);
+
+        assertThatThrownBy(() -> resolveName("latest", SHOP)).hasMessageContaining(intactPoint.value());
+        assertThat(resolveName("latest", BILLING).backup().id()).isEqualTo(unchecked);
+    }
+
+    @Test
+    @ExpectedFailure("refusal of latest")
+    void uncheckedBackupIsRefusedAsLatestWithoutALaterPoint() {
+        history.addHourly(Map.of());
+        history.setLosses(new DataLosses(Map.of(), true));
+        history.addHourly(Map.of());
+
+        assertThat(catchThrowable(() -> resolveName("latest", SHOP)))
+                .as("refusal of latest")
+                .isNotNull();
     }
 
     @Test
