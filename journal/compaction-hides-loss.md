@@ -27,7 +27,7 @@ each recorded file needs a copy with as many partitions.
 - Without UUID identifiers, a new file can reuse a lost file's number, and its deletion record then passes for the lost one's.
 - No fix is possible for the two rollbacks in [Coverage](../docs/coverage.md#how-gaps-are-found): every reachable disk is as after an ordinary restart.
 
-A lost commit log is only `crashed` if the compaction included older files.
+A lost commit log was [only `crashed`](sole-replica-loses-commit-log.md) if the compaction included older files.
 
 ## Cost
 

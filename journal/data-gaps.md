@@ -113,6 +113,7 @@ The tombstones were exact, but two rules discarded them:
 On a ring like the failing one, both rules then judged the same 18 keyspaces: the old one found 12 false losses, and the new one none.
 The loop is not committed. The keyspaces `duplicated` and `reused_id` of `DiskLossIT` test the two directions on any ring.
 The class now uses that ring. With random tokens, it also failed when `cleanup` found no file to rewrite.
+It also cleans up and repairs tables with the keys of four seeds, which varies the rows' positions in the ring without more clusters.
 
 Not built: adding `BytesAnticompacted` to the compacted bytes of files that have a tombstone. It would cover the newest files too,
 but hide a lost one whose ID a flush has taken before a repair.

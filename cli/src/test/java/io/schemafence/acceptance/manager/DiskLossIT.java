@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -39,6 +40,8 @@ class DiskLossIT {
     /** With random tokens, node 2 can be one of the two replicas of every range, and have nothing to clean up. */
     private static final List<Long> LAST_TOKENS =
             List.of(-1_126_898_858_147_589_392L, -9_142_710_946_570_942_893L, 3_000_000_000_000_000_000L);
+
+    private static final List<Integer> KEY_SEEDS = List.of(1, 2, 3, 4);
 
     private static TestCluster cluster;
     private static GapChecks checks;
@@ -101,6 +104,7 @@ class DiskLossIT {
         Path foreignDataFile = RewrittenTables.listDataFiles(cluster.getNode(1), "streamed", "numbers")
                 .get(0);
         RewrittenTables unobserved = new RewrittenTables(cluster, node, "unobserved", foreignDataFile);
+        List.of("seeded_cleaned", "seeded_repaired").forEach(keyspace -> createSeededTables(keyspace, foreignDataFile));
         new RewrittenTables(cluster, node, "observed", foreignDataFile).rewriteFiles();
         cluster.getAgent(2).kill();
         checks.runNodetool(2, "drain");
@@ -109,6 +113,8 @@ class DiskLossIT {
         cluster.awaitConnectivity();
         node.compactTables("streamed");
         unobserved.rewriteFiles();
+        checks.runNodetool(2, "cleanup", "seeded_cleaned");
+        checks.runNodetool(2, "repair", "--partitioner-range", "seeded_repaired");
         // The first row goes to its own file, so that no output has the token range of an input.
         long firstToken = cluster.executeCql("SELECT token(id) FROM streamed.numbers LIMIT 1")
                 .one()
@@ -195,6 +201,7 @@ class DiskLossIT {
         node.compactTables("compacted");
         compacted.appendRows(100, 8);
         SequenceTable flushedLater = createTable("flushed_later");
+        SequenceTable mergedLater = createTable("merged_later");
         List.of("intact", "lost_all", "reused_id").forEach(node::flushTables);
         awaitWitnesses();
         List<Path> olderFiles = listFiles(node.getDataDirectory().resolve("lost_one"));
@@ -213,6 +220,9 @@ class DiskLossIT {
         cluster.awaitConnectivity();
         flushedLater.appendRows(100, 8);
         flushedLater.flushMemtables();
+        mergedLater.appendRows(100, 8);
+        mergedLater.flushMemtables();
+        node.compactTables("merged_later");
         // The flush takes the lost file's ID, and the compaction makes Cassandra record a deletion for that ID.
         reusedId.appendRows(100, 8);
         reusedId.flushMemtables();
@@ -220,11 +230,11 @@ class DiskLossIT {
         cluster.getAgent(2).start();
         checks.awaitNodes();
 
-        JsonNode backup =
-                checks.backUpWithoutAgent(3, intact, lostAll, lostOne, reusedId, lostLog, compacted, flushedLater);
+        JsonNode backup = checks.backUpWithoutAgent(
+                3, intact, lostAll, lostOne, reusedId, lostLog, compacted, flushedLater, mergedLater);
         checks.assertUncounted(backup, 2, "files_lost");
         assertThat(checks.getKeyspaces(backup, 2, "files_lost"))
-                .contains("lost_all", "lost_one", "lost_log", "compacted", "flushed_later")
+                .contains("lost_all", "lost_one", "lost_log", "compacted", "flushed_later", "merged_later")
                 .doesNotContain("intact");
         assertThat(checks.getKeyspaces(backup, 2, "disk_rolled_back")).doesNotContain("intact");
         assertThat(backup.path("uncounted_replicas").toString()).contains("reused_id");
@@ -308,6 +318,24 @@ class DiskLossIT {
             RewrittenTables.importFile(node, keyspace, "numbers", dataFile);
         }
         table.appendRows(20, 0);
+        node.flushTables(keyspace);
+    }
+
+    /** A rewrite's result depends on the rows' positions in the ring, so each table has the keys of another seed. */
+    private static void createSeededTables(String keyspace, Path foreignDataFile) {
+        cluster.executeDdl(Stream.concat(
+                        Stream.of("CREATE KEYSPACE " + keyspace + SequenceTable.formatReplication(2)),
+                        KEY_SEEDS.stream()
+                                .map(seed -> "CREATE TABLE %s.seed_%d (id int PRIMARY KEY, payload blob)"
+                                        .formatted(keyspace, seed)))
+                .toArray(String[]::new));
+        for (int seed : KEY_SEEDS) {
+            cluster.executeCql(new Random(seed)
+                    .ints(100)
+                    .mapToObj(id -> "INSERT INTO %s.seed_%d (id) VALUES (%d);".formatted(keyspace, seed, id))
+                    .collect(Collectors.joining("", "BEGIN UNLOGGED BATCH ", "APPLY BATCH")));
+            RewrittenTables.importFile(node, keyspace, "seed_" + seed, foreignDataFile);
+        }
         node.flushTables(keyspace);
     }
 

@@ -142,12 +142,17 @@ final class TableInventory {
 
     /**
      * A replay ends with a flush, whose header tells it from a flush of later writes. A compaction's header lacks the
-     * overwritten timestamps, but still has one from before the process.
+     * overwritten timestamps, but still has one from before the process. That proves nothing if a recorded file was an input.
      */
     private boolean hasReplayedCommitLog(
             LiveTable table, List<LiveSstable> unrecorded, Supplier<List<Compaction>> compactions) {
-        List<LiveSstable> flushed =
-                unrecorded.stream().filter(this::holdsUnrecordedFlush).toList();
+        Collection<SstableSummary> missing = indexMissingFiles(table).values();
+        List<LiveSstable> flushed = unrecorded.stream()
+                .filter(this::holdsUnrecordedFlush)
+                .filter(live -> hasOnlyEarlierWrites(live, unrecorded, table)
+                        || missing.stream()
+                                .noneMatch(input -> input.getCommitLogSegment() == 0 || hasIntervalOf(live, input)))
+                .toList();
         return !flushed.isEmpty()
                 && (!lastChange.hasUnflushedMinTimestamp()
                         || flushed.stream()
@@ -156,6 +161,15 @@ final class TableInventory {
                                         .anyMatch(live -> live.headerMinTimestamp()
                                                 < TimeUnit.MILLISECONDS.toMicros(table.processStartMillis()))
                                 && !compactions.get().isEmpty()));
+    }
+
+    /** Returns whether the outputs of the flush or compaction that wrote {@code live} have only timestamps from before the process. */
+    private static boolean hasOnlyEarlierWrites(LiveSstable live, List<LiveSstable> unrecorded, LiveTable table) {
+        return unrecorded.stream()
+                .map(LiveSstable::summary)
+                .filter(output -> getCommitLogPosition(output).equals(getCommitLogPosition(live.summary())))
+                .allMatch(output ->
+                        output.getMaxTimestamp() < TimeUnit.MILLISECONDS.toMicros(table.processStartMillis()));
     }
 
     /** Cleanup and scrub remove a file's commit log intervals, but keep its header. */

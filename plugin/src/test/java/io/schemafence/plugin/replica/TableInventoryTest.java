@@ -231,6 +231,35 @@ class TableInventoryTest {
     }
 
     @Test
+    void compactionWithARecordedFilePassesForTheReplayOnlyWithoutLaterWrites() {
+        TableInventory inventory = createInventory(true, FIRST);
+        inventory.applyChange(InventoryChange.newBuilder()
+                .setTimeMillis(RECORD_MILLIS)
+                .setUnflushed(true)
+                .setUnflushedMinTimestamp(100)
+                .build());
+        long startMicros = RECORD_MILLIS * 1_000;
+        LiveSstable merged = createSstable(3, 0, 200, 0, 25);
+        for (long maxTimestamp : List.of(startMicros - 1, startMicros)) {
+            List<LiveSstable> outputs = List.of(
+                    new LiveSstable(
+                            merged.summary().toBuilder()
+                                    .setMaxTimestamp(maxTimestamp)
+                                    .build(),
+                            true,
+                            merged.commitLogIntervals(),
+                            0),
+                    createSstable(4, 0, 200, 26, 50));
+            LiveTable table = new LiveTable(outputs, TokenRanges.WHOLE_RING, RECORD_MILLIS, 0, 0, SIZE, id -> 0);
+
+            assertThat(inventory
+                            .findLoss(table, () -> List.of(new Compaction(RECORD_MILLIS, 2 * SIZE, 2 * SIZE)))
+                            .isPresent())
+                    .isEqualTo(maxTimestamp == startMicros);
+        }
+    }
+
+    @Test
     void oneCopyExplainsOneFile() {
         TableInventory inventory = createInventory(false, FIRST, SECOND);
 
