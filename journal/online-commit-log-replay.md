@@ -11,3 +11,5 @@ The first idea was to recognize the replay's flush by `FlushReason.STARTUP`. No 
 and a replay that fails halfway does not flush at all. That last case remains unnoticed if it happens entirely while no plugin is loaded, and the table is not flushed before the plugin resumes.
 
 Cost: a new base of each table in the replayed segments. Test: `BaseValidityIT.rowsOfACommitLogReplayOnARunningNodeAreRestored`.
+`ContinuousRestartIT.rowsOfAnInterruptedReplayWithoutThePluginAreRestored` shows the open case, and is expected to fail. Cassandra keeps no
+record of such a replay, so a fix must flush each written table whenever a plugin resumes the log. That was not built.

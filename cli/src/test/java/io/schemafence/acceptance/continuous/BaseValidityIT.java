@@ -12,7 +12,6 @@ import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.cluster.ClusterSettings;
 import io.schemafence.testkit.process.Polling;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -27,7 +26,6 @@ class BaseValidityIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
 
-    private static final String COMMIT_LOG = "org.apache.cassandra.db:type=Commitlog";
     private static final String DELETION = "DELETE FROM shop.%s USING TIMESTAMP 2000 WHERE id = 1";
     private static final Duration PURGEABLE_AGE = Duration.ofDays(11);
 
@@ -122,18 +120,12 @@ class BaseValidityIT {
         createTable("replayed", tableId);
         cluster.executeCql(describeWrite("replayed", 1000));
         CassandraNode node = cluster.getNode(1);
-        Path archive = FIXTURE.createDirectory();
-        List<String> names = ((List<?>) node.getJmx().getAttribute(COMMIT_LOG, "ActiveSegmentNames"))
-                .stream().map(String::valueOf).toList();
-        for (String name : names) {
-            Files.copy(node.getStorageDirectory().resolve("commitlog").resolve(name), archive.resolve(name));
-        }
+        List<Path> segments = TableFiles.copyCommitLog(node, FIXTURE.createDirectory());
         cluster.executeDdl("DROP TABLE shop.replayed");
         createTable("replayed", tableId);
         takeBackup(cluster);
 
-        names.forEach(name -> node.getJmx()
-                .invoke(COMMIT_LOG, "recover", archive.resolve(name).toString()));
+        segments.forEach(segment -> node.getJmx().invoke(TableFiles.COMMIT_LOG, "recover", segment.toString()));
 
         assertRestoresTable(cluster, takeBackup(cluster), "shop.replayed");
     }

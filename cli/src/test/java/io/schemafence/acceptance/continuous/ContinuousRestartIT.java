@@ -11,6 +11,7 @@ import com.google.common.collect.MoreCollectors;
 import com.google.common.io.MoreFiles;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.cluster.ServiceProcess;
 import io.schemafence.testkit.process.Polling;
@@ -28,18 +29,23 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
  * Each row has one replica, so no other node hides a loss. Node 1 loads the plugin with {@code -javaagent}, and node 2 runs
  * without one until its agent attaches it. Renewals are paused, so a new base appears as a backup's fallback.
  */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ContinuousRestartIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
 
     private static final int BATCH_ROW_COUNT = 40;
+    private static final String INTERRUPTED_REPLAY = "io.schemafence.testnode:type=InterruptedReplay";
 
     private static TestCluster cluster;
     private static CassandraNode attachedNode;
@@ -194,6 +200,34 @@ class ContinuousRestartIT {
         assertAttachedNodeFellBack(backupId, "shop.recreated");
         List.of("shop.file_added", "shop.imported", "toggled.items")
                 .forEach(table -> assertRestoresTable(cluster, backupId, table));
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    @ExpectedFailure("rows after the replay")
+    void rowsOfAnInterruptedReplayWithoutThePluginAreRestored() throws IOException {
+        UUID tableId = UUID.randomUUID();
+        createTable("shop.replayed", tableId);
+        IntStream.rangeClosed(1, 5).forEach(index -> insertRows("shop.replayed", index * BATCH_ROW_COUNT));
+        List<Path> segments = TableFiles.copyCommitLog(attachedNode, FIXTURE.createDirectory());
+        cluster.executeDdl("DROP TABLE shop.replayed");
+        createTable("shop.replayed", tableId);
+        takeBackup(cluster);
+        attachingAgent.stop();
+        attachedNode.stop();
+        startNode(attachedNode);
+
+        attachedNode.getJmx().createMBean(INTERRUPTED_REPLAY, "io.schemafence.testnode.InterruptedReplay");
+        segments.forEach(
+                segment -> attachedNode.getJmx().invoke(INTERRUPTED_REPLAY, "replaySegment", segment.toString()));
+        Polling.waitUntil(
+                "the table has replayed rows",
+                () -> ContinuousBackups.readRows(cluster, "shop.replayed").size() > BATCH_ROW_COUNT);
+        startAttachingAgent();
+
+        assertThat(ContinuousBackups.restoreRows(cluster, takeBackup(cluster), "shop.replayed"))
+                .as("rows after the replay")
+                .isEqualTo(ContinuousBackups.readRows(cluster, "shop.replayed"));
     }
 
     /** Leaves the attached node without an SSTable of {@code table}, so that only the stored log has the tombstones. */

@@ -6,11 +6,25 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 
-/** Provides SSTables that a test imports or streams. */
+/** Provides the SSTables and commit log segments that a test imports, streams or replays. */
 public final class TableFiles {
+    static final String COMMIT_LOG = "org.apache.cassandra.db:type=Commitlog";
+
     private TableFiles() {}
+
+    /** Copies the node's active commit log segments into {@code directory}, and returns the copies. */
+    static List<Path> copyCommitLog(CassandraNode node, Path directory) throws IOException {
+        List<Path> copies = new ArrayList<>();
+        for (Object name : (List<?>) node.getJmx().getAttribute(COMMIT_LOG, "ActiveSegmentNames")) {
+            copies.add(Files.copy(
+                    node.getStorageDirectory().resolve("commitlog/" + name), directory.resolve(name.toString())));
+        }
+        return copies;
+    }
 
     /** Returns a directory that ends in {@code keyspace/table}, and holds the table's rows as SSTables. */
     public static Path exportTable(CassandraNode node, String keyspace, String table) {
