@@ -35,8 +35,12 @@ final class CronTimes {
             checkArgument(fields.size() == 5 || fields.size() == 6, "it has %s fields; expected 5 or 6", fields.size());
             int dayOfMonthIndex = fields.size() - 3;
             int dayOfWeekIndex = fields.size() - 1;
-            // cron-utils reads SUN as 7, with which no range can start.
-            fields.set(dayOfWeekIndex, fields.get(dayOfWeekIndex).replaceAll("(?i)SUN-(?!SUN|7)", "0-"));
+            // cron-utils reads SUN as 7, with which no range can start. The end of 0-7 repeats its start.
+            fields.set(
+                    dayOfWeekIndex,
+                    fields.get(dayOfWeekIndex)
+                            .replaceAll("(?i)SUN-(?!SUN)", "0-")
+                            .replaceAll("\\b0-7\\b", "0-6"));
             List<String> dayFields = List.of(fields.get(dayOfMonthIndex), fields.get(dayOfWeekIndex));
             requiresBothDayFields = dayFields.stream().anyMatch(field -> field.startsWith("*"));
             expressions = dayFields.contains("*") || dayFields.contains("?")
