@@ -2,6 +2,7 @@ package io.schemafence.agent.download;
 
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.schemafence.agent.rate.Throttle;
 import io.schemafence.agent.restore.StagingPipeline;
@@ -100,6 +101,13 @@ public final class BackupDownloader {
                                     : ""));
         }
 
+        // This refuses a view before any file is written.
+        List<String> viewWarnings = nodes.stream()
+                .map(schemas)
+                .distinct()
+                .flatMap(schema -> new SchemaFiles(schema).listWarnings().stream())
+                .distinct()
+                .toList();
         Path output = createEmptyDirectory(request.outputDirectory());
         List<NodeDirectory> directories = new ArrayList<>();
         for (SavedNode node : nodes) {
@@ -122,13 +130,7 @@ public final class BackupDownloader {
                 directories.stream().mapToLong(NodeDirectory::getSstableCount).sum(),
                 directories.stream().mapToLong(NodeDirectory::getTotalBytes).sum(),
                 droppedTables,
-                Stream.concat(
-                                listWarnings(backup, root, request.selection()).stream(),
-                                nodes.stream()
-                                        .map(schemas)
-                                        .distinct()
-                                        .flatMap(schema -> new SchemaFiles(schema).listWarnings().stream())
-                                        .distinct())
+                Stream.concat(listWarnings(backup, root, request.selection()).stream(), viewWarnings.stream())
                         .toList());
     }
 
@@ -218,13 +220,24 @@ public final class BackupDownloader {
                         .toList(),
                 glob -> false);
         TableSelection notExcluded = new TableSelection(List.of(), selection.excludes());
-        List<TableDefinition> tables = schema.getTablesList().stream()
+        List<TableDefinition> available = schema.getTablesList().stream()
                 .filter(table -> !omittedIds.contains(TableId.fromBytes(table.getId())))
                 .filter(table -> saved.matches(table.getKeyspace(), table.getName()))
+                .filter(table -> notExcluded.matches(table.getKeyspace(), table.getName()))
+                .toList();
+        Set<ByteString> availableIds =
+                available.stream().map(TableDefinition::getId).collect(Collectors.toSet());
+        // A view can neither be created nor built without its base table.
+        Set<ByteString> selectedIds = available.stream()
                 .filter(table -> selection.selectsRows(table.getKeyspace(), table.getName()))
-                .filter(table -> !table.hasView()
-                        || notExcluded.matches(
-                                table.getKeyspace(), table.getView().getBaseTableName()))
+                .map(table -> table.hasView()
+                        ? List.of(table.getId(), table.getView().getBaseTableId())
+                        : List.of(table.getId()))
+                .filter(availableIds::containsAll)
+                .flatMap(List::stream)
+                .collect(Collectors.toSet());
+        List<TableDefinition> tables = available.stream()
+                .filter(table -> selectedIds.contains(table.getId()))
                 .toList();
         Set<String> keyspaces =
                 tables.stream().map(TableDefinition::getKeyspace).collect(Collectors.toSet());

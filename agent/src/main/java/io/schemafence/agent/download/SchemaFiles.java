@@ -4,14 +4,19 @@ import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.repository.cql.InitialSchema;
 import io.schemafence.repository.cql.SchemaScript;
+import io.schemafence.repository.cql.TableStatements;
+import io.schemafence.repository.cql.ViewFilter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 
 /**
  * The CQL scripts of a download. A view's saved SSTables lack rows if Cassandra was still building it, and an import derives
@@ -23,18 +28,35 @@ final class SchemaFiles {
 
     private final ClusterSchema schema;
     private final List<TableDefinition> rebuiltViews = new ArrayList<>();
-    private final List<TableDefinition> initialViews = new ArrayList<>();
+    private final List<String> columnListWarnings = new ArrayList<>();
 
+    /** Refuses a {@code schema} with a view that the scripts cannot build from its table. */
     SchemaFiles(ClusterSchema schema) {
         this.schema = schema;
         Map<ByteString, TableDefinition> tablesById = Maps.uniqueIndex(schema.getTablesList(), TableDefinition::getId);
-        for (TableDefinition view : schema.getTablesList()) {
-            TableDefinition base =
-                    view.hasView() ? tablesById.get(view.getView().getBaseTableId()) : null;
-            if (base != null) {
-                (InitialSchema.selectViews(base, List.of(view)).isEmpty() ? rebuiltViews : initialViews).add(view);
-            }
+        schema.getTablesList().stream()
+                .filter(TableDefinition::hasView)
+                .forEach(view -> addView(
+                        view,
+                        Objects.requireNonNull(tablesById.get(view.getView().getBaseTableId()))));
+    }
+
+    private void addView(TableDefinition view, TableDefinition base) {
+        String name = view.getKeyspace() + "." + view.getName();
+        Optional<String> problem = InitialSchema.hasRejectedType(view)
+                ? Optional.of("its key has gained a duration, so only `schemafence restore` can build it")
+                : ViewFilter.findAmbiguity(schema, view);
+        if (problem.isPresent()) {
+            throw new InvalidInputException(
+                    "View " + name + ": " + problem.get() + "; download with --exclude " + name);
         }
+        TableDefinition.Builder rebuilt = view.toBuilder();
+        if (!TableStatements.selectEarlyViews(base, List.of(view)).isEmpty()) {
+            rebuilt.getViewBuilder().setIncludeAllColumns(false);
+            columnListWarnings.add(VIEWS_FILE_NAME + " lists the columns of view " + name
+                    + ", because Cassandra rejects SELECT * on a table with a static column");
+        }
+        rebuiltViews.add(rebuilt.build());
     }
 
     /** Writes schema.cql last, because it shows that {@code directory} is complete. */
@@ -50,10 +72,7 @@ final class SchemaFiles {
         if (!rebuiltViews.isEmpty()) {
             warnings.add("The SSTables of views may lack rows; run " + VIEWS_FILE_NAME + " once the tables are loaded");
         }
-        initialViews.forEach(
-                view -> warnings.add(
-                        "The SSTables of view " + view.getKeyspace() + "." + view.getName()
-                                + " may lack rows, and Cassandra cannot create it on the loaded table; `schemafence restore` builds it"));
+        warnings.addAll(columnListWarnings);
         return warnings;
     }
 }

@@ -108,7 +108,7 @@ class TableSelectionIT {
                         + " WHERE k IS NOT NULL AND r = {zone: 1} PRIMARY KEY (r, k)");
         try {
             cluster.executeCql("INSERT INTO app.items (k, r) VALUES (1, {zone: 1})");
-            cluster.executeDdl("ALTER TYPE app.region RENAME zone TO area");
+            cluster.executeDdl("ALTER TYPE app.region RENAME zone TO area AND city TO zone");
             String id = cluster.runJson("backup", "--include", "app.items")
                     .path("id")
                     .asText();
@@ -119,7 +119,7 @@ class TableSelectionIT {
             assertThat(cluster.executeCql("SELECT * FROM app_copy.accepted").all())
                     .hasSize(1);
             assertThat(cluster.runCli("backup", "--include", "app.*", "--json").stdout())
-                    .contains("in view app.rejected");
+                    .contains("definition_rejected", "app.rejected");
         } finally {
             cluster.executeDdl("DROP KEYSPACE app");
         }
@@ -130,6 +130,21 @@ class TableSelectionIT {
         assertThat(downloadTables(fullBackupId, "--exclude", "shop.users"))
                 .contains("shop/orders")
                 .doesNotContain("shop/users", "shop/by_v", "system_traces/sessions");
+    }
+
+    @Test
+    void downloadOfAViewHasItsDefinitionAndItsBaseTable() {
+        Path directory = FIXTURE.createDirectory();
+
+        cluster.runJson("download", fullBackupId, "--output-directory", directory.toString(), "--include", "shop.by_v");
+
+        assertThat(directory.resolve("schema.cql"))
+                .content()
+                .contains("CREATE TABLE shop.users", "CREATE MATERIALIZED VIEW shop.by_v")
+                .doesNotContain("orders");
+        assertThat(directory)
+                .isDirectoryContaining("glob:**/views.cql")
+                .isDirectoryRecursivelyContaining("glob:**/shop/users/*-Data.db");
     }
 
     @Test

@@ -10,7 +10,6 @@ import com.google.common.io.MoreFiles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
-import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.testkit.process.CommandResult;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -147,50 +146,74 @@ class AlteredSchemaIT {
         assertThat(restoreKeyspace().rows()).isEqualTo(expected);
     }
 
-    /** journal/view-filter-with-replaced-function.md */
-    @Test
-    @ExpectedFailure("rows of the view with a replaced function")
-    void viewWhoseFunctionWasReplacedHasTheSameRows() {
+    @Order(Integer.MAX_VALUE)
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void viewWhoseFunctionWasReplacedIsRefused(boolean hasEarlierBackup) {
         String function = "FUNCTION KS.increment(a int) CALLED ON NULL INPUT RETURNS int LANGUAGE java AS ";
-        executeStatements("CREATE " + function + "'return a + 1;'");
+        executeStatements("CREATE " + function + "'return a;'", "CREATE OR REPLACE " + function + "'return a + 1;'");
         createFilteredView("items", "int", "c = increment(1)", "2");
+        if (hasEarlierBackup) {
+            takeBackup();
+        }
         executeStatements(
                 "INSERT INTO KS.items (k, c) VALUES (1, 3)", "CREATE OR REPLACE " + function + "'return a + 2;'");
+
+        assertViewIsRefused("function " + keyspace + ".increment");
+    }
+
+    @Test
+    void viewWhoseFilterNamesARenamedFieldIsRestorable() {
+        executeStatements(
+                "CREATE TYPE KS.tag (version int, code int)",
+                "ALTER TYPE KS.tag RENAME version TO code AND code TO version");
+        createFilteredView("items", "frozen<tag>", "c = {code: 1}", "{code: 1}");
+        executeStatements(
+                "INSERT INTO KS.items (k, c) VALUES (1, {version: 1})",
+                "ALTER TYPE KS.tag RENAME code TO number",
+                "ALTER TYPE KS.tag RENAME number TO id");
         SortedSet<String> expected = readContents(cluster, keyspace).rows();
 
+        assertThat(restoreKeyspace().rows()).hasSize(3).isEqualTo(expected);
         assertThat(restoreKeyspace().rows())
-                .as("rows of the view with a replaced function")
+                .as("rows from a backup of the restored view")
                 .isEqualTo(expected);
     }
 
-    /** journal/definition-validation.md */
-    @Test
-    @ExpectedFailure("status of the backup after the rename")
-    void viewWhoseFilterNamesARenamedFieldIsRestorable() {
-        executeStatements("CREATE TYPE KS.tag (code int, version int)");
-        createFilteredView("items", "frozen<tag>", "c = {code: 1}", "{code: 1}");
-        executeStatements("ALTER TYPE KS.tag RENAME code TO id");
-
-        JsonNode backup = cluster.runCli("backup", "--json").parseJson();
-
-        assertThat(backup.path("reason_code").asText("")).isIn("", "definition_rejected");
-        assertThat(backup.path("status").asText())
-                .as("status of the backup after the rename")
-                .isEqualTo("restorable");
-    }
-
-    /** journal/view-filter-with-swapped-fields.md */
-    @Test
-    @ExpectedFailure("rows of the view after the swap")
-    void viewWhoseFilterFieldsSwappedNamesHasTheSameRows() {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "RENAME a TO b AND b TO a",
+                "RENAME a TO x;RENAME b TO a;RENAME x TO b",
+                "RENAME a TO x;ADD a int"
+            })
+    void viewWhoseFilterFieldsSwappedNamesIsRefused(String alterations) {
         executeStatements("CREATE TYPE KS.pair (a int, b int)");
         createFilteredView("items", "frozen<pair>", "c = {a: 1, b: 2}", "{a: 1, b: 2}");
-        executeStatements(
-                "INSERT INTO KS.items (k, c) VALUES (1, {a: 2, b: 1})", "ALTER TYPE KS.pair RENAME a TO b AND b TO a");
-        SortedSet<String> expected = readContents(cluster, keyspace).rows();
+        executeStatements("INSERT INTO KS.items (k, c) VALUES (1, {a: 2, b: 1})");
+        Splitter.on(';').split(alterations).forEach(text -> executeStatements("ALTER TYPE KS.pair " + text));
 
-        assertThat(restoreKeyspace().rows())
-                .as("rows of the view after the swap")
+        assertViewIsRefused("field a was renamed");
+    }
+
+    @Test
+    void masksWithNestedZeroDurationsAreRestored() {
+        executeStatements(
+                "CREATE TYPE KS.pause (length duration, note text)",
+                "CREATE TABLE KS.calls (k int PRIMARY KEY, a frozen<list<duration>>, b frozen<map<text, duration>>, c frozen<pause>, d tuple<int, duration>)",
+                "ALTER TABLE KS.calls ALTER a MASKED WITH mask_replace([0s])",
+                "ALTER TABLE KS.calls ALTER b MASKED WITH mask_replace({'x': 0s, 'y': 1h})",
+                "ALTER TABLE KS.calls ALTER c MASKED WITH mask_replace({length: 0s})",
+                "ALTER TABLE KS.calls ALTER d MASKED WITH mask_replace((1, 0s))");
+        String backupId = takeBackup();
+        String expected =
+                cluster.runJson("schema", "show", backupId).path("cql").asText();
+        assertThat(expected).contains("mask_replace([system.blob_as_duration(0x000000)])");
+
+        dropKeyspace();
+        cluster.runJson("restore", backupId);
+
+        assertThat(cluster.runJson("schema", "show", takeBackup()).path("cql").asText())
                 .isEqualTo(expected);
     }
 
@@ -245,20 +268,29 @@ class AlteredSchemaIT {
 
     @Test
     void viewThatCannotBeCreatedIsNamedByTheBackup() {
-        executeStatements("CREATE TYPE KS.tag (code int, version int)");
-        createFilteredView("items", "frozen<tag>", "c = {code: 1}", "{code: 1}");
+        executeStatements(
+                "CREATE FUNCTION KS.increment(a int) CALLED ON NULL INPUT RETURNS int LANGUAGE java AS 'return a + 1;'");
+        createFilteredView("items", "int", "c = increment(1)", "2");
+        executeStatements("INSERT INTO KS.items (k, c) VALUES (1, 3)");
         takeBackup();
-        executeStatements("ALTER TYPE KS.tag RENAME code TO id");
+        // The second statement makes the plugin evaluate the filter again.
+        executeStatements(
+                "DROP FUNCTION KS.increment", "ALTER MATERIALIZED VIEW KS.items_view WITH comment = 'altered'");
 
+        assertViewIsRefused("Cassandra rejects");
+    }
+
+    private void assertViewIsRefused(String expectedCause) {
         JsonNode backup = cluster.runCli("backup", "--json").parseJson();
 
         assertThat(backup.path("status").asText()).isEqualTo("incomplete");
         assertThat(backup.path("reason_code").asText()).isEqualTo("definition_rejected");
+        assertThat(backup.toString()).contains(expectedCause);
         String backupId = backup.path("id").asText();
         dropKeyspace();
         assertRefused(cluster.runCli("restore", backupId), keyspace + ".items_view", "--exclude");
         cluster.runJson("restore", backupId, "--exclude", keyspace + ".items_view");
-        assertThat(readContents(cluster, keyspace).rows()).hasSize(1);
+        assertThat(readContents(cluster, keyspace).rows()).hasSize(2);
     }
 
     @Test

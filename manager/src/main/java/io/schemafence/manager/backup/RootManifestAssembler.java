@@ -26,6 +26,7 @@ import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.cql.SystemKeyspaces;
+import io.schemafence.repository.cql.ViewFilter;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
@@ -37,6 +38,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -123,9 +125,13 @@ final class RootManifestAssembler {
         Set<ByteString> liveIds =
                 liveTables.stream().map(TableDefinition::getId).collect(Collectors.toSet());
         for (TableDefinition table : fenced.metadata().schema().getTablesList()) {
-            String rejection = fenced.metadata().rejections().get(table.getId());
+            Optional<String> rejection = ViewFilter.findAmbiguity(
+                            fenced.metadata().schema(), table)
+                    .map(ambiguity -> ambiguity + "; create the view again")
+                    .or(() -> Optional.ofNullable(fenced.metadata().rejections().get(table.getId()))
+                            .map(reason -> "Cassandra rejects the statements that create it: " + reason));
             boolean isSelected = liveIds.contains(table.getId());
-            if (rejection != null
+            if (rejection.isPresent()
                     && (isSelected
                             || (table.hasView()
                                     && liveIds.contains(table.getView().getBaseTableId())))) {
@@ -134,7 +140,7 @@ final class RootManifestAssembler {
                         .setKeyspace(table.getKeyspace())
                         .setTable(table.getName())
                         .setKind(TableProblem.Kind.DEFINITION_REJECTED)
-                        .setDetail("Cassandra rejects the statements that create it: " + rejection)
+                        .setDetail(rejection.get())
                         .setPreventsRestore(isSelected);
             }
         }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param name the table or view, if the statement has one
  * @param replication the options that a keyspace statement sets, as they were written, or empty
  */
-record LoggedStatement(
+public record LoggedStatement(
         AuditLogEntryType type, String keyspace, @Nullable String name, Map<String, String> replication) {
     /** All versions up to this one start with the session's keyspace and the statement. */
     private static final int MAX_VERSION = 9;
@@ -33,6 +33,16 @@ record LoggedStatement(
 
     /** Returns empty, without parsing it, for a statement that neither creates anything nor concerns a keyspace. */
     static Optional<LoggedStatement> parseEntry(ByteBuffer transformation) throws IOException {
+        return parseStatement(transformation, RELEVANT_KEYWORD).map(statement -> {
+            AuditLogContext context = statement.getAuditLogContext();
+            return new LoggedStatement(
+                    context.auditLogEntryType, context.keyspace, context.scope, readReplication(statement));
+        });
+    }
+
+    /** Returns the statement of a schema change, or empty if its text has no match of {@code relevantText}. */
+    public static Optional<CQLStatement> parseStatement(ByteBuffer transformation, Pattern relevantText)
+            throws IOException {
         try (DataInputBuffer input = new DataInputBuffer(transformation, true)) {
             int version = input.readUnsignedVInt32();
             if (version < 0 || version > MAX_VERSION) {
@@ -41,13 +51,10 @@ record LoggedStatement(
             }
             String sessionKeyspace = input.readBoolean() ? input.readUTF() : null;
             String cql = input.readUTF();
-            if (!RELEVANT_KEYWORD.matcher(cql).find()) {
+            if (!relevantText.matcher(cql).find()) {
                 return Optional.empty();
             }
-            CQLStatement statement = QueryProcessor.getStatement(cql, ClientState.forInternalCalls(sessionKeyspace));
-            AuditLogContext context = statement.getAuditLogContext();
-            return Optional.of(new LoggedStatement(
-                    context.auditLogEntryType, context.keyspace, context.scope, readReplication(statement)));
+            return Optional.of(QueryProcessor.getStatement(cql, ClientState.forInternalCalls(sessionKeyspace)));
         }
     }
 

@@ -49,7 +49,7 @@ public final class MetadataLogReader {
     }
 
     /** Returns the end, within one page, of the run of epochs that neither copy has and that {@code firstEpoch} starts. */
-    static long findLastAbsentEpoch(long firstEpoch, long maxEpoch) {
+    public static long findLastAbsentEpoch(long firstEpoch, long maxEpoch) {
         long lastEpoch = Math.min(maxEpoch, firstEpoch + PAGE_ENTRY_COUNT - 1);
         return Stream.of(LOCAL_TABLE, CMS_TABLE)
                 .flatMap(table -> selectRows(table, "epoch", firstEpoch, lastEpoch).keySet().stream())

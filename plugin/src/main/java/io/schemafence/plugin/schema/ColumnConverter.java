@@ -6,12 +6,10 @@ import io.schemafence.protocol.format.ColumnDefinition;
 import io.schemafence.protocol.format.ColumnKind;
 import io.schemafence.protocol.format.DroppedColumnDefinition;
 import io.schemafence.protocol.format.MaskDefinition;
-import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import org.apache.cassandra.cql3.CQL3Type;
 import org.apache.cassandra.cql3.constraints.AbstractFunctionConstraint;
 import org.apache.cassandra.cql3.constraints.ColumnConstraint;
 import org.apache.cassandra.cql3.constraints.FunctionColumnConstraint;
@@ -100,13 +98,10 @@ final class ColumnConverter {
                 .setFunctionName(mask.function.name().name)
                 .setUserDefined(!mask.function.isNative());
         for (int index = 0; index < mask.partialArgumentTypes().size(); index++) {
-            CQL3Type type = mask.partialArgumentTypes().get(index).asCQL3Type();
-            ByteBuffer value = mask.partialArgumentValues().get(index);
-            result.addArguments(Optional.of(type)
-                    .filter(CQL3Type.Native.class::isInstance)
-                    .flatMap(nativeType ->
-                            ExactTerms.renderValue(SchemaConstants.SYSTEM_KEYSPACE_NAME, value, nativeType))
-                    .orElseGet(() -> type.toCQLLiteral(value)));
+            result.addArguments(ExactTerms.renderElements(
+                    SchemaConstants.SYSTEM_KEYSPACE_NAME,
+                    mask.partialArgumentValues().get(index),
+                    mask.partialArgumentTypes().get(index)));
         }
         return result.build();
     }

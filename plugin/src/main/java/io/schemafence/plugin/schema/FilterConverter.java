@@ -2,12 +2,15 @@ package io.schemafence.plugin.schema;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.cassandra.cql3.ColumnIdentifier;
 import org.apache.cassandra.cql3.ColumnSpecification;
 import org.apache.cassandra.cql3.ColumnsExpression;
@@ -36,6 +39,7 @@ import org.apache.cassandra.schema.ColumnMetadata;
 import org.apache.cassandra.schema.KeyspaceMetadata;
 import org.apache.cassandra.schema.SchemaConstants;
 import org.apache.cassandra.schema.ViewMetadata;
+import org.apache.cassandra.utils.ByteBufferUtil;
 import org.apache.cassandra.utils.FBUtilities;
 import org.jspecify.annotations.Nullable;
 
@@ -47,14 +51,54 @@ import org.jspecify.annotations.Nullable;
 final class FilterConverter {
     private final KeyspaceMetadata keyspace;
     private final ViewMetadata view;
+    private final FilterHistory history;
+    private final Set<FunctionName> calledFunctions = new LinkedHashSet<>();
+    private final Set<FieldIdentifier> ambiguousFields = new LinkedHashSet<>();
+    private boolean dependsOnFieldNames;
+    private final String filter;
 
-    FilterConverter(KeyspaceMetadata keyspace, ViewMetadata view) {
+    FilterConverter(KeyspaceMetadata keyspace, ViewMetadata view, FilterHistory history) {
         this.keyspace = keyspace;
         this.view = view;
+        this.history = history;
+        filter = view.whereClause.relations.stream().map(this::renderRelation).collect(Collectors.joining(" AND "));
     }
 
-    String renderFilter() {
-        return view.whereClause.relations.stream().map(this::renderRelation).collect(Collectors.joining(" AND "));
+    String getFilter() {
+        return filter;
+    }
+
+    /** Returns false if the results are the same for every history. */
+    boolean dependsOnHistory() {
+        return dependsOnFieldNames || !calledFunctions.isEmpty();
+    }
+
+    /**
+     * Returns why no filter is known to describe the view's rows. A node interprets the text once in each process, so after a
+     * change of its meaning the view can have rows of both meanings.
+     */
+    Optional<String> findAmbiguity() {
+        if (!history.isComplete() && dependsOnHistory()) {
+            return Optional.of("the metadata log does not show whether its fields or functions have changed");
+        }
+        return Stream.concat(
+                        ambiguousFields.stream()
+                                .map(name ->
+                                        "field " + name + " was renamed, and another field may have had that name"),
+                        calledFunctions.stream()
+                                .filter(this::hasChanged)
+                                .map(name -> "function " + name + " or one of its types has changed"))
+                .sorted()
+                .findFirst();
+    }
+
+    /** A function's body can address fields by name. */
+    private boolean hasChanged(FunctionName name) {
+        return history.functionNames().contains(name)
+                || history.renames().stream()
+                        .map(rename -> ByteBufferUtil.bytes(rename.typeName()))
+                        .anyMatch(typeName -> keyspace.userFunctions.get(name).stream()
+                                .anyMatch(function -> function.referencesUserType(typeName)));
     }
 
     private String renderRelation(Relation relation) {
@@ -112,10 +156,12 @@ final class FilterConverter {
         } else if (term instanceof UserTypes.Literal fields) {
             return renderFields(fields, type instanceof UserType userType ? userType : null);
         } else if (term instanceof TypeCast || term instanceof FunctionCall.Raw) {
+            // This also records the functions and fields of a term that is replaced by its value.
+            String expression = renderExpression(term);
             return Optional.ofNullable(type)
                     .filter(unused -> needsCurrentSchema(term))
                     .flatMap(known -> evaluateTerm(term, known))
-                    .orElseGet(() -> renderExpression(term));
+                    .orElse(expression);
         }
         return term.getText();
     }
@@ -124,22 +170,38 @@ final class FilterConverter {
         if (term instanceof TypeCast) {
             return "(" + requireField(term, "type") + ")" + renderTerm((Term.Raw) requireField(term, "term"), null);
         }
+        findUserFunction(term).ifPresent(calledFunctions::add);
         CqlBuilder name = new CqlBuilder();
         ((FunctionName) requireField(term, "name")).appendCqlTo(name);
         return name + "(" + renderElements(term, "terms", index -> null) + ")";
     }
 
-    /** A literal keeps a field's name after a rename. The field is then certain only if the type has no other. */
     private String renderFields(UserTypes.Literal literal, @Nullable UserType type) {
         return literal.entries.entrySet().stream()
                 .map(entry -> {
-                    FieldIdentifier name = type != null && type.size() == 1 ? type.fieldName(0) : entry.getKey();
+                    FieldIdentifier name = resolveField(entry.getKey(), type);
                     return ColumnIdentifier.maybeQuote(name.toString()) + ": "
                             + renderTerm(
                                     entry.getValue(),
                                     type == null ? null : findSubtype(type, type.fieldPosition(name)));
                 })
                 .collect(Collectors.joining(", ", "{", "}"));
+    }
+
+    /** Returns the current name of a field. A literal keeps {@code name} after a rename. */
+    private FieldIdentifier resolveField(FieldIdentifier name, @Nullable UserType type) {
+        if (type != null && type.size() == 1) {
+            return type.fieldName(0);
+        }
+        dependsOnFieldNames = true;
+        List<Integer> indexes = type == null ? List.of() : history.findFieldIndexes(type, name);
+        if (type != null && indexes.size() == 1) {
+            return type.fieldName(indexes.get(0));
+        }
+        if (history.isRenamed(name)) {
+            ambiguousFields.add(name);
+        }
+        return name;
     }
 
     private String renderElements(Term.Raw term, String fieldName, IntFunction<@Nullable AbstractType<?>> types) {
@@ -153,13 +215,17 @@ final class FilterConverter {
         if (!(term instanceof FunctionCall.Raw)) {
             return term instanceof TypeCast;
         }
-        FunctionName name = (FunctionName) requireField(term, "name");
-        boolean isUserFunction = name.hasKeyspace()
-                ? !name.keyspace.equals(SchemaConstants.SYSTEM_KEYSPACE_NAME)
-                : !keyspace.userFunctions
-                        .get(new FunctionName(keyspace.name, name.name))
-                        .isEmpty();
-        return isUserFunction || readTerms(term, "terms").stream().anyMatch(this::needsCurrentSchema);
+        return findUserFunction(term).isPresent()
+                || readTerms(term, "terms").stream().anyMatch(this::needsCurrentSchema);
+    }
+
+    private Optional<FunctionName> findUserFunction(Term.Raw call) {
+        FunctionName name = (FunctionName) requireField(call, "name");
+        return name.hasKeyspace()
+                ? Optional.of(name).filter(unused -> !name.keyspace.equals(SchemaConstants.SYSTEM_KEYSPACE_NAME))
+                : Optional.of(new FunctionName(keyspace.name, name.name))
+                        .filter(qualified ->
+                                !keyspace.userFunctions.get(qualified).isEmpty());
     }
 
     /** Returns empty if the function fails or was dropped, or the value has no exact text. The backup's validation of the view then reports that. */
@@ -185,7 +251,7 @@ final class FilterConverter {
                 .stream().map(Term.Raw.class::cast).toList();
     }
 
-    private static Object requireField(Object owner, String name) {
+    static Object requireField(Object owner, String name) {
         return Objects.requireNonNull(readField(owner, name));
     }
 

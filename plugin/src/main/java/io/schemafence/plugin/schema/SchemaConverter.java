@@ -38,11 +38,14 @@ public final class SchemaConverter {
             new MapMaker().weakKeys().makeMap();
     private final Map<KeyspaceMetadata, ConvertedKeyspace> keyspaces =
             new MapMaker().weakKeys().makeMap();
-    private final Map<ViewMetadata, ViewDefinition> views =
+    private final Map<ViewMetadata, ConvertedView> views =
             new MapMaker().weakKeys().makeMap();
+    private final FilterHistoryReader histories = new FilterHistoryReader();
     private final Interner<TableOptions> options = Interners.newWeakInterner();
 
     private record ConvertedKeyspace(KeyspaceDefinition definition, List<TableDefinition> tables) {}
+
+    private record ConvertedView(ViewDefinition definition, FilterHistory history, boolean dependsOnHistory) {}
 
     public ClusterSchema convertSchema(ClusterMetadata metadata) {
         return convertSchema(metadata, keyspace -> true);
@@ -55,9 +58,37 @@ public final class SchemaConverter {
         metadata.schema.getKeyspaces().stream()
                 .filter(keyspace -> keyspaceFilter.test(keyspace.name))
                 .sorted(Comparator.comparing(keyspace -> keyspace.name))
-                .map(keyspace -> keyspaces.computeIfAbsent(keyspace, this::convertKeyspace))
-                .forEach(keyspace -> schema.addKeyspaces(keyspace.definition()).addAllTables(keyspace.tables()));
+                .forEach(keyspace -> {
+                    ConvertedKeyspace converted = keyspaces.computeIfAbsent(keyspace, this::convertKeyspace);
+                    schema.addKeyspaces(converted.definition());
+                    converted
+                            .tables()
+                            .forEach(table -> schema.addTables(
+                                    table.hasView()
+                                            ? applyHistory(keyspace, table, metadata.epoch.getEpoch())
+                                            : table));
+                });
         return schema.build();
+    }
+
+    /** A replaced function changes the meaning of a filter, but not the view's metadata object. */
+    private TableDefinition applyHistory(KeyspaceMetadata keyspace, TableDefinition table, long epoch) {
+        ViewMetadata view = keyspace.views.get(table.getName()).orElseThrow();
+        ConvertedView converted = getConvertedView(keyspace, view);
+        if (converted.dependsOnHistory()) {
+            FilterHistory history = histories.readHistory(view, epoch);
+            // A function can be replaced during the conversion.
+            while (!history.equals(converted.history())) {
+                converted = convertView(keyspace, view, history);
+                history = histories.readHistory(view, epoch);
+            }
+            views.put(view, converted);
+        }
+        return table.toBuilder().setView(converted.definition()).build();
+    }
+
+    private ConvertedView getConvertedView(KeyspaceMetadata keyspace, ViewMetadata view) {
+        return views.computeIfAbsent(view, key -> convertView(keyspace, key, FilterHistory.UNCHANGED));
     }
 
     /** Converts a table. A view's {@code view} field stays unset, because only its keyspace holds that. */
@@ -70,7 +101,7 @@ public final class SchemaConverter {
         return keyspace.views
                 .get(table.name)
                 .map(view -> definition.toBuilder()
-                        .setView(views.computeIfAbsent(view, key -> convertView(keyspace, key)))
+                        .setView(getConvertedView(keyspace, view).definition())
                         .build())
                 .orElse(definition);
     }
@@ -144,14 +175,16 @@ public final class SchemaConverter {
                 .build();
     }
 
-    private static ViewDefinition convertView(KeyspaceMetadata keyspace, ViewMetadata view) {
-        String filter = new FilterConverter(keyspace, view).renderFilter();
-        return ViewDefinition.newBuilder()
+    private static ConvertedView convertView(KeyspaceMetadata keyspace, ViewMetadata view, FilterHistory history) {
+        FilterConverter filter = new FilterConverter(keyspace, view, history);
+        ViewDefinition definition = ViewDefinition.newBuilder()
                 .setBaseTableId(convertId(view.baseTableId))
                 .setBaseTableName(view.baseTableName)
                 .setIncludeAllColumns(view.includeAllColumns)
-                .setWhereClause(filter)
-                .setWhereClauseEscaped(!filter.equals(view.whereClause.toCQLString()))
+                .setWhereClause(filter.getFilter())
+                .setWhereClauseEscaped(true)
+                .setFilterAmbiguity(filter.findAmbiguity().orElse(""))
                 .build();
+        return new ConvertedView(definition, history, filter.dependsOnHistory());
     }
 }

@@ -72,7 +72,8 @@ public final class InitialSchema {
         return result.build();
     }
 
-    private static boolean hasRejectedType(TableDefinition table) {
+    /** Returns whether a key or an indexed column of {@code table} has a duration. */
+    public static boolean hasRejectedType(TableDefinition table) {
         return streamRejectedTypes(table).findAny().isPresent();
     }
 

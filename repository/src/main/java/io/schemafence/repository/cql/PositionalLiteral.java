@@ -15,8 +15,8 @@ import java.util.regex.Pattern;
  * and Cassandra renders its fields in their order, so only their positions are reliable.
  */
 final class PositionalLiteral {
-    private static final Pattern TOKEN =
-            Pattern.compile("(?:'[^']*+')++|" + CqlText.QUOTED_IDENTIFIER + "|[\\w.+µ-]++|\\S");
+    private static final Pattern TOKEN = Pattern.compile(
+            "(?:'[^']*+')++|" + CqlText.QUOTED_IDENTIFIER + "|system\\.blob_as_\\w++\\(\\w++\\)|[\\w.+µ-]++|\\S");
     private static final Map<String, String> CLOSERS = Map.of("{", "}", "[", "]", "(", ")");
 
     private PositionalLiteral() {}

@@ -1,6 +1,7 @@
 package io.schemafence.manager.restore.plan;
 
 import com.google.protobuf.ByteString;
+import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.KeyspaceDefinition;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.StandaloneTable;
@@ -12,6 +13,7 @@ import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.protocol.selection.TableSet;
 import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.cql.SystemKeyspaces;
+import io.schemafence.repository.cql.ViewFilter;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -64,6 +66,7 @@ public final class SourceSelection {
         List<StandaloneTable> candidates = listCandidates(source);
         candidates.forEach(this::considerTable);
         reportSkippedTables(source);
+        checkViewFilters(source.schema());
         checkEveryArgumentIsUsed(source, candidates);
     }
 
@@ -182,9 +185,8 @@ public final class SourceSelection {
                 continue;
             }
             if (rejectedViewIds.contains(view.getId())) {
-                findings.addWarning(
-                        "View " + TableName.of(view)
-                                + " is not restored, because the backup does not select it and Cassandra rejects its definition");
+                findings.addWarning("View " + TableName.of(view)
+                        + " is not restored, because the backup does not select it and its definition is rejected");
                 continue;
             }
             if (isCopyInSameKeyspace(base, targetBase)
@@ -202,6 +204,18 @@ public final class SourceSelection {
             views.add(target.build());
         }
         return views;
+    }
+
+    private void checkViewFilters(ClusterSchema savedSchema) {
+        Set<ByteString> viewIds = tables.stream()
+                .flatMap(table -> table.views().stream())
+                .map(TableDefinition::getId)
+                .collect(Collectors.toSet());
+        savedSchema.getTablesList().stream()
+                .filter(view -> viewIds.contains(view.getId()))
+                .forEach(view -> ViewFilter.findAmbiguity(savedSchema, view)
+                        .ifPresent(ambiguity -> findings.addProblem("View " + TableName.of(view) + ": " + ambiguity
+                                + "; --exclude the view, and create it after the restore")));
     }
 
     private String renameKeyspace(String name) {
