@@ -37,3 +37,5 @@ Until the base is stored, points omit the table if it is large. A backup with su
 ## Tests
 
 `BaseValidityIT`, `TimestampHistoriesTest`. No test stops a compaction halfway.
+For the remaining inference, `TimestampHistoriesTest.writeTimeOfAFutureDatedCellFromAHintIsALowerBound` is expected to fail. It checks only the bound:
+a table with a base has a `gc_grace_seconds` of at least 10 minutes, for which a cluster test would have to wait.

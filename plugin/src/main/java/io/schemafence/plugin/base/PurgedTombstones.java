@@ -102,19 +102,18 @@ final class PurgedTombstones {
         // Cassandra notifies the compaction strategy first, which can select this SSTable at once.
         minConcurrentTimestamps.remove(sstable.descriptor);
         recordGcGrace(tracker.cfstore.metadata().params.gcGraceSeconds);
-        recordTombstones(sstable, computeMinWriteSeconds(sstable, startSeconds));
+        recordTombstones(
+                sstable, computeMinWriteSeconds(sstable.getMinTimestamp(), sstable.getMaxTimestamp(), startSeconds));
         if (sstable.isMarkedCompacted()) {
             recordCompaction(tracker, sstable);
         }
     }
 
     /** A cell was written during its memtable's life. For one of a hint or a read repair, only its timestamp shows when. */
-    private static long computeMinWriteSeconds(SSTableReader sstable, long startSeconds) {
-        return TimeUnit.MICROSECONDS.toSeconds(sstable.getMaxTimestamp())
-                        > FBUtilities.nowInSeconds() + CLOCK_MARGIN_SECONDS
+    static long computeMinWriteSeconds(long minTimestamp, long maxTimestamp, long startSeconds) {
+        return TimeUnit.MICROSECONDS.toSeconds(maxTimestamp) > FBUtilities.nowInSeconds() + CLOCK_MARGIN_SECONDS
                 ? Long.MIN_VALUE
-                : Math.min(startSeconds, TimeUnit.MICROSECONDS.toSeconds(sstable.getMinTimestamp()))
-                        - CLOCK_MARGIN_SECONDS;
+                : Math.min(startSeconds, TimeUnit.MICROSECONDS.toSeconds(minTimestamp)) - CLOCK_MARGIN_SECONDS;
     }
 
     /** An expired cell becomes a tombstone with the time at which it was written. */

@@ -2,9 +2,11 @@ package io.schemafence.plugin.base;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemafence.junit.ExpectedFailure;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class TimestampHistoriesTest {
@@ -40,6 +42,19 @@ class TimestampHistoriesTest {
         tombstones.addTombstones(50, 7);
 
         assertThat(tombstones.getMaxPurgeableTimestamp()).isEqualTo(7);
+    }
+
+    /** journal/purged-tombstone-hides-write.md. The node purges an expired cell gc_grace_seconds after it was written. */
+    @Test
+    @ExpectedFailure("lower bound of the cell's write time")
+    void writeTimeOfAFutureDatedCellFromAHintIsALowerBound() {
+        long writeSeconds = 1_700_000_000;
+        long timestamp = TimeUnit.SECONDS.toMicros(writeSeconds + 3600);
+        long hintDeliverySeconds = writeSeconds + 7200;
+
+        assertThat(PurgedTombstones.computeMinWriteSeconds(timestamp, timestamp, hintDeliverySeconds))
+                .as("lower bound of the cell's write time")
+                .isLessThanOrEqualTo(writeSeconds);
     }
 
     @Test
