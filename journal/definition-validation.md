@@ -14,5 +14,7 @@ schema change or a manager's start makes one more call for each 250 distinct def
 once. The time was not measured. Triggers, replication and features that `cassandra.yaml` turns off depend on the target, and are
 not validated. Nor are unused types and functions, tables that were dropped during the backup, or conflicts between tables.
 
-**Test.** `AlteredSchemaIT.viewWhoseFilterNamesARenamedFieldIsRestorable` is expected to fail. The fix has `AlteredSchemaIT.viewThatCannotBeCreatedIsNamedByTheBackup`. `TypeHistory` generates seeded histories of types, keys,
+A view whose filter names a renamed field was rejected in this way. The plugin now [follows the rename](view-filter-with-swapped-fields.md).
+
+**Test.** `AlteredSchemaIT.viewWhoseFilterNamesARenamedFieldIsRestorable` and `AlteredSchemaIT.viewThatCannotBeCreatedIsNamedByTheBackup`. `TypeHistory` generates seeded histories of types, keys,
 indexes, views, masks and vectors for a round trip.

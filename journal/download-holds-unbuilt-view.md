@@ -13,9 +13,12 @@ derives no view rows.
 builds the views from the loaded rows. Moving the views out of `schema.cql` was rejected: programs that import every directory would fail.
 They get a warning that names the script.
 
-**Remainder.** Cassandra cannot create a `SELECT *` view on a table that has gained a static column, or a view whose key has gained a `duration`.
-For those, a warning names `restore`, which writes the view's rows itself.
+**Second fix.** At first, the views that Cassandra cannot create on the loaded table only got a warning. For a `SELECT *` view on a table that has gained a
+static column, `views.cql` now lists the columns. The cost is that this view does not get the columns that are added later.
+A view whose key has gained a `duration` cannot be created at all, so the download is refused unless it excludes the view.
 
-**Test.** `RestoredSchemaStateIT.downloadBuildsAViewFromItsLoadedTable`.
+A tester also found that a download of only a view had no definition in `schema.cql`, which renders views with their tables.
+A selected view now brings its base table.
 
-**Expected to fail:** `RestoreCommandsIT.downloadHasAllRowsOfAViewThatCannotBeCreatedAgain`.
+**Test.** `RestoredSchemaStateIT.downloadBuildsAViewFromItsLoadedTable`, `RestoreCommandsIT.downloadHasAllRowsOfAViewThatCannotBeCreatedAgain`,
+`AlteredSchemaIT.typesThatGainedCollectionsAndDurationsAreRestored` and `TableSelectionIT.downloadOfAViewHasItsDefinitionAndItsBaseTable`.

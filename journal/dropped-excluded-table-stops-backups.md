@@ -5,12 +5,10 @@ dropped the first, every backup and recovery point failed with `no_matching_tabl
 
 Cause: the check for [mistyped exclude globs](unmatched-exclude-glob.md) saw only the current schema, in which the glob looks mistyped.
 
-Fix: if a committed backup in the catalog has the glob, scheduled backups and points save their tables. They are `incomplete`, as with an unmatched
-include glob, until the glob is corrected or removed. A new glob and a manual backup are still refused.
+First fix: a glob that a committed backup had was only reported. But a tester found that a drop before the schedule's first backup still failed it,
+and a mistyped glob saved its table if the schedule had run before the table was created.
 
-Omitting the table with the similar name was rejected: a client's `DROP TABLE` would end the backups of another, live table.
+Fix: scheduled backups and points never fail for such a glob, and what they save no longer depends on the excluded table's existence. The table with the similar name is
+[omitted and reported](unmatched-exclude-glob.md) from the start, or saved if an include glob names it exactly. So a client's `DROP TABLE` changes the backups of no other table.
 
-Cost: a mistyped glob is only reported, and its table is saved, if the schedule ran before the table was created or under 0.2.0.
-A drop before the schedule's first backup still fails it.
-
-Test: `TableSelectionIT.pointsContinueAfterTheExcludedTableIsDropped`.
+Test: `TableSelectionIT.pointsContinueAfterTheExcludedTableIsDropped` and `CapturedMetadataTest.scheduledBackupOmitsATableThatIsExcludedInAnotherCase`.

@@ -5,6 +5,7 @@ Found by an independent tester of the core. With `MASKED WITH mask_replace(0s)`,
 **Cause.** Cassandra renders a zero duration as an empty string, and `ColumnConverter` stored that as the argument.
 
 **Fix.** A mask's argument of a native type takes the check that a view's filter has: unless its literal parses to the same bytes, it is stored as a
-`blob_as_` call. There is no cost. By reading, a zero duration inside a collection or a user type is still `definition_rejected`.
+`blob_as_` call. There is no cost. A zero duration inside a collection, tuple or user type had the same cause, and `[0s]` became the empty list.
+If the literal of such a value is not exact, `ExactTerms` now renders it from its elements.
 
-**Test.** `AlteredSchemaIT.maskWithAZeroDurationIsRestored`.
+**Test.** `AlteredSchemaIT.maskWithAZeroDurationIsRestored` and `masksWithNestedZeroDurationsAreRestored`.

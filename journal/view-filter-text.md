@@ -10,11 +10,13 @@ the node's current schema, and not in the metadata that it is changing.
 cannot replay such a statement when it starts. For stored backups, `ViewFilter` escapes Cassandra's text: an apostrophe ends a
 string only before text that can follow a term. A rejection names the view and `--exclude`.
 
-**Alternatives, cost and what remains.** Keeping casts and calls was rejected, since the target could then not restart. The plugin
-runs such a function once for each version of the view. The text of an earlier backup is ambiguous if a string has an apostrophe
-before `, `, `: `, ` AND ` or a bracket: `IN ('a'', ''b')` reads as two values, and most other cases are refused. A user function
-in an earlier backup is still refused unless the target has it. A literal keeps a field's old name after `ALTER TYPE RENAME`;
-guessing the field can swap values, so that is resolved only for a type with one field, and otherwise the backup names the view as
-`definition_rejected`.
+**Second fix.** The text of 0.2.0 can have several meanings: `IN ('a'', ''b')` and `IN ('a', 'b')` were stored alike, so no parser can tell them apart.
+A restore or download now refuses such a view, and prints its filter. That applies to two strings, unless the only relation of a key column is between them.
+It also applies to field names and user functions, whose [history](view-filter-with-swapped-fields.md) 0.2.0 did not check.
+New backups set `where_clause_escaped` for every view, and not only if the text differs from Cassandra's.
+
+**Alternatives and cost.** Keeping casts and calls was rejected, since the target could then not restart. The plugin runs such a function once
+for each version of the view. An ordinary `IN ('a', 'b')` of 0.2.0 is refused too: the operator excludes the view and creates it afterwards.
+Backups with such a view are `incomplete` while a plugin of 0.2.0 captures the schema.
 
 **Test.** `AlteredSchemaIT.viewFiltersSelectTheSameRows`, and `SavedTextTest` for stored backups.

@@ -1,4 +1,4 @@
-# A view whose filter's fields swapped their names restores with other rows (open)
+# A view whose filter's fields swapped their names restored with other rows
 
 Found by an independent tester of the core.
 
@@ -6,7 +6,15 @@ Found by an independent tester of the core.
 
 **Cause.** Cassandra keeps the filter's text with the old names, and `FilterConverter` resolves them in the current type.
 
-**Not fixed.** The schema has no earlier names, as with a [replaced function](view-filter-with-replaced-function.md). The metadata log has the
-`ALTER TYPE`, so the plugin could follow it; that was not tried. Workaround: create the view again.
+**Fix.** The schema has no earlier names, but the metadata log has. `FilterHistoryReader` collects the renames since the view's creation.
+A name that only one field has had denotes that field, so a plain rename is restorable. If two fields have had it, the backup is `incomplete` with
+`definition_rejected`, and a restore or download is refused unless it excludes the view. The same holds if the log does not reach back to the view's creation,
+or if the literal is inside a cast or a call, where its type is not known.
 
-**Test.** `AlteredSchemaIT.viewWhoseFilterFieldsSwappedNamesHasTheSameRows`, which is expected to fail.
+**Rejected.** Restoring the original meaning. By Cassandra's source, a node prepares the text at the first write after each start, so after a swap
+the source's view can have rows of both meanings.
+
+**Cost.** If a filter names a field of a type with several fields, or a user function, a node reads the metadata log once after the plugin's start, at its
+first schema capture. That was not measured on a long log. Such a view from Cassandra 5 makes backups `incomplete` until it is created again.
+
+**Test.** `AlteredSchemaIT.viewWhoseFilterFieldsSwappedNamesIsRefused`. It replaces an expected failure that accepted only the same rows.

@@ -197,7 +197,8 @@ final class Attempt {
             CreateSnapshotRequest.Builder snapshotRequest = CreateSnapshotRequest.newBuilder()
                     .setAttemptId(id.value())
                     .addAllIncludes(request.getIncludesList())
-                    .addAllExcludes(request.getExcludesList());
+                    .addAllExcludes(request.getExcludesList())
+                    .setExcludesOtherCase(request.getExcludesOtherCase());
             plan.findCutRequest().ifPresent(snapshotRequest::setCut);
             NodeSnapshot snapshot = context.snapshots().createSnapshot(scope.hostId(), snapshotRequest);
             pinned.complete(snapshot);

@@ -29,6 +29,7 @@ import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.repository.manifest.NodeManifests;
+import io.schemafence.repository.manifest.OmittedDeletions;
 import io.schemafence.repository.pack.PackReader;
 import io.schemafence.repository.schema.SchemaStore;
 import io.schemafence.repository.store.DurableDirectories;
@@ -101,6 +102,7 @@ public final class BackupDownloader {
                                     : ""));
         }
 
+        nodes.forEach(node -> checkDeletions(node, schemas.apply(node)));
         // This refuses a view before any file is written.
         List<String> viewWarnings = nodes.stream()
                 .map(schemas)
@@ -132,6 +134,14 @@ public final class BackupDownloader {
                 droppedTables,
                 Stream.concat(listWarnings(backup, root, request.selection()).stream(), viewWarnings.stream())
                         .toList());
+    }
+
+    private void checkDeletions(SavedNode node, ClusterSchema schema) {
+        List<String> problems = OmittedDeletions.findProblems(store, List.of(node), schema.getTablesList());
+        if (!problems.isEmpty()) {
+            throw new InvalidInputException(
+                    String.join("; ", problems) + "; --exclude it, or use `schemafence restore --allow-incomplete`");
+        }
     }
 
     /** Returns the message for {@link DownloadResult#droppedTables()}, which must not be empty. */
@@ -214,11 +224,9 @@ public final class BackupDownloader {
     private static ClusterSchema selectTables(ClusterSchema schema, RootManifest root, TableSelection selection) {
         TableSelection saved = new TableSelection(root.getIncludesList(), root.getExcludesList());
         Set<TableId> omittedIds = RootManifests.getOmittedTableIds(root);
-        selection.checkExcludeCase(
-                schema.getTablesList().stream()
-                        .map(table -> table.getKeyspace() + "." + table.getName())
-                        .toList(),
-                glob -> false);
+        selection.checkExcludeCase(schema.getTablesList().stream()
+                .map(table -> table.getKeyspace() + "." + table.getName())
+                .toList());
         TableSelection notExcluded = new TableSelection(List.of(), selection.excludes());
         List<TableDefinition> available = schema.getTablesList().stream()
                 .filter(table -> !omittedIds.contains(TableId.fromBytes(table.getId())))

@@ -2,11 +2,12 @@ package io.schemafence.acceptance.continuous;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Bytes;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
-import io.schemafence.junit.ExpectedFailure;
+import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Polling;
 import io.schemafence.testkit.process.Unchecked;
 import java.io.File;
@@ -25,10 +26,10 @@ class ExcludeGlobIT {
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
 
     @Test
-    @ExpectedFailure("the log has the excluded row")
     void storesNoRowOfATableWhoseExcludeGlobHasTheWrongCase() {
         TestCluster cluster = FIXTURE.startCluster(settings -> settings.nodeCount(1)
                 .continuous(true)
+                .putConfig("continuous.window", "2m")
                 .putConfig(
                         "schedules", List.of(Map.of("name", "yearly", "cron", "0 0 1 1 *", "exclude", "Shop.Cards"))));
         cluster.executeCql(
@@ -41,8 +42,35 @@ class ExcludeGlobIT {
 
         cluster.executeCql("INSERT INTO shop.cards (k, v) VALUES (0, ?)", ByteBuffer.wrap(generateValue(2)));
         writeUntilLogged(cluster, generateValue(3));
+        Polling.waitUntil(
+                "a point reports shop.cards and restores shop.orders",
+                () -> cluster.runCli("show", "latest-point", "--json").stdout().contains("exclude glob Shop.Cards")
+                        && cluster.runCli(
+                                                "restore",
+                                                "latest-point",
+                                                "--include",
+                                                "shop.orders",
+                                                "--rename",
+                                                "shop=copy")
+                                        .exitCode()
+                                == 0);
+        assertThat(cluster.runCli("backup", "--exclude", "Shop.Cards", "--json")
+                        .parseJson()
+                        .path("status")
+                        .asText())
+                .isEqualTo("failed");
+        cluster.executeCql("CREATE TABLE shop.\"CARDS\" (k int PRIMARY KEY)");
+        JsonNode backup =
+                cluster.runCli("backup", "--exclude", "shop.CARDS", "--json").parseJson();
+        assertThat(backup.path("status").asText()).isEqualTo("incomplete");
+        assertThat(backup.path("reason_code").asText()).isEqualTo("no_matching_tables");
+        CommandResult restore = cluster.runCli(
+                "restore", backup.path("id").asText(), "--include", "shop.cards", "--rename", "shop=copy");
+        assertThat(restore.exitCode()).isNotZero();
+        assertThat(restore.stdout() + restore.stderr()).contains("omits the tables [shop.cards]");
+
         assertThat(isStored(cluster, generateValue(2)))
-                .as("the log has the excluded row")
+                .as("the repository has the excluded row")
                 .isFalse();
     }
 

@@ -37,7 +37,15 @@ class TableSelectionIT {
                 .putConfig("continuous.window", "2m")
                 .putConfig(
                         "schedules",
-                        List.of(Map.of("name", "yearly", "cron", "0 0 1 1 *", "exclude", List.of("shop.Orders")))));
+                        List.of(Map.of(
+                                "name",
+                                "yearly",
+                                "cron",
+                                "0 0 1 1 *",
+                                "include",
+                                List.of("*", "shop.orders"),
+                                "exclude",
+                                List.of("shop.Orders")))));
         cluster.executeDdl(
                 "CREATE KEYSPACE shop" + REPLICATION,
                 "CREATE TABLE shop.\"Orders\" (k int PRIMARY KEY, v int)",
@@ -59,22 +67,22 @@ class TableSelectionIT {
 
     @Test
     void pointsContinueAfterTheExcludedTableIsDropped() {
-        cluster.runJson("backup", "--exclude", "shop.Orders");
-
-        cluster.executeDdl("DROP TABLE shop.\"Orders\"");
+        cluster.executeDdl("DROP TABLE shop.\"Orders\"", "CREATE TABLE shop.after_drop (k int PRIMARY KEY)");
 
         Polling.waitUntil(
-                "a point reports the unmatched glob and restores shop.orders",
-                () -> cluster.runCli("show", "latest-point", "--json").stdout().contains("exclude glob shop.Orders")
-                        && cluster.runCli(
-                                                "restore",
-                                                "latest-point",
-                                                "--include",
-                                                "shop.orders",
-                                                "--rename",
-                                                "shop=copy")
-                                        .exitCode()
-                                == 0);
+                "a point from after the drop restores shop.orders",
+                () -> cluster.runCli(
+                                        "restore",
+                                        "latest-point",
+                                        "--include",
+                                        "shop.orders",
+                                        "--include",
+                                        "shop.after_drop",
+                                        "--rename",
+                                        "shop=copy")
+                                .exitCode()
+                        == 0);
+
         assertThat(cluster.executeCql("SELECT * FROM copy.orders").all()).hasSize(1);
     }
 

@@ -85,7 +85,6 @@ class RestoreCommandsIT {
     /** journal/download-holds-unbuilt-view.md */
     @Test
     @Order(2)
-    @ExpectedFailure("keys of the loaded view")
     void downloadHasAllRowsOfAViewThatCannotBeCreatedAgain() throws IOException {
         cluster.executeDdl(
                 TableRows.createKeyspace("loaded", 1), "CREATE TABLE loaded.items (k int, c int, PRIMARY KEY (k, c))");

@@ -100,6 +100,13 @@ class AlteredSchemaIT {
                 cluster.runCli("restore", backupId, "--include", keyspace + ".events", "--replace", "--yes"),
                 "duration",
                 "--rename");
+        CommandResult download = cluster.runCli(
+                "download",
+                backupId,
+                "--output-directory",
+                FIXTURE.createDirectory().toString());
+        assertThat(download.exitCode()).isNotZero();
+        assertThat(download.stderr()).contains("--exclude " + keyspace + ".by_slot");
         restartNode();
         assertThat(readContents(cluster, keyspace)).isEqualTo(expected);
 

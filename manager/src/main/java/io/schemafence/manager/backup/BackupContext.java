@@ -193,6 +193,7 @@ final class BackupContext {
                 .setHostId(hostId.toBytes())
                 .addAllIncludes(parameters.selection().includes())
                 .addAllExcludes(parameters.selection().excludes())
+                .setExcludesOtherCase(true)
                 .addAllBaseManifests(sources.baseBackups().stream()
                         .map(base -> pinnedNodeManifests
                                 .getOrDefault(base.id(), Map.of())

@@ -158,7 +158,7 @@ final class BackupProcedure {
             if (context.parameters.slot() == null && !context.id.isPoint()) {
                 proven.metadata().checkSelection(context.parameters.selection());
             } else {
-                proven.metadata().checkAnyTableMatches(context.parameters.selection(), this::hasBackupWithExclude);
+                proven.metadata().checkAnyTableMatches(context.parameters.selection());
             }
         } catch (IllegalArgumentException e) {
             throw new BackupFailedException(ReasonCode.NO_MATCHING_TABLES, String.valueOf(e.getMessage()));
@@ -174,19 +174,13 @@ final class BackupProcedure {
         return new FencedSnapshots.Proof(proven.barrier(), reference);
     }
 
-    /** Such a glob may have matched a table that was dropped since, so {@link TableReasons} only reports it. */
-    private boolean hasBackupWithExclude(String glob) {
-        return context.dependencies.catalog().getCachedState().listBackups().stream()
-                .anyMatch(backup -> backup.isCommitted()
-                        && backup.parameters().selection().excludes().contains(glob));
-    }
-
     /** Returns empty if a node has taken a snapshot after the barrier began, which needs a new barrier. */
     private Optional<BackupOutcome> collectManifests(FencedSnapshots fenced) throws InterruptedException {
         RootManifestAssembler assembler = new RootManifestAssembler(
                 context.id,
                 fenced.metadata().excludeUnscheduledTables(context.parameters.selection(), listSavedSelections()),
-                fenced);
+                fenced,
+                fenced.metadata().findTablesExcludedInOtherCase(context.parameters.selection()));
         boolean requireAllReplicas = context.parameters.requireAllReplicas();
         boolean saveNodeSchemas = fenced.proof().isEmpty();
         while (true) {

@@ -3,6 +3,7 @@ package io.schemafence.manager.backup;
 import com.google.protobuf.ByteString;
 import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.format.TableProblem;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.protocol.plugin.CaptureSchemaResponse;
@@ -11,6 +12,7 @@ import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.cql.SystemKeyspaces;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -58,31 +60,54 @@ record CapturedMetadata(ClusterSchema schema, CaptureSchemaResponse response, Ma
                         .toList());
     }
 
-    /** Throws {@link IllegalArgumentException} if {@code selection}, or one of its include globs, matches no table. */
+    /** Throws {@link IllegalArgumentException} if {@code selection}, or one of its include globs, matches no table, or an exclude glob has the wrong case. */
     void checkSelection(TableSelection selection) {
         List<String> unmatched = findUnmatchedIncludes(selection);
         if (!unmatched.isEmpty()) {
             throw new InvalidInputException(
                     unmatched.stream().map(this::describeUnmatchedInclude).collect(Collectors.joining("; ")));
         }
-        checkAnyTableMatches(selection, glob -> false);
+        checkAnyTableMatches(selection);
+        if (!selection.excludes().isEmpty()) {
+            selection.checkExcludeCase(listQualifiedNames(table -> true));
+        }
     }
 
-    /** Throws {@link IllegalArgumentException} if {@code selection} matches no table, or an exclude glob has the wrong case and fails {@code isAcceptedExclude}. */
-    void checkAnyTableMatches(TableSelection selection, Predicate<String> isAcceptedExclude) {
+    /** Throws {@link IllegalArgumentException} if {@code selection} matches no table. */
+    void checkAnyTableMatches(TableSelection selection) {
         if (!selection.isWholeCluster() && schema.getTablesList().stream().noneMatch(selection::matchesDefinition)) {
             throw new InvalidInputException("The include globs " + selection.includes() + " and the exclude globs "
                     + selection.excludes() + " leave no table");
         }
-        if (!selection.excludes().isEmpty()) {
-            selection.checkExcludeCase(listQualifiedNames(table -> true), isAcceptedExclude);
-        }
     }
 
-    List<String> findExcludesWithWrongCase(TableSelection selection) {
-        return selection.excludes().isEmpty()
-                ? List.of()
-                : selection.findExcludesWithWrongCase(listQualifiedNames(table -> true));
+    /** Returns a problem for each selected table that the nodes omit because of {@link TableSelection#findExcludeInOtherCase}. */
+    List<TableProblem> findTablesExcludedInOtherCase(TableSelection selection) {
+        return streamTables(selection)
+                .filter(table -> !SystemKeyspaces.contains(table.getKeyspace()))
+                .flatMap(table -> selection
+                        .findExcludeInOtherCase(table.getKeyspace(), table.getName())
+                        .or(() -> table.hasView()
+                                ? selection.findExcludeInOtherCase(
+                                        table.getKeyspace(), table.getView().getBaseTableName())
+                                : Optional.empty())
+                        .map(glob -> describeOmission(table, glob))
+                        .stream())
+                .toList();
+    }
+
+    private static TableProblem describeOmission(TableDefinition table, String glob) {
+        return TableProblem.newBuilder()
+                .setTableId(table.getId())
+                .setKeyspace(table.getKeyspace())
+                .setTable(table.getName())
+                .setKind(TableProblem.Kind.OMITTED_FROM_POINT)
+                .setPreventsRestore(true)
+                .setDetail(
+                        "it is not saved, because the exclude glob " + glob
+                                + " matches in another case. Correct the glob"
+                                + " (Cassandra stores unquoted names in lower case), or add the exact name to the include globs")
+                .build();
     }
 
     /** A view whose base table is not selected is not saved, so it matches no glob. */

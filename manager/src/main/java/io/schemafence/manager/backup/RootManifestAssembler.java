@@ -50,12 +50,17 @@ final class RootManifestAssembler {
     private final BackupId id;
     private final TableSelection selection;
     private final FencedSnapshots fenced;
+    private final List<TableProblem> omissions;
     private final List<TableDefinition> liveTables;
     private final List<String> keyspaces;
     private final CoverageCheck coverageCheck;
     private final SortedMap<HostId, ClusterMember> members = new TreeMap<>();
 
-    RootManifestAssembler(BackupId id, TableSelection selection, FencedSnapshots fenced) {
+    /** {@code omissions} name the tables that no node was asked to save. */
+    RootManifestAssembler(BackupId id, TableSelection selection, FencedSnapshots fenced, List<TableProblem> omissions) {
+        this.omissions = omissions.stream()
+                .filter(problem -> selection.matches(problem.getKeyspace(), problem.getTable()))
+                .toList();
         this.id = id;
         this.selection = selection;
         this.fenced = fenced;
@@ -95,12 +100,13 @@ final class RootManifestAssembler {
                 .toList();
         root.addAllDroppedTables(droppedTables)
                 .addAllTableProblems(filterProblems(TableProblems.findProblems(tables, fenced, nodes)));
+
         addRejectedDefinitions(root);
         addCoverage(
                 root,
                 nodes,
                 tables.stream().map(TableDefinition::getKeyspace).distinct().toList());
-        return root.build();
+        return root.addAllTableProblems(omissions).build();
     }
 
     /** A restore also creates the unselected views of a table, so it must know which of them to skip. */

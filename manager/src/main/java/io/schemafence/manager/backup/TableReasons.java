@@ -43,9 +43,6 @@ final class TableReasons {
         metadata.findUnmatchedIncludes(selection)
                 .forEach(glob -> findings.add(
                         new Finding(glob, ReasonCode.NO_MATCHING_TABLES, metadata.describeUnmatchedInclude(glob))));
-        metadata.findExcludesWithWrongCase(selection)
-                .forEach(glob -> findings.add(new Finding(
-                        glob, ReasonCode.NO_MATCHING_TABLES, TableSelection.describeExcludeWithWrongCase(glob))));
     }
 
     /** Returns the reason that applies to all tables, or else the first, or empty if every table is restorable. */
@@ -96,19 +93,23 @@ final class TableReasons {
                         : problem.getKeyspace() + "." + problem.getTable();
                 findings.add(new Finding(
                         isUnknownTable ? TableSet.ALL_TABLES : name,
-                        toReasonCode(problem.getKind()),
+                        toReasonCode(problem),
                         "Table " + name + ": " + problem.getDetail()));
             }
         }
     }
 
-    private static ReasonCode toReasonCode(TableProblem.Kind kind) {
-        return switch (kind) {
+    private static ReasonCode toReasonCode(TableProblem problem) {
+        return switch (problem.getKind()) {
             case HEADER_MISMATCH -> ReasonCode.HEADER_MISMATCH;
             case TRUNCATED_DURING_SNAPSHOT -> ReasonCode.TRUNCATED_DURING_SNAPSHOT;
             case CORRUPT_SOURCE_FILE -> ReasonCode.CORRUPT_SOURCE_FILE;
             case RESTORE_IN_PROGRESS, DROPPED_BY_RESTORE -> ReasonCode.RESTORE_UNFINISHED;
-            case OMITTED_FROM_POINT -> ReasonCode.OMITTED_FROM_POINT;
+            // Only an exclude glob omits a table without a node's report.
+            case OMITTED_FROM_POINT ->
+                problem.getHostId().isEmpty() && problem.getNodeBitmap().isEmpty()
+                        ? ReasonCode.NO_MATCHING_TABLES
+                        : ReasonCode.OMITTED_FROM_POINT;
             case DEFINITION_REJECTED -> ReasonCode.DEFINITION_REJECTED;
             case ACCORD_TABLE -> ReasonCode.ACCORD_TABLE;
             case UNFINISHED_TRANSACTIONS -> ReasonCode.UNFINISHED_TRANSACTIONS;

@@ -3,9 +3,10 @@ package io.schemafence.manager.restore;
 import com.google.common.collect.Maps;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.schemafence.manager.restore.plan.Findings;
+import io.schemafence.manager.restore.plan.RestoreOption;
+import io.schemafence.manager.restore.plan.RestoreRequest;
 import io.schemafence.manager.restore.plan.TableName;
 import io.schemafence.protocol.format.ClusterSchema;
-import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.SavedNode;
@@ -19,6 +20,7 @@ import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.repository.manifest.LogRuns;
 import io.schemafence.repository.manifest.NodeManifestReader;
 import io.schemafence.repository.manifest.NodeManifests;
+import io.schemafence.repository.manifest.OmittedDeletions;
 import io.schemafence.repository.pack.PackReader;
 import io.schemafence.repository.schema.HeaderCheck;
 import io.schemafence.repository.schema.SchemaStore;
@@ -95,21 +97,19 @@ public final class BackupReader {
             TableDefinition table = Objects.requireNonNull(tablesById.get(TableId.fromBytes(entry.getTableId())));
             List<String> found =
                     entry.getIndexName().isEmpty() ? HeaderCheck.findMismatches(entry.getHeader(), table) : List.of();
-            if (!found.isEmpty() && (!entry.hasBase() || hasLog(reader.getManifest(), entry))) {
+            if (!found.isEmpty() && (!entry.hasBase() || LogRuns.hasRecords(store, reader.getManifest(), entry))) {
                 found.forEach(mismatch -> mismatches.add("Table " + TableName.of(table) + ": " + mismatch));
             }
         });
         return mismatches;
     }
 
-    /** Returns whether a restore reads records after {@code baseEntry}, whose header describes nothing else. */
-    private boolean hasLog(NodeManifest manifest, DataEntry baseEntry) {
-        TableId tableId = TableId.fromBytes(baseEntry.getTableId());
-        return manifest.getLogRunsList().stream()
-                .filter(run -> LogRuns.isReplayed(run, baseEntry.getBase(), manifest.getCut()))
-                .anyMatch(run -> !NodeManifestReader.forRun(store, run)
-                        .listEntries(tableId::equals)
-                        .isEmpty());
+    /** Reports those of {@code tables} whose saved data may lack deletions. */
+    void checkDeletions(RootManifest root, List<TableDefinition> tables, RestoreRequest request, Findings findings) {
+        if (!request.hasOption(RestoreOption.SCHEMA_ONLY)) {
+            OmittedDeletions.findProblems(store, root.getNodesList(), tables)
+                    .forEach(problem -> findings.reportIncomplete(problem, request));
+        }
     }
 
     private List<NodeManifest> readManifestsWithSchema(RootManifest root) {

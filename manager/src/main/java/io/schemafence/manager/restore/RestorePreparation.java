@@ -123,6 +123,7 @@ final class RestorePreparation {
                             nodes.getLoop(), schema, plan, new SchemaSteps(id, epoch, new SchemaIndex(target.schema())))
                     .forEach(findings::addProblem);
         }
+        reader.checkDeletions(root, selection.getSourceTables(), request, findings);
         if (request.schemaFrom() != null && !plan.getSchemaOnly()) {
             reader.checkHeaders(root, selection.getSourceTables(), findings);
         }

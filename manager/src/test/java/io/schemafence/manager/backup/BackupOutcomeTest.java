@@ -226,7 +226,8 @@ class BackupOutcomeTest {
                 new RootManifestAssembler(
                                 BackupId.parse(manifests.get(0).getBackupId()),
                                 fenced.metadata().excludeUnscheduledTables(TableSelection.ALL, scheduledSelections),
-                                fenced)
+                                fenced,
+                                List.of())
                         .assembleManifest(nodes, Map.of(), List.of()),
                 requireAllReplicas,
                 fenced);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.format.TableProblem;
 import io.schemafence.protocol.plugin.CaptureSchemaResponse;
 import io.schemafence.protocol.selection.TableSelection;
 import java.util.List;
@@ -26,14 +27,24 @@ class CapturedMetadataTest {
 
     @Test
     void refusesExcludeGlobThatMatchesOnlyInLowerCase() {
-        assertThatThrownBy(() -> metadata.checkAnyTableMatches(excludeTables("Shop.Cards"), glob -> false))
+        assertThatThrownBy(() -> metadata.checkSelection(excludeTables("Shop.Cards")))
                 .hasMessageContaining("Shop.Cards");
     }
 
     @Test
-    void acceptsUnmatchedExcludeGlobOfAnEarlierBackup() {
-        assertThatCode(() -> metadata.checkAnyTableMatches(excludeTables("shop.Cards"), "shop.Cards"::equals))
+    void scheduledBackupOmitsATableThatIsExcludedInAnotherCase() {
+        assertThatCode(() -> metadata.checkAnyTableMatches(excludeTables("shop.Cards")))
                 .doesNotThrowAnyException();
+        assertThat(metadata.findTablesExcludedInOtherCase(excludeTables("shop.Cards")))
+                .extracting(TableProblem::getTable)
+                .containsExactly("cards", "by_owner");
+    }
+
+    @Test
+    void exactIncludeGlobKeepsATableThatIsExcludedInAnotherCase() {
+        TableSelection selection = new TableSelection(List.of("*", "shop.cards"), List.of("shop.Cards"));
+        assertThatCode(() -> metadata.checkSelection(selection)).doesNotThrowAnyException();
+        assertThat(metadata.findTablesExcludedInOtherCase(selection)).isEmpty();
     }
 
     @Test

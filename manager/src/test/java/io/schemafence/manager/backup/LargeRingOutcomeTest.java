@@ -137,8 +137,8 @@ class LargeRingOutcomeTest {
                 answers,
                 Map.of(),
                 List.of());
-        RootManifest root =
-                new RootManifestAssembler(id, TableSelection.ALL, fenced).assembleManifest(nodes, Map.of(), List.of());
+        RootManifest root = new RootManifestAssembler(id, TableSelection.ALL, fenced, List.of())
+                .assembleManifest(nodes, Map.of(), List.of());
         return BackupOutcome.decideOutcome(root, false, fenced);
     }
 }

@@ -167,7 +167,11 @@ final class RetainedLog implements ChangeListener, AutoCloseable {
     }
 
     boolean isSelected(TableMetadata table) {
-        return selections.stream().anyMatch(selection -> selection.selectsRows(table.keyspace, table.name));
+        return selections.stream()
+                .anyMatch(selection -> selection.selectsRows(table.keyspace, table.name)
+                        && selection
+                                .findExcludeInOtherCase(table.keyspace, table.name)
+                                .isEmpty());
     }
 
     /** Returns false in a {@code storage_compatibility_mode} that writes an earlier version's mutations. */

@@ -1,5 +1,6 @@
 package io.schemafence.plugin.snapshot;
 
+import io.schemafence.plugin.memtable.EncodingDefects;
 import io.schemafence.plugin.memtable.MemtableImage;
 import io.schemafence.plugin.schema.HeaderConverter;
 import io.schemafence.plugin.schema.SchemaConverter;
@@ -22,7 +23,9 @@ record ImagePin(TableId tableId, MemtableImage image) implements Pin {
                 .setTableId(SchemaConverter.convertId(tableId))
                 .setFirstToken(image.firstToken())
                 .setLastToken(image.lastToken())
-                .setHeader(HeaderConverter.convertHeader(image.header()))
+                .setHeader(HeaderConverter.convertHeader(image.header()).toBuilder()
+                        .setKeepsNonAsciiDeletions(EncodingDefects.hasMisorderedColumn(
+                                image.header().columns())))
                 .setExpectedContent(ExpectedContent.newBuilder().setImageCrc32(image.crc32()))
                 .setMemtableImage(PinnedMemtableImage.newBuilder()
                         .setPath(image.region().getPath().toString())

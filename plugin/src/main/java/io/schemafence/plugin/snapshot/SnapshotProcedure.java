@@ -108,7 +108,11 @@ final class SnapshotProcedure implements AutoCloseable {
     private static List<TableMetadata> listRequestedTables(ClusterMetadata metadata, Snapshot snapshot) {
         CreateSnapshotRequest request = snapshot.getRequest();
         if (!snapshot.isRenewal()) {
-            return selectTables(metadata, new TableSelection(request.getIncludesList(), request.getExcludesList()));
+            TableSelection selection = new TableSelection(request.getIncludesList(), request.getExcludesList());
+            return selectTables(metadata, selection).stream()
+                    .filter(table ->
+                            !request.getExcludesOtherCase() || !isExcludedInOtherCase(metadata, selection, table))
+                    .toList();
         }
         Set<ByteString> tableIds = Set.copyOf(request.getCut().getRefreshTableIdsList());
         return filterTables(metadata, table -> true).stream()
@@ -121,6 +125,15 @@ final class SnapshotProcedure implements AutoCloseable {
                 metadata,
                 table -> selection.selectsRows(table.keyspace, table.name)
                         && (!table.isView() || selection.matches(table.keyspace, getBaseTableName(metadata, table))));
+    }
+
+    private static boolean isExcludedInOtherCase(
+            ClusterMetadata metadata, TableSelection selection, TableMetadata table) {
+        Predicate<String> isExcluded =
+                name -> selection.findExcludeInOtherCase(table.keyspace, name).isPresent();
+        return !SchemaConstants.isSystemKeyspace(table.keyspace)
+                && (isExcluded.test(table.name)
+                        || (table.isView() && isExcluded.test(getBaseTableName(metadata, table))));
     }
 
     private static String getBaseTableName(ClusterMetadata metadata, TableMetadata view) {

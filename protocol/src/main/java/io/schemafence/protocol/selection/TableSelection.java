@@ -5,7 +5,7 @@ import io.schemafence.protocol.input.InvalidInputException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.Predicate;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -75,30 +75,38 @@ public record TableSelection(List<String> includes, List<String> excludes) {
         return this;
     }
 
+    /**
+     * Returns an exclude glob that matches a selected table only if case is ignored. Neither the log nor a backup stores such a
+     * table, because the glob may mean it. An include glob with its exact name shows that it does not.
+     */
+    public Optional<String> findExcludeInOtherCase(String keyspace, String table) {
+        return excludes.stream()
+                .filter(glob -> matchesOnlyInOtherCase(glob, keyspace + "." + table))
+                .findFirst();
+    }
+
+    private boolean matchesOnlyInOtherCase(String excludeGlob, String name) {
+        return Globs.matchesGlob(excludeGlob.toLowerCase(Locale.ROOT), name.toLowerCase(Locale.ROOT))
+                && matchesName(name)
+                && !includes.contains(name);
+    }
+
     /** Returns the exclude globs that match some of {@code qualifiedNames} only if case is ignored. */
     public List<String> findExcludesWithWrongCase(Collection<String> qualifiedNames) {
         return excludes.stream()
                 .filter(glob -> qualifiedNames.stream().noneMatch(name -> Globs.matchesGlob(glob, name)))
-                .filter(glob -> qualifiedNames.stream()
-                        .anyMatch(
-                                name -> Globs.matchesGlob(glob.toLowerCase(Locale.ROOT), name.toLowerCase(Locale.ROOT))
-                                        && matchesName(name)))
+                .filter(glob -> qualifiedNames.stream().anyMatch(name -> matchesOnlyInOtherCase(glob, name)))
                 .toList();
     }
 
-    /** Refuses each glob of {@link #findExcludesWithWrongCase} for which {@code isAccepted} is false. */
-    public void checkExcludeCase(Collection<String> qualifiedNames, Predicate<String> isAccepted) {
-        for (String glob : findExcludesWithWrongCase(qualifiedNames)) {
-            if (!isAccepted.test(glob)) {
-                throw new InvalidInputException(describeExcludeWithWrongCase(glob));
-            }
+    /** Refuses each glob of {@link #findExcludesWithWrongCase}. */
+    public void checkExcludeCase(Collection<String> qualifiedNames) {
+        List<String> globs = findExcludesWithWrongCase(qualifiedNames);
+        if (!globs.isEmpty()) {
+            throw new InvalidInputException("No table matches the exclude glob " + globs.get(0)
+                    + ", and a table whose name differs only in case is not excluded. Correct the glob (Cassandra stores"
+                    + " unquoted names in lower case), or remove it if its table was dropped");
         }
-    }
-
-    public static String describeExcludeWithWrongCase(String glob) {
-        return "No table matches the exclude glob " + glob
-                + ", and a table whose name differs only in case is not excluded. Correct the glob (Cassandra stores"
-                + " unquoted names in lower case), or remove it if its table was dropped";
     }
 
     /** Returns false only if no table of {@code keyspace} can be selected or can match an exclude glob. */

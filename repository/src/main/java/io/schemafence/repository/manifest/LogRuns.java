@@ -1,11 +1,13 @@
 package io.schemafence.repository.manifest;
 
+import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.LogCut;
 import io.schemafence.protocol.format.LogRun;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.TableBase;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.repository.store.CorruptObjectException;
+import io.schemafence.repository.store.ObjectStore;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,6 +35,16 @@ public final class LogRuns {
     /** Returns whether {@code run} has a position in (replay_from, cut]. */
     public static boolean isReplayed(LogRun run, TableBase base, LogCut cut) {
         return Math.max(run.getStart(), base.getReplayFrom()) < Math.min(run.getEnd(), cut.getPosition());
+    }
+
+    /** Returns whether a restore reads records after {@code baseEntry}, whose header describes nothing else. */
+    public static boolean hasRecords(ObjectStore store, NodeManifest manifest, DataEntry baseEntry) {
+        TableId tableId = TableId.fromBytes(baseEntry.getTableId());
+        return manifest.getLogRunsList().stream()
+                .filter(run -> isReplayed(run, baseEntry.getBase(), manifest.getCut()))
+                .anyMatch(run -> !NodeManifestReader.forRun(store, run)
+                        .listEntries(tableId::equals)
+                        .isEmpty());
     }
 
     /** Returns a filter for the tables whose records in {@code run} a restore reads. */

@@ -70,6 +70,13 @@ final class BackupChecks {
                 .filter(problem -> tableIds.contains(problem.getTableId()))
                 .forEach(this::checkProblem);
         tables.forEach(this::checkDamage);
+        if (!source.root().hasSchema()) {
+            // Without a schema, the backup may not know the tables that its nodes have omitted.
+            TableSelection saved = SourceSelection.getSavedSelection(source.root());
+            tables.forEach(table -> saved.findExcludeInOtherCase(table.getKeyspace(), table.getName())
+                    .ifPresent(glob -> reportIncomplete("Table " + TableName.of(table) + ": the backup's exclude glob "
+                            + glob + " matches it in another case")));
+        }
     }
 
     /** Reports the requested tables that the backup's schema lacks because of another restore. */
@@ -132,11 +139,7 @@ final class BackupChecks {
     }
 
     private void reportIncomplete(String description) {
-        if (request.hasOption(RestoreOption.ALLOW_INCOMPLETE)) {
-            findings.addWarning(description);
-        } else {
-            findings.addProblem(description + "; --allow-incomplete restores what was saved");
-        }
+        findings.reportIncomplete(description, request);
     }
 
     /** Returns the major and minor version, which decide the SSTable format. */

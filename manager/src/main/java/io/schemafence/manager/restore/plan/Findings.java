@@ -18,6 +18,15 @@ public final class Findings {
         warnings.add(warning);
     }
 
+    /** Adds a lack of saved data, which is only a warning if {@code request} allows that. */
+    public void reportIncomplete(String description, RestoreRequest request) {
+        if (request.hasOption(RestoreOption.ALLOW_INCOMPLETE)) {
+            addWarning(description);
+        } else {
+            addProblem(description + "; --allow-incomplete restores what was saved");
+        }
+    }
+
     public synchronized List<String> getProblems() {
         return List.copyOf(problems);
     }

@@ -100,7 +100,7 @@ public final class SourceSelection {
         return List.copyOf(tables);
     }
 
-    private static TableSelection getSavedSelection(RootManifest root) {
+    static TableSelection getSavedSelection(RootManifest root) {
         return new TableSelection(root.getIncludesList(), root.getExcludesList());
     }
 
@@ -163,7 +163,8 @@ public final class SourceSelection {
         if (skippedNames.isEmpty()) {
             return;
         }
-        String description = "Recovery point " + source.id() + " omits the tables " + skippedNames;
+        String description = (source.id().isPoint() ? "Recovery point " : "Backup ") + source.id()
+                + " omits the tables " + skippedNames;
         if (tables.isEmpty()) {
             findings.addProblem(description + "; restore them from a backup or another point");
         } else if (request.hasOption(RestoreOption.ALLOW_INCOMPLETE)) {
