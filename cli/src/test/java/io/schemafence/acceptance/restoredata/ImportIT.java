@@ -51,7 +51,8 @@ class ImportIT {
         Consumer<ClusterSettings.Builder> oneNode = settings ->
                 settings.nodeCount(1).repository(repository.toUri()).configureNodes(TableRows::extendTimeouts);
         target = FIXTURE.startCluster(oneNode.andThen(settings -> settings.configureNodes(
-                node -> node.putYaml("data_file_directories", List.of("storage/data", "storage/second")))));
+                node -> node.putYaml("data_file_directories", List.of("storage/data", "storage/second"))
+                        .putYaml("row_cache_size", "16MiB"))));
         source = FIXTURE.startCluster(oneNode);
         target.executeDdl(createKeyspace("existing", 1));
         source.executeDdl(
@@ -271,6 +272,30 @@ class ImportIT {
                         .one()
                         .getInt(0))
                 .isEqualTo(1);
+    }
+
+    @Test
+    void indexesTheRestoredCellsOfACachedPartition() throws InterruptedException {
+        target.executeDdl(
+                createKeyspace("cached", 1),
+                "CREATE TABLE cached.notes (k int, c int, note text, tags list<int>, PRIMARY KEY (k, c))"
+                        + " WITH caching = {'rows_per_partition': 'ALL'}",
+                "CREATE INDEX ON cached.notes (note) USING 'legacy_local_table'");
+        Polling.waitUntil(
+                "the index is built",
+                () -> target.executeCql("SELECT * FROM system.\"IndexInfo\" WHERE table_name = 'cached'")
+                                .one()
+                        != null);
+        target.executeCql("UPDATE cached.notes SET tags = [4] WHERE k = 2 AND c = 2");
+        assertThat(readRows(target, "SELECT * FROM cached.notes WHERE k = 2")).hasSize(1);
+        DirectLoader loader = loads.createLoader(RestoreId.generate(), "altered", "cached", "notes");
+
+        loads.importTable(loader);
+        loader.endRestore();
+
+        assertThat(target.executeCql("SELECT JSON k, note, tags FROM cached.notes WHERE note = 'new'")
+                        .map(row -> row.getString(0)))
+                .containsExactly("{\"k\": 2, \"note\": \"new\", \"tags\": [4]}");
     }
 
     @Test

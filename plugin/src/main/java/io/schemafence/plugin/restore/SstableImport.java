@@ -23,6 +23,7 @@ import org.apache.cassandra.io.sstable.Descriptor;
 import org.apache.cassandra.io.sstable.format.SSTableFormat.Components;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.io.util.File;
+import org.apache.cassandra.notifications.SSTableAddedNotification;
 import org.apache.cassandra.service.CacheService;
 import org.apache.cassandra.utils.SyncUtil;
 import org.apache.cassandra.utils.concurrent.Refs;
@@ -76,11 +77,14 @@ final class SstableImport {
         // The tracker builds legacy indexes before it returns. The references keep the readers open meanwhile.
         try (Refs<SSTableReader> references = Refs.ref(readers)) {
             indexes.runWithLegacyBuild(() -> table.getTracker().addSSTables(readers));
+            if (table.isRowCacheEnabled()) {
+                CacheService.instance.invalidateRowCacheForCf(table.metadata());
+                // The first build has read cached partitions, which lacked the imported cells.
+                indexes.runWithLegacyBuild(() -> table.indexManager.handleNotification(
+                        new SSTableAddedNotification(readers, null), table.getTracker()));
+            }
             // The initial build of an index that a client has just created may have missed the readers.
             indexes.buildAttachedIndexes();
-        }
-        if (table.isRowCacheEnabled()) {
-            CacheService.instance.invalidateRowCacheForCf(table.metadata());
         }
     }
 
