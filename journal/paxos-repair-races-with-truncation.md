@@ -10,9 +10,14 @@ After the acknowledged truncation, the live table had 4 and 12 rows.
 **Fix.** No repair starts while the table has a pending flush or its compaction is paused, which covers a truncation from its flush to its record.
 Waiting for the table's monitor, as a snapshot does, was rejected: it misses the flush, and would delay every other table.
 
-**Cost.** An ordinary flush delays the repair too. If it lasts beyond the timeout of 30 s, the node does not count for that table.
+A repair that was already waiting for a replica still committed during the truncation. A maintainer reproduced that by delaying its
+requests: the live table had one row. Such a repair is now cancelled, and starts again afterwards unless its proposal was truncated.
 
-**Left,** by reading. A repair that had started before the truncation reached this node can still commit after it, as can a client's own transaction.
-And a transaction that follows a truncation by less than the clocks' difference is skipped.
+**Cost.** An ordinary flush delays or restarts the repair too. If it lasts beyond the timeout of 30 s, the node does not count for that table.
 
-**Test.** `PaxosCommitIT.backupDuringATruncationDoesNotCommitEarlierProposals`. Without the fix, the live table had rows.
+**Left.** A node that the truncation has not reached yet can commit on the peers that it has reached, as can a client's own transaction or Cassandra's
+periodic Paxos repair. Asking the peers first would only shorten that interval. Only the replica can check and apply in one step, and its check in
+`PaxosState.applyCommit` compares microseconds with milliseconds. Also, by reading, a transaction that follows a truncation by less than the clocks' difference is skipped.
+
+**Tests.** `PaxosCommitIT.backupDuringATruncationDoesNotCommitEarlierProposals` and `repairThatStartedBeforeATruncationCommitsNothingDuringIt`. Without
+the fixes, the live table had rows. `nodeThatATruncationReachesLateCommitsNothingOnItsPeers` is expected to fail.

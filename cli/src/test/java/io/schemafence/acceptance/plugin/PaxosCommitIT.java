@@ -6,13 +6,18 @@ import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.junit.ExpectedFailure;
+import io.schemafence.protocol.plugin.FinishTransactionsRequest;
+import io.schemafence.protocol.plugin.PluginMethods;
 import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.cluster.JmxClient;
 import io.schemafence.testkit.process.ManagedProcess;
 import io.schemafence.testkit.process.Polling;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -24,6 +29,8 @@ class PaxosCommitIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
 
+    private static final String MESSAGE_DELAY = "io.schemafence.testkit:type=MessageDelay";
+    private static final String REPAIR_VERB = "PAXOS2_REPAIR_REQ";
     private static final List<Integer> KEYS = IntStream.range(0, 30).boxed().toList();
 
     private static TestCluster cluster;
@@ -198,10 +205,7 @@ class PaxosCommitIT {
                     "the coordinator has timed out", () -> Instant.now().isAfter(timeout));
             setSnapshotLinksPerSecond(1);
             var truncation = cluster.getSession().executeAsync("TRUNCATE truncating.items");
-            Polling.waitUntil(
-                    "each node has flushed the table",
-                    () -> cluster.getNodes().stream()
-                            .allMatch(node -> node.readLog().contains("Truncating truncating.items with truncatedAt")));
+            awaitLogMessage(cluster.getNodes(), "Truncating truncating.items with truncatedAt");
 
             cluster.runCli("backup", "--include", "truncating.*");
             truncation.toCompletableFuture().join();
@@ -211,6 +215,60 @@ class PaxosCommitIT {
         }
 
         assertThat(RestoredKeys.readKeys(cluster, "truncating.items")).isEmpty();
+    }
+
+    @Test
+    void repairThatStartedBeforeATruncationCommitsNothingDuringIt() {
+        createTableWithProposals("preceded");
+        List<CassandraNode> peers = List.of(cluster.getNode(1), cluster.getNode(2));
+        try {
+            peers.forEach(node -> delayVerb(node, REPAIR_VERB));
+            var completion = CompletableFuture.runAsync(
+                    () -> finishTransactions(cluster.getNode(3), "preceded.items", Polling.TIMEOUT),
+                    task -> new Thread(task).start());
+            Polling.waitUntil(
+                    "node 3 has started a repair",
+                    () -> !peers.get(0)
+                            .getJmx()
+                            .invoke(MESSAGE_DELAY, "countMessages", REPAIR_VERB)
+                            .orElseThrow()
+                            .equals(0));
+            setSnapshotLinksPerSecond(1);
+            var truncation = cluster.getSession().executeAsync("TRUNCATE preceded.items");
+            awaitLogMessage(cluster.getNodes(), "Truncating preceded.items with truncatedAt");
+
+            peers.forEach(node -> releaseVerb(node, REPAIR_VERB));
+            completion.join();
+            truncation.toCompletableFuture().join();
+        } finally {
+            peers.forEach(node -> releaseVerb(node, REPAIR_VERB));
+            setSnapshotLinksPerSecond(0);
+        }
+
+        assertThat(RestoredKeys.readKeys(cluster, "preceded.items")).isEmpty();
+    }
+
+    /** journal/paxos-repair-races-with-truncation.md */
+    @Test
+    @ExpectedFailure("rows after the truncation")
+    void nodeThatATruncationReachesLateCommitsNothingOnItsPeers() {
+        createTableWithProposals("delayed");
+        CassandraNode lateNode = cluster.getNode(3);
+        delayVerb(lateNode, "TRUNCATE_REQ");
+        var truncation = cluster.getSession().executeAsync("TRUNCATE delayed.items");
+        try {
+            awaitLogMessage(List.of(cluster.getNode(1), cluster.getNode(2)), "Truncate of delayed.items is complete");
+
+            finishTransactions(lateNode, "delayed.items", Duration.ofSeconds(30));
+        } finally {
+            releaseVerb(lateNode, "TRUNCATE_REQ");
+        }
+        truncation.toCompletableFuture().join();
+
+        assertThat(cluster.executeOnNode(1, ConsistencyLevel.ALL, "SELECT id FROM delayed.items")
+                        .all())
+                .as("rows after the truncation")
+                .isEmpty();
     }
 
     @Test
@@ -235,6 +293,41 @@ class PaxosCommitIT {
         assertThat(RestoredKeys.readKeys(cluster, "recreated.items")).isEmpty();
         assertThat(backup.get("reason").asText()).contains("earlier table");
         cluster.executeDdl("DROP KEYSPACE recreated");
+    }
+
+    /** Creates {@code keyspace.items} with one row and with proposals. It stops the agents, so that nothing finishes them. */
+    private static void createTableWithProposals(String keyspace) {
+        cluster.executeDdl(
+                RestoredKeys.describeKeyspace(keyspace, 3), "CREATE TABLE " + keyspace + ".items (id int PRIMARY KEY)");
+        cluster.getAgents().forEach(ManagedProcess::stop);
+        cluster.executeOnNode(1, ConsistencyLevel.ALL, "INSERT INTO " + keyspace + ".items (id) VALUES (-1)");
+        executeWithoutCommit(1, "INSERT INTO " + keyspace + ".items (id) VALUES (?) IF NOT EXISTS");
+        cluster.clearMessageFilters();
+    }
+
+    private static void finishTransactions(CassandraNode node, String table, Duration timeout) {
+        new PluginProbe(node)
+                .client()
+                .call(
+                        PluginMethods.FINISH_TRANSACTIONS,
+                        FinishTransactionsRequest.newBuilder()
+                                .addIncludes(table)
+                                .setTimeoutMillis(timeout.toMillis())
+                                .build());
+    }
+
+    private static void delayVerb(CassandraNode node, String verb) {
+        node.getJmx().createMBean(MESSAGE_DELAY, "io.schemafence.testnode.MessageDelay");
+        node.getJmx().invoke(MESSAGE_DELAY, "delayVerb", verb);
+    }
+
+    private static void releaseVerb(CassandraNode node, String verb) {
+        node.getJmx().invoke(MESSAGE_DELAY, "releaseVerb", verb);
+    }
+
+    private static void awaitLogMessage(List<CassandraNode> nodes, String message) {
+        nodes.forEach(node -> Polling.waitUntil(
+                node + " has logged: " + message, () -> node.readLog().contains(message)));
     }
 
     private static void setSnapshotLinksPerSecond(long rate) {

@@ -144,7 +144,10 @@ final class PaxosCompletion implements TableCompletion {
             }
             return true;
         }
-        if (repair != null && !repair.isComplete() && stepTimeout.pollExpiry(repair.state(), System.nanoTime())) {
+        // A repair that waits for a replica would otherwise commit after the truncation's flush.
+        if (repair != null
+                && !repair.isComplete()
+                && (mayBeTruncating || stepTimeout.pollExpiry(repair.state(), System.nanoTime()))) {
             repair.cancelUnexceptionally();
             repair = null;
         }
