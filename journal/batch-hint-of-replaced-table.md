@@ -16,3 +16,5 @@ sender repeats it. Searching the bytes for the next table's ID was rejected, bec
 has the log entries, as after a recovery of the CMS, the hint is still discarded, with a warning in Cassandra's log.
 
 **Test.** `ReplicaStateAfterRestoreIT.hintOfABatchKeepsTheRowsOfTheTablesThatWereNotReplaced`.
+`SoleCmsCrashIT.hintOfABatchKeepsItsOtherRowsIfNoLogDefinesItsDroppedTables` reproduces the remaining loss, and is expected to fail: the CMS has lost
+its log, and the node catches up from a metadata snapshot. Refusing that hint instead would block all later ones.

@@ -13,6 +13,7 @@ import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.tcm.Epoch;
 import org.apache.cassandra.tcm.sequences.ReconfigureCMS;
+import org.apache.cassandra.utils.FBUtilities;
 
 /**
  * Finds an epoch at or after every acknowledged schema change, without contending with new ones. The majority read
@@ -43,10 +44,7 @@ public final class SchemaBarrier {
         Set<InetAddressAndPort> members = ClusterMetadata.current().fullCMSMembers();
         long epoch = MajorityEpochRead.readHighestEpoch(members, TIMEOUT);
         try {
-            long provenEpoch = isCmsReconfiguring()
-                    ? epoch
-                    : getEpoch(
-                            QueryProcessor.execute(SELECT_EPOCH + " WHERE epoch = ?", ConsistencyLevel.SERIAL, epoch));
+            long provenEpoch = proveEpoch(epoch, members);
             // Only the metadata at the epoch that was read shows whether these members decide the next entry.
             if (!DecidedMetadata.resolveEpoch(provenEpoch, TIMEOUT, metadata -> {})
                     .fullCMSMembers()
@@ -57,6 +55,18 @@ public final class SchemaBarrier {
         } catch (RequestExecutionException e) {
             throw new PluginException(CallStatus.Code.UNAVAILABLE, "No CMS quorum answered: " + e.getMessage(), e);
         }
+    }
+
+    private static long proveEpoch(long epoch, Set<InetAddressAndPort> members) {
+        if (isCmsReconfiguring()) {
+            return epoch;
+        }
+        // A crash can empty a sole member's distributed log. It flushed each entry to its local log before the
+        // acknowledgement.
+        if (epoch == 0 && members.equals(Set.of(FBUtilities.getBroadcastAddressAndPort()))) {
+            return ClusterMetadata.current().epoch.getEpoch();
+        }
+        return getEpoch(QueryProcessor.execute(SELECT_EPOCH + " WHERE epoch = ?", ConsistencyLevel.SERIAL, epoch));
     }
 
     /** Each step then runs a Paxos repair, which the ballot of a SERIAL read would delay by a write timeout. */
