@@ -94,8 +94,7 @@ In the checker:
   The first correction excused every value that any truncation might have exposed. Reviews rejected it, because it also
   accepted the mix of replicas that step 6 of a backup exists to prevent. An acknowledged truncation during a backup now
   excuses only a write that overlaps it, and a failed one excuses nothing that was superseded more than 60 s after it.
-  One gap remains. A failed truncation excuses every superseding operation that began before that 60 s bound, all
-  earlier ones included.
+  The checker now also [takes from the nodes](checker-excused-failed-truncations.md) whether and when they applied a failed truncation.
 
 ## A killed cleanup and a full node disk
 

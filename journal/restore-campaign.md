@@ -60,6 +60,10 @@ before the block ran the triggers of its old schema, caught up, and sent the wri
 `ALTER TABLE` during the import (a dropped and an added column, a renamed key, another compaction strategy) completed with
 all rows and the client's definition.
 
+**The check of other tables exempted too much.** An independent reader of the tests found that it accepted every failure in a round with a node fault.
+The exemption now starts with the fault and not with the restore, and never covers the error of a write block (`StatementFailuresTest.nodeFaultDoesNotExplainAWriteBlock`).
+A control arm was not added: the control run below had more timeouts without schemafence than with it, so a comparison of counts over a few faults would fail at random.
+
 ## Runs
 
 All ran on one machine of 32 cores, shared with other work (load 60 to 120).

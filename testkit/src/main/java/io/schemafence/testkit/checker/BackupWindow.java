@@ -27,7 +27,7 @@ public record BackupWindow(long requestMicros, long endMicros, boolean allReplic
                 && switch (operation.outcome()) {
                     case ACKNOWLEDGED_BY_ALL, ACKNOWLEDGED -> true;
                     case ACKNOWLEDGED_BY_ONE -> allReplicas;
-                    case UNKNOWN -> false;
+                    case PARTIALLY_APPLIED, UNKNOWN -> false;
                 };
     }
 

@@ -150,7 +150,8 @@ final class TableChecker {
     }
 
     private boolean mayBeRemoved(Operation write, List<Operation> deletes) {
-        return deletes.stream().anyMatch(delete -> delete.startMicros() > write.startMicros()) || mayBeTruncated(write);
+        return deletes.stream().anyMatch(delete -> delete.startMicros() > write.startMicros())
+                || getOperations(Kind.TRUNCATE).stream().anyMatch(truncation -> mayRemoveMutation(truncation, write));
     }
 
     /** A replica that had not acknowledged {@code write} can apply it after {@code truncation}, with unbounded delay. */
@@ -159,10 +160,8 @@ final class TableChecker {
     }
 
     /** A truncation removes what a replica holds when it arrives, which is unbounded if it was not acknowledged. */
-    private boolean mayBeTruncated(Operation mutation) {
-        return getOperations(Kind.TRUNCATE).stream()
-                .anyMatch(truncation -> truncation.outcome() == Operation.Outcome.UNKNOWN
-                        || truncation.endMicros() > mutation.startMicros());
+    private static boolean mayRemoveMutation(Operation truncation, Operation mutation) {
+        return truncation.outcome() == Operation.Outcome.UNKNOWN || truncation.endMicros() > mutation.startMicros();
     }
 
     /**
@@ -171,11 +170,12 @@ final class TableChecker {
      * and during a backup that write must overlap it: otherwise the backup has mixed replicas from before and after.
      */
     private boolean mayExposeWrite(Operation truncation, Operation older, Operation newer) {
-        if (truncation.outcome() == Operation.Outcome.UNKNOWN) {
-            return newer.startMicros() < truncation.startMicros() + MAX_TRUNCATION_DELAY_MICROS;
-        }
-        return newer.startMicros() < truncation.endMicros()
-                && (window.requires(truncation) || older.endMicros() > truncation.startMicros());
+        return mayRemoveMutation(truncation, newer)
+                && switch (truncation.outcome()) {
+                    case PARTIALLY_APPLIED, UNKNOWN ->
+                        newer.startMicros() < truncation.startMicros() + MAX_TRUNCATION_DELAY_MICROS;
+                    default -> window.requires(truncation) || older.endMicros() > truncation.startMicros();
+                };
     }
 
     private static Optional<Operation> findSource(List<Operation> writes, @Nullable Object value) {

@@ -4,10 +4,12 @@ import io.schemafence.testkit.cluster.LocalCluster;
 import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Polling;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
 
@@ -18,6 +20,7 @@ final class ActiveFaults implements AutoCloseable {
     private final CampaignLog log;
     private final Map<RestoreFault, Runnable> recoveries = new LinkedHashMap<>();
     private final Map<RestoreFault, Instant> startTimes = new HashMap<>();
+    private final Map<RestoreFault, Instant> requestTimes = new HashMap<>();
 
     ActiveFaults(LocalCluster cluster, FaultInjector injector, CampaignLog log) {
         this.cluster = cluster;
@@ -40,6 +43,7 @@ final class ActiveFaults implements AutoCloseable {
             sendSignal(fault.fault().kind() == Fault.Kind.KILL_AGENT ? "KILL" : "STOP", workers);
             recoveries.put(fault, () -> sendSignal("CONT", workers));
         } else {
+            requestTimes.put(fault, Instant.now());
             recoveries.put(fault, injector.injectFault(fault.fault()));
         }
         startTimes.put(fault, Instant.now());
@@ -55,6 +59,14 @@ final class ActiveFaults implements AutoCloseable {
             }
         });
         recoveries.keySet().removeIf(filter);
+    }
+
+    /** Returns a time just before the first fault of a Cassandra node took effect. */
+    Optional<Instant> findFirstNodeFaultTime() {
+        return requestTimes.entrySet().stream()
+                .filter(entry -> entry.getKey().affectsNode())
+                .map(Map.Entry::getValue)
+                .min(Comparator.naturalOrder());
     }
 
     List<RestoreFault> listStartedBefore(Instant time) {

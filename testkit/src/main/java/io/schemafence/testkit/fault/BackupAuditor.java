@@ -9,6 +9,7 @@ import dev.failsafe.RetryPolicy;
 import io.schemafence.testkit.checker.BackupWindow;
 import io.schemafence.testkit.checker.CheckReport;
 import io.schemafence.testkit.checker.CommandRecord;
+import io.schemafence.testkit.checker.FailedTruncations;
 import io.schemafence.testkit.checker.RestoreChecker;
 import io.schemafence.testkit.checker.Violation;
 import io.schemafence.testkit.cluster.CassandraNode;
@@ -45,12 +46,15 @@ final class BackupAuditor {
         }
     }
 
+    private final LocalCluster source;
     private final LocalCluster target;
     private final CqlSession targetSession;
     private final History history;
     private final CampaignLog log;
 
-    BackupAuditor(LocalCluster target, CqlSession targetSession, History history, CampaignLog log) {
+    BackupAuditor(
+            LocalCluster source, LocalCluster target, CqlSession targetSession, History history, CampaignLog log) {
+        this.source = source;
         this.target = target;
         this.targetSession = targetSession;
         this.history = history;
@@ -95,7 +99,11 @@ final class BackupAuditor {
 
     /** Reads at ONE, because every replica of a restored table must be complete. */
     void checkRows(Backup backup, CqlSession session, String keyspacePrefix) {
-        List<Operation> operations = history.getOperations().stream()
+        List<Operation> operations = FailedTruncations.resolveOutcomes(
+                        history.getOperations(),
+                        backup.window(),
+                        () -> source.getNodes().stream().map(CassandraNode::readLog))
+                .stream()
                 .filter(operation -> !backup.omittedTables().contains(operation.table()))
                 .toList();
         CheckReport report = RETRY.get(() -> new RestoreChecker(session, ConsistencyLevel.ONE)

@@ -53,7 +53,7 @@ public final class ContinuityCampaign implements AutoCloseable {
         mixedWriter = new MixedWriter(session, workload.getHistory());
         tableNames = settings.getTableNames();
         log = new CampaignLog(source.getDirectory().resolve("campaign.jsonl"));
-        BackupAuditor auditor = new BackupAuditor(target, targetSession, workload.getHistory(), log);
+        BackupAuditor auditor = new BackupAuditor(source, target, targetSession, workload.getHistory(), log);
         operator = new BackupOperator(source.getCli(), log, auditor, new Random(seed), auditListener);
         pointAuditor = new PointAuditor(target.getCli(), log, auditor, window);
         workload.createSchema(1);

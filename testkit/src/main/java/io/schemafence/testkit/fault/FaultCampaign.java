@@ -68,7 +68,7 @@ public final class FaultCampaign {
                 session, WorkloadSettings.createLight(settings.seed()).withWriteRate(settings.writesPerSecond()));
         this.truncatedTable = new TruncatedTable(session, workload.getHistory(), KEYSPACE);
         this.log = new CampaignLog(source.getDirectory().resolve("campaign.jsonl"));
-        this.auditor = new BackupAuditor(target, targetSession, workload.getHistory(), log);
+        this.auditor = new BackupAuditor(source, target, targetSession, workload.getHistory(), log);
         this.pointAuditor = new PointAuditor(target.getCli(), log, auditor, window);
         this.auditsPoints = !window.isZero();
         this.random = new Random(settings.seed());

@@ -75,7 +75,7 @@ public final class RestoreCampaign implements AutoCloseable {
     private final Map<Boolean, Long> messageCountsByIsReplace = new HashMap<>();
     private final AtomicInteger nextPartitionKey = new AtomicInteger(SavedKeyspace.PARTITION_COUNT);
 
-    /** When statements on other tables may fail: before the first restore, and in rounds with a node fault. */
+    /** When statements on other tables may fail: before the first restore, and from a node fault until its recovery. */
     private final RangeSet<Long> exemptMicros = TreeRangeSet.create();
 
     /** What {@code saved.items} holds between rounds. */
@@ -167,7 +167,6 @@ public final class RestoreCampaign implements AutoCloseable {
         if (round.mode() == Mode.DROPPED_NAME) {
             dropSavedTables(round.restoresAllTables());
         }
-        long startMicros = History.convertToMicros(Instant.now());
         CompletableFuture<JsonNode> restore = new CompletableFuture<>();
         CompletableFuture<List<Operation>> inserts =
                 CompletableFuture.supplyAsync(() -> insertRows(keyspace, restore), clientExecutor);
@@ -186,9 +185,9 @@ public final class RestoreCampaign implements AutoCloseable {
             }
         }
         awaitRecovery();
-        if (!round.getNodeFaults().isEmpty()) {
-            exemptMicros.add(Range.closed(startMicros, History.convertToMicros(Instant.now())));
-        }
+        faults.findFirstNodeFaultTime()
+                .ifPresent(time -> exemptMicros.add(
+                        Range.closed(History.convertToMicros(time), History.convertToMicros(Instant.now()))));
         JsonNode result = restore.join();
         if (isCompleted(result)) {
             checkCompletedRestore(round, keyspace, result, inserts.join(), deletions);

@@ -26,6 +26,9 @@ final class StatementFailures implements RequestTracker {
     private static final Pattern UNKNOWN_COLUMN =
             Pattern.compile("Undefined column name|Column \\S+ was not found|reason codes \\[0]");
 
+    /** An error that names a class of schemafence, as that of a write block does. No node fault or schema change causes one. */
+    private static final Pattern OWN_ERROR = Pattern.compile("schemafence\\.\\w");
+
     /** Cassandra acknowledges a schema change before every node has applied it, and the workload does not wait. */
     private static final long MAX_SCHEMA_LAG_MICROS = 5_000_000;
 
@@ -65,8 +68,9 @@ final class StatementFailures implements RequestTracker {
                 .toList();
         return operations.stream()
                 .filter(operation -> operation.outcome() == Operation.Outcome.UNKNOWN
-                        && !overlapsInterval(operation, exemptMicros)
-                        && changes.stream().noneMatch(change -> explainsFailure(change, operation)))
+                        && (OWN_ERROR.matcher(getError(operation)).find()
+                                || (!overlapsInterval(operation, exemptMicros)
+                                        && changes.stream().noneMatch(change -> explainsFailure(change, operation)))))
                 .map(operation -> operation + ": " + getError(operation))
                 .toList();
     }

@@ -53,7 +53,8 @@ public final class TopologyCampaign {
             source.awaitSchemaAgreement();
             workload.sendWrites(3000);
             workload.start();
-            new TopologyCampaign(source, log, new BackupAuditor(target, targetSession, workload.getHistory(), log))
+            new TopologyCampaign(
+                            source, log, new BackupAuditor(source, target, targetSession, workload.getHistory(), log))
                     .applyChanges(changes);
             log.addResults(workload);
         }

@@ -49,6 +49,8 @@ public record Operation(
         ACKNOWLEDGED,
         /** Acknowledged at consistency ONE. */
         ACKNOWLEDGED_BY_ONE,
+        /** A failed TRUNCATE that some replicas applied, the last one before {@code endMicros}. */
+        PARTIALLY_APPLIED,
         /** Failed or in flight: it may take effect on any replica at any later time, or never. */
         UNKNOWN
     }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -72,6 +73,37 @@ class TableCheckerTest {
                 .isEmpty();
         assertThat(findViolations(createContent(OLD_INSERT), expired, OLD_INSERT, NEW_INSERT))
                 .containsExactly(Violation.Kind.STALE_VALUE);
+    }
+
+    @Test
+    void failedTruncationExcusesOnlyWhatANodeHasDiscarded() {
+        Operation failed = createOperation(Kind.TRUNCATE, 2_000).withOutcome(3_000, Outcome.UNKNOWN);
+        List<Operation> operations = List.of(
+                OLD_INSERT, failed, createOperation(Kind.INSERT, 5_500), createOperation(Kind.TRUNCATE, 30_000));
+
+        // The times are of an earlier statement, before the newer insert, and of the statement after the window.
+        for (long[] truncatedAtMillis : new long[][] {{}, {1}, {4}, {30}, {1, 4, 30}}) {
+            assertThat(findResolvedViolations(EMPTY, operations, truncatedAtMillis))
+                    .containsExactly(Violation.Kind.MISSING_ROW);
+            assertThat(findResolvedViolations(createContent(OLD_INSERT), operations, truncatedAtMillis))
+                    .containsExactly(Violation.Kind.STALE_VALUE);
+        }
+        assertThat(findResolvedViolations(EMPTY, operations, 2, 5)).isEmpty();
+        assertThat(findResolvedViolations(createContent(OLD_INSERT), operations, 2, 5))
+                .isEmpty();
+    }
+
+    @Test
+    void failedTruncationThatNoNodeAppliedExcusesNoEarlierDeletion() {
+        Operation insert = OLD_INSERT.withOutcome(11, Outcome.ACKNOWLEDGED_BY_ALL);
+        List<Operation> operations = List.of(
+                insert,
+                createOperation(Kind.DELETE_ROW, 20),
+                createOperation(Kind.TRUNCATE, 2_000).withOutcome(3_000, Outcome.UNKNOWN));
+
+        assertThat(findResolvedViolations(createContent(insert), operations))
+                .containsExactly(Violation.Kind.DELETED_VALUE);
+        assertThat(findResolvedViolations(createContent(insert), operations, 2)).isEmpty();
     }
 
     @Test
@@ -190,6 +222,22 @@ class TableCheckerTest {
     private static TableContent createContent(Operation insert) {
         return new TableContent(
                 COLUMNS, Map.of(KEY, Map.of("version", insert.startMicros(), "payload", insert.generatePayload())));
+    }
+
+    /** Each of {@code truncatedAtMillis} is in one node's log. Another node has truncated only another table. */
+    private static List<Violation.Kind> findResolvedViolations(
+            TableContent content, List<Operation> operations, long... truncatedAtMillis) {
+        BackupWindow window = new BackupWindow(10_000, 20_000, false);
+        List<Operation> resolved = FailedTruncations.resolveOutcomes(
+                operations,
+                window,
+                () -> Stream.concat(
+                        Stream.of("Truncating shop.orders2 with truncatedAt=9"),
+                        LongStream.of(truncatedAtMillis)
+                                .mapToObj(millis -> "Truncating shop.orders with truncatedAt=" + millis)));
+        return TableChecker.checkTable("shop.orders", resolved, window, Optional.of(content)).stream()
+                .map(Violation::kind)
+                .toList();
     }
 
     private static List<Violation.Kind> findViolations(TableContent content, Operation... operations) {

@@ -30,6 +30,15 @@ class StatementFailuresTest {
     }
 
     @Test
+    void nodeFaultDoesNotExplainAWriteBlock() {
+        failures.recordError(
+                150, "Trigger class schemafence.WritesAreBlockedWhileARestoreReplacesThisTable couldn't be found");
+
+        assertThat(findUnexplained(createOperation(Kind.INSERT, "", 150, Outcome.UNKNOWN)))
+                .hasSize(1);
+    }
+
+    @Test
     void dropExplainsOnlyTheWritesToItsTargetThatItOverlaps() {
         Operation drop = createOperation(Kind.DROP_COLUMN, "added1", 12, Outcome.ACKNOWLEDGED);
 
