@@ -23,6 +23,9 @@ the mark of an earlier test's catalog, which it now rejects. Many classes assume
 idle cluster writes nothing. So 56 classes got `@SnapshotMode`. We then searched each for assertions on audits, catalog positions, listings and byte counts, and
 removed it from those without one. Two classes now compare audits without sessions and series. `RetentionIT` and `FullRepositoryIT` lost it with their bugs' fixes.
 
+**Faults on the log.** Interrupted uploads and corrupt objects were tested mostly on snapshots. `ContinuousBackupIT` now also resets the connection or kills the agent within
+the upload of a run, and corrupts an encrypted pack of a run or a base, and the runs' indexes. None of these showed a bug.
+
 **Left.** `ManagerFailoverIT`, `CatalogIntegrityIT`, `OwnershipIT`, `RollingUpgradeIT` and `StoredHistoryIT` assume an idle repository. `EncryptedS3IT`,
 `RestoreEstimateIT` and `TableLayoutIT` bound the bytes of files. They run only with snapshots.
 

@@ -32,9 +32,11 @@ import io.schemafence.repository.store.S3Settings;
 import io.schemafence.repository.store.StoredObject;
 import io.schemafence.testkit.cluster.ServiceProcess;
 import io.schemafence.testkit.fault.TcpProxy;
+import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.s3.S3Server;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -43,6 +45,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -185,6 +188,80 @@ class ContinuousBackupIT {
         assertThat(findBase(id)).isNotEqualTo(stored.base());
         cluster.runJson("verify", id, "--read-data");
         assertNextBackupRestoresFromLog();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"run", "base"})
+    void corruptPackFailsTheRestoreAndIsNotReused(String owner) {
+        String damagedId = takeBackup(cluster);
+        ContinuousBackups.StoredTable stored =
+                readTable(cluster, damagedId, ORDERS).get(0);
+        DataEntry entry = Iterables.getLast(owner.equals("run") ? stored.logEntries() : stored.dataEntries());
+        DataEntries.listExtents(entry).stream()
+                .map(extent -> extent.getBlob().getKey())
+                .distinct()
+                .forEach(ContinuousBackupIT::corruptObject);
+
+        CommandResult restore =
+                cluster.runCli("restore", damagedId, "--include", ORDERS, "--rename", ORDERS + "=shop.corrupt");
+
+        // An unfinished table would make later backups incomplete.
+        cluster.executeDdl("DROP TABLE IF EXISTS shop.corrupt");
+        assertThat(restore.exitCode()).as("%s", restore).isOne();
+        assertThat(readStatus(damagedId)).isEqualTo("damaged");
+        // The restore has recorded only the first corrupt pack.
+        assertThat(cluster.runCli("verify", damagedId, "--read-data").exitCode())
+                .isOne();
+        String id = takeBackup(cluster);
+        cluster.runJson("verify", id, "--read-data");
+        assertRestoresTable(cluster, id, ORDERS);
+    }
+
+    @Test
+    void corruptIndexOfARunIsReadFromItsCopy() {
+        String id = takeBackup(cluster);
+        assertUsedLog(cluster, id, ORDERS);
+        Map<String, byte[]> indexes = new HashMap<>();
+        readTable(cluster, id, ORDERS).get(0).manifest().getLogRunsList().stream()
+                .filter(LogRun::hasIndex)
+                .forEach(run -> indexes.computeIfAbsent(run.getIndex().getKey(), bucket::get));
+        indexes.keySet().forEach(ContinuousBackupIT::corruptObject);
+        try {
+            assertRestoresTable(cluster, id, ORDERS);
+        } finally {
+            indexes.forEach(bucket::put);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void runWhoseUploadIsInterruptedIsStoredAgain(boolean killsAgent) {
+        String table = "shop.interrupted";
+        cluster.executeDdl("CREATE TABLE " + table + " (k int PRIMARY KEY, v blob)");
+        Optional<TableBase> base =
+                readTable(cluster, takeBackup(cluster), table).get(0).base();
+        byte[] value = new byte[4 << 20];
+        new Random(1).nextBytes(value);
+        agentLink.setUploadRate(64 << 10);
+        try {
+            cluster.executeCql("INSERT INTO " + table + " (k, v) VALUES (0, ?)", ByteBuffer.wrap(value));
+            long initialBytes = agentLink.getUploadedBytes();
+            await().atMost(TIMEOUT).until(() -> agentLink.getUploadedBytes() - initialBytes > value.length / 16);
+            if (killsAgent) {
+                agent.kill();
+            }
+        } finally {
+            agentLink.closeConnections();
+            agentLink.setUploadRate(Double.MAX_VALUE);
+        }
+        agent.start();
+
+        String id = takeBackup(cluster);
+
+        assertThat(readTable(cluster, id, table).get(0).base()).isPresent().isEqualTo(base);
+        cluster.runJson("verify", id, "--read-data");
+        assertRestoresTable(cluster, id, table);
+        cluster.executeDdl("DROP TABLE " + table);
     }
 
     @Test
@@ -343,6 +420,15 @@ class ContinuousBackupIT {
         assertUsedLog(cluster, id, ORDERS);
         assertRestoresTable(cluster, id, ORDERS);
         return id;
+    }
+
+    /** Inverts every byte after the header of the encryption, which keeps the object's length and key ID. */
+    private static void corruptObject(String key) {
+        byte[] content = bucket.get(key);
+        for (int index = 64; index < content.length; index++) {
+            content[index] = (byte) ~content[index];
+        }
+        bucket.put(key, content);
     }
 
     private static Optional<TableBase> findBase(String backupId) {

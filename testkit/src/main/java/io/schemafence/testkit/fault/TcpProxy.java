@@ -32,6 +32,7 @@ public final class TcpProxy implements AutoCloseable {
     private final InetSocketAddress target;
     private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
     private final AtomicLong bufferCount = new AtomicLong();
+    private final AtomicLong uploadedBytes = new AtomicLong();
     private final RateLimiter uploadLimiter = RateLimiter.create(Double.MAX_VALUE);
     private boolean blocked;
     private volatile Duration delay = Duration.ZERO;
@@ -67,6 +68,16 @@ public final class TcpProxy implements AutoCloseable {
         uploadLimiter.setRate(bytesPerSecond);
     }
 
+    /** Returns the number of bytes that have passed the upload rate limit. */
+    public long getUploadedBytes() {
+        return uploadedBytes.get();
+    }
+
+    private void admitUpload(int byteCount) {
+        uploadLimiter.acquire(byteCount);
+        uploadedBytes.addAndGet(byteCount);
+    }
+
     /** Closes the open connections. Bytes that were held are lost. */
     public void closeConnections() {
         sockets.forEach(socket -> Unchecked.run(socket::close));
@@ -94,7 +105,7 @@ public final class TcpProxy implements AutoCloseable {
                 server) {
             awaitUnblocked();
             server.connect(target);
-            Thread requests = startThread(() -> copyBytes(client, server, uploadLimiter::acquire));
+            Thread requests = startThread(() -> copyBytes(client, server, this::admitUpload));
             startThread(() -> copyBytes(server, client, byteCount -> {})).join();
             requests.join();
         } finally {
