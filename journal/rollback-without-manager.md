@@ -20,3 +20,4 @@ with the repository leaves no evidence anywhere, so no fix is possible for it: e
 Closing the two seconds would make each command wait for an agent's disk, and was not tried.
 
 **Test.** `CatalogIntegrityIT.rollbackWhileNoManagerRunsIsNoticed`, `DataLossIT.lossOfPointsWhileNoManagerRunsIsReported`.
+`CatalogIntegrityIT.lossOfAHoldThatNoAgentHasAMarkOfIsNoticed` is expected to fail. It shows that the interval without a mark also lasts for as long as no agent answers.

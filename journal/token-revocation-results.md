@@ -13,3 +13,5 @@ accepted its token. A 401 says nothing about a name, so the change was undone.
 
 Test: `ApiServerTest.refusalOfTheCallersTokenConfirmsNoRevocation`,
 `MainTest.revocationWithoutManagerUrlsIsIncomplete` and `TokenFileTest.givesLockFileTheOwnerOfTokensFile`.
+`ApiServerTest.tokenOfTheSameNameWithAnotherSecretIsNotReportedAsRevoked` is that tester's case. `repeatedRevocationOfTheCallersTokenSucceeds` is expected
+to fail: a manager would have to keep the hashes of revoked tokens.

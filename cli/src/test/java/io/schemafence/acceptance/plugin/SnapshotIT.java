@@ -4,12 +4,14 @@ import static com.google.common.io.Files.fileTraverser;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.datastax.oss.driver.api.core.CqlSession;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.acceptance.plugin.PluginProbe.OpenSnapshot;
+import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.CaptureSchemaRequest;
@@ -20,6 +22,7 @@ import io.schemafence.protocol.plugin.PlacementHistory;
 import io.schemafence.protocol.plugin.PluginException;
 import io.schemafence.protocol.plugin.PluginMethods;
 import io.schemafence.testkit.cluster.CassandraNode;
+import io.schemafence.testkit.cluster.CqlSessions;
 import io.schemafence.testkit.process.Polling;
 import java.io.File;
 import java.io.IOException;
@@ -27,16 +30,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** The plugin's guarantees to the agent and to the node that it runs in. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class SnapshotIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
 
+    private static final String MONITOR_STALL = "io.schemafence.testkit:type=MonitorStall";
     private static final int ROW_BYTES = 10_000;
     private static TestCluster cluster;
     private static CassandraNode node;
@@ -172,6 +181,35 @@ class SnapshotIT {
         }
     }
 
+    /** journal/slow-snapshot-during-drop.md */
+    @Test
+    void dropsCompleteWhileSnapshotWaitsForTheMonitorOfATable() {
+        UUID lockedId = createTable("waiting_locked", 10);
+        createTable("waiting_other", 10);
+        node.getJmx().createMBean(MONITOR_STALL, "io.schemafence.testnode.MonitorStall");
+        node.getJmx().invoke(MONITOR_STALL, "lockTable", "shop", "waiting_locked");
+        CompletableFuture<OpenSnapshot> pending = CompletableFuture.supplyAsync(
+                () -> plugin.openSnapshot("shop.waiting_*"), task -> new Thread(task).start());
+        try {
+            Polling.waitUntil(
+                    "the snapshot waits for the monitor",
+                    () -> node.getJmx()
+                            .invoke(MONITOR_STALL, "listBlockedClasses")
+                            .orElseThrow()
+                            .toString()
+                            .contains("TablePinner"));
+
+            cluster.executeDdl("DROP TABLE shop.waiting_other", "DROP TABLE shop.waiting_locked");
+
+            assertThat(pending).isNotDone();
+        } finally {
+            node.getJmx().invoke(MONITOR_STALL, "unlockTable");
+        }
+        try (OpenSnapshot snapshot = pending.join()) {
+            assertThat(snapshot.pinned().getTableIdsList()).doesNotContain(new TableId(lockedId).toBytes());
+        }
+    }
+
     @Test
     void failureOfOneTableFailsSnapshotAndNamesTable() throws Exception {
         UUID tableId = createTable("failing", 200);
@@ -244,6 +282,40 @@ class SnapshotIT {
 
         assertThat(readFactors(firstEpoch)).containsExactlyInAnyOrder(1, 2);
         assertThat(readFactors(node.getEpoch())).containsExactly(1);
+    }
+
+    /** journal/pins-outlast-drain.md. It leaves the cluster without its node. */
+    @Test
+    @Order(Integer.MAX_VALUE)
+    @ExpectedFailure("deleted rows")
+    void rowsOfAPinnedSstableStayDeletedIfAKilledNodeIsMoved() throws IOException {
+        createTable("moved", 2);
+        node.flushTables("shop", "moved");
+        var unused = plugin.openSnapshot("shop.moved");
+        cluster.executeCql("DELETE FROM shop.moved WHERE bucket = 1");
+        node.flushTables("shop", "moved");
+        // An unfinished compaction of another table would not survive the move either.
+        node.runNodetool("disableautocompaction").requireSuccess();
+        node.runNodetool("forcecompact", "shop", "moved", "1").requireSuccess();
+        Polling.waitUntil(
+                "only the pinned SSTable and the compaction's output remain",
+                () -> findFiles(".*/shop/moved-[^/]*/[^/]*Data.db").size() <= 2);
+        node.kill();
+
+        CassandraNode movedNode = new CassandraNode(FIXTURE.createDirectory(), node.getSettings());
+        Files.createDirectories(movedNode.getStorageDirectory());
+        Files.move(node.getDataDirectory(), movedNode.getDataDirectory());
+        try {
+            movedNode.start();
+            try (CqlSession session = CqlSessions.openSession(List.of(movedNode.getAddress()))) {
+                assertThat(session.execute("SELECT id FROM shop.moved WHERE bucket = 1")
+                                .all())
+                        .as("deleted rows")
+                        .isEmpty();
+            }
+        } finally {
+            movedNode.kill();
+        }
     }
 
     private static List<Integer> readFactors(long fromEpoch) {

@@ -13,6 +13,7 @@ import io.schemafence.acceptance.SnapshotMode;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.acceptance.continuous.ContinuousBackups;
 import io.schemafence.agent.reuse.LocalCache;
+import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.repository.Repository;
 import io.schemafence.repository.RepositorySettings;
@@ -166,6 +167,28 @@ class CatalogIntegrityIT {
         cluster.runJson("repository", "repair");
         assertRestores(addRowsAndTakeBackup(), rowCount);
         assertThat(listProblems()).doesNotContain("catalog_damaged");
+    }
+
+    /** journal/rollback-without-manager.md. The killed agent extends the interval before the next mark. */
+    @Test
+    @ExpectedFailure("exit codes of the lost hold and of the next cleanup")
+    void lossOfAHoldThatNoAgentHasAMarkOfIsNoticed() {
+        String held = addRowsAndTakeBackup();
+        cluster.getAgent(1).kill();
+        cluster.getManagers().forEach(ManagedProcess::pause);
+        Path older = copyRepository();
+        cluster.getManagers().forEach(ManagedProcess::resume);
+        CommandResult hold = cluster.runCli("hold", held);
+        cluster.getManagers().forEach(ManagedProcess::kill);
+        replaceDirectory(cluster.getRepositoryDirectory(), older);
+        cluster.getAgent(1).start();
+        startManagers();
+
+        CommandResult cleanup = cluster.runCli("cleanup");
+
+        assertThat(List.of(hold.exitCode(), cleanup.exitCode()))
+                .as("exit codes of the lost hold and of the next cleanup")
+                .contains(1);
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.schemafence.cli.client.ManagerClient;
 import io.schemafence.cli.config.Configuration;
 import io.schemafence.cli.config.ServiceConfiguration;
 import io.schemafence.cli.output.Output;
+import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.manager.Manager;
 import io.schemafence.manager.certificate.CertificateAuthority;
 import io.schemafence.manager.token.Role;
@@ -274,6 +275,45 @@ class ApiServerTest {
                     .isEqualTo(1);
             assertThat(new TokenFile(tokensFile).listTokens()).isEmpty();
         }
+    }
+
+    @Test
+    void tokenOfTheSameNameWithAnotherSecretIsNotReportedAsRevoked() throws IOException {
+        Path ownFile = directory.resolve("own-secret-tokens");
+        Path otherFile = directory.resolve("other-secret-tokens");
+        new TokenFile(ownFile).createToken("carol", Role.ADMINISTRATOR, directory.resolve("carol.token"));
+        new TokenFile(otherFile).createToken("carol", Role.ADMINISTRATOR);
+        try (ApiServer own = startServer(manager, ownFile);
+                ApiServer other = startServer(manager, otherFile)) {
+            assertThat(revokeOwnToken("carol", List.of(own, other))).isOne();
+            assertThat(new TokenFile(ownFile).listTokens()).isEmpty();
+            assertThat(new TokenFile(otherFile).listTokens()).hasSize(1);
+        }
+    }
+
+    /** journal/token-revocation-results.md */
+    @Test
+    @ExpectedFailure("exit code of the repetition")
+    void repeatedRevocationOfTheCallersTokenSucceeds() throws IOException {
+        Path tokensFile = directory.resolve("repeated-tokens");
+        new TokenFile(tokensFile).createToken("dave", Role.ADMINISTRATOR, directory.resolve("dave.token"));
+        try (ApiServer own = startServer(manager, tokensFile)) {
+            assertThat(revokeOwnToken("dave", List.of(own))).isZero();
+
+            assertThat(revokeOwnToken("dave", List.of(own)))
+                    .as("exit code of the repetition")
+                    .isZero();
+        }
+    }
+
+    /** Returns the exit code. */
+    private static int revokeOwnToken(String name, List<ApiServer> servers) throws IOException {
+        List<String> urls = servers.stream()
+                .map(target -> "https://127.0.0.1:" + target.getPort())
+                .toList();
+        Path configFile = copyConfiguration(Map.of("client.managers", urls, "client.token_file", name + ".token"));
+        return InProcessCli.runCli("token", "revoke", name, "--config", configFile)
+                .exitCode();
     }
 
     @Test
