@@ -238,8 +238,14 @@ class ContinuousBackupIT {
     void runWhoseUploadIsInterruptedIsStoredAgain(boolean killsAgent) {
         String table = "shop.interrupted";
         cluster.executeDdl("CREATE TABLE " + table + " (k int PRIMARY KEY, v blob)");
-        Optional<TableBase> base =
-                readTable(cluster, takeBackup(cluster), table).get(0).base();
+        awaitBases(cluster);
+        Optional<TableBase> base = await("a backup has a base of " + table)
+                .atMost(TIMEOUT)
+                .until(
+                        () -> readTable(cluster, takeBackup(cluster), table)
+                                .get(0)
+                                .base(),
+                        Optional::isPresent);
         byte[] value = new byte[4 << 20];
         new Random(1).nextBytes(value);
         agentLink.setUploadRate(64 << 10);
