@@ -79,6 +79,34 @@ class DataLossIT {
     }
 
     @Test
+    @Order(Integer.MAX_VALUE - 1)
+    void lossOfAllReplicasOutlastsTheDropOfItsTable() throws IOException {
+        cluster.executeDdl(
+                "CREATE KEYSPACE recreated WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 2}");
+        operator.createTables("recreated", "orders");
+        cluster.getNodes().forEach(node -> node.flushTables("recreated"));
+        awaitInventories("recreated");
+        operator.takeBackup();
+        for (CassandraNode node : cluster.getNodes()) {
+            stopAndDeleteSstables(node, "recreated");
+        }
+        cluster.start();
+        cluster.awaitConnectivity();
+        waitUntil(
+                "status reports the loss",
+                () -> operator.readProblems("data_lost").contains("recreated"));
+
+        cluster.executeDdl("DROP TABLE recreated.orders");
+        operator.createTables("recreated", "orders");
+        waitUntil(
+                "the gaps are gone",
+                () -> operator.readProblems("replica_lacks_data").isEmpty());
+        operator.takeBackup();
+
+        assertThat(operator.readProblems("data_lost")).contains("recreated");
+    }
+
+    @Test
     void lossOfPointsWhileNoManagerRunsIsReported() throws IOException {
         operator.createTables("events", "clicks");
         operator.takeBackup();

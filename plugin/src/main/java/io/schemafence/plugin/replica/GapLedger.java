@@ -11,6 +11,7 @@ import io.schemafence.protocol.plugin.StoredTableGap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -43,6 +44,10 @@ final class GapLedger {
 
     private final Path file;
     private List<ClosedGaps> closedGaps = List.of();
+    /** The result of the last {@link #refreshKeyspaceGaps} without crashes, and its tables. */
+    private List<DataGap> reportedGaps = List.of();
+
+    private Set<TableId> reportedTableIds = Set.of();
     private LogSummary log = LogSummary.getDefaultInstance();
     private Optional<DataGap.Cause> pendingDiskLoss = Optional.empty();
     private boolean hasCheckedSources = true;
@@ -73,6 +78,8 @@ final class GapLedger {
         }
         ledger.lossId = content.get().getLossId();
         ledger.closedGaps = content.get().getClosedGapsList();
+        ledger.reportedGaps = content.get().getReportedGapsList();
+        ledger.reportedTableIds = Set.copyOf(ledger.gaps.keySet());
         return ledger;
     }
 
@@ -142,6 +149,7 @@ final class GapLedger {
     synchronized List<DataGap> refreshKeyspaceGaps(ClusterMetadata metadata) {
         recordClosedGaps(metadata);
         List<DataGap> described = GapDescriptions.describeGaps(gaps, metadata);
+        recordReportedGaps(described, metadata);
         List<String> keyspaces = described.stream()
                 .flatMap(gap -> gap.getKeyspacesList().stream())
                 .toList();
@@ -157,9 +165,24 @@ final class GapLedger {
         return described;
     }
 
+    private void recordReportedGaps(List<DataGap> described, ClusterMetadata metadata) {
+        List<DataGap> current = described.stream()
+                .filter(gap -> gap.getCause() != DataGap.Cause.CRASHED)
+                .toList();
+        changed |= !current.equals(reportedGaps);
+        reportedGaps = current;
+        reportedTableIds = gaps.keySet().stream()
+                .filter(id -> metadata.schema.getTableMetadata(id) != null)
+                .collect(Collectors.toSet());
+    }
+
+    /** A dropped table's keyspace is unknown, so its drop records all reported gaps. Each of them was open until now. */
     private void recordClosedGaps(ClusterMetadata metadata) {
-        List<DataGap> reduced = GapDescriptions.describeGaps(reducedGaps, metadata);
+        List<DataGap> reduced = new ArrayList<>(GapDescriptions.describeGaps(reducedGaps, metadata));
         reducedGaps.clear();
+        if (reportedTableIds.stream().anyMatch(id -> metadata.schema.getTableMetadata(id) == null)) {
+            reduced.addAll(reportedGaps);
+        }
         if (!reduced.isEmpty()) {
             closedGaps = ClosedGapHistory.addGaps(closedGaps, reduced, new SecureRandom().nextLong());
             changed = true;

@@ -14,6 +14,7 @@ import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.catalog.RecoveryPoints;
 import io.schemafence.repository.catalog.RecoveryState;
 import io.schemafence.repository.catalog.Refusal;
+import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.repository.schema.SchemaStore;
 import io.schemafence.repository.store.ObjectStore;
 import java.util.List;
@@ -70,12 +71,22 @@ public final class BackupResolver {
     /** Like {@link #resolveBackup(CatalogState, String, TableSelection)}, but {@code name} can also stand for a recovery point. Only an ID selects a source that follows an unreleased loss of data. */
     public static ResolvedBackup resolveBackup(
             ObjectStore store, CatalogState state, String name, TableSelection selection) {
+        return resolveBackup(store, state, name, selection, false);
+    }
+
+    /** With {@code restoresRoles}, a loss in {@code system_auth} counts too. */
+    public static ResolvedBackup resolveBackup(
+            ObjectStore store, CatalogState state, String name, TableSelection selection, boolean restoresRoles) {
         ResolvedBackup resolved = resolveSource(store, state, name, selection);
         if (BackupId.isValid(name)) {
             return resolved;
         }
         LossPoints lossPoints = new LossPoints(store, state);
-        List<LossPoints.Loss> losses = lossPoints.listLossesBefore(resolved.backup(), TableSet.of(selection));
+        List<LossPoints.Loss> losses = lossPoints.listLossesBefore(
+                resolved.backup(),
+                keyspace -> SystemKeyspaces.contains(keyspace)
+                        ? restoresRoles && keyspace.equals(SystemKeyspaces.AUTH)
+                        : TableSet.of(selection).mayOverlap(TableSet.of(keyspace + ".*")));
         if (!losses.isEmpty()) {
             throw new CatalogRefusalException(
                     Refusal.AMBIGUOUS_LATEST,

@@ -3,14 +3,15 @@ package io.schemafence.repository.catalog;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.schemafence.protocol.id.BackupId;
-import io.schemafence.protocol.selection.TableSet;
 import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.repository.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Relates recovery points to data losses. */
@@ -40,7 +41,7 @@ public final class LossPoints {
     public boolean hasUnrecordedLoss(BackupId pointId) {
         return points.findReadablePoint(state, pointId)
                 .map(point -> !RecoveryRules.findNewlyLostKeyspaces(
-                                new BackupHistory(state), point.requireResult().losses())
+                                state, point.requireResult().losses())
                         .isEmpty())
                 .orElse(true);
     }
@@ -70,25 +71,23 @@ public final class LossPoints {
     }
 
     /**
-     * Returns the unreleased losses through which the newest {@code source} may lack rows of the user tables in {@code tables}.
+     * Returns the unreleased losses through which the newest {@code source} may lack rows of the requested keyspaces.
      * If it is unchecked, a loss that only a later point reports may have preceded it.
      */
-    public List<Loss> listLossesBefore(BackupEntry source, TableSet tables) {
-        List<Loss> losses = listKnownLossesBefore(source, tables);
+    public List<Loss> listLossesBefore(BackupEntry source, Predicate<String> isRequested) {
+        List<Loss> losses = listKnownLossesBefore(source, isRequested);
         if (!losses.isEmpty() || !source.requireResult().losses().unchecked()) {
             return losses;
         }
         return points.findNewestPoint(state).stream()
-                .flatMap(point -> listKnownLossesBefore(point, tables).stream())
+                .flatMap(point -> listKnownLossesBefore(point, isRequested).stream())
                 .filter(loss -> !loss.backupId().equals(source.id()))
                 .toList();
     }
 
-    private List<Loss> listKnownLossesBefore(BackupEntry source, TableSet tables) {
+    private List<Loss> listKnownLossesBefore(BackupEntry source, Predicate<String> isRequested) {
         return listLosses(source.requireResult().losses()).stream()
-                .filter(loss -> loss.keyspaces().stream()
-                        .anyMatch(keyspace ->
-                                !SystemKeyspaces.contains(keyspace) && tables.mayOverlap(TableSet.of(keyspace + ".*"))))
+                .filter(loss -> loss.keyspaces().stream().anyMatch(isRequested))
                 .map(this::addLastPoint)
                 .filter(loss -> state.findBackup(loss.backupId())
                         .filter(backup ->
@@ -134,11 +133,21 @@ public final class LossPoints {
                 .findFirst();
     }
 
+    /** Once a backup has recorded a loss whose gaps are closed, later points report its ID without keyspaces. */
     private Optional<BackupEntry> readIfBeforeLoss(BackupId pointId, BackupEntry backup, List<String> keyspaces) {
-        Set<String> earlierLossIds = getLossIds(backup);
         return points.findReadablePoint(state, pointId)
-                .filter(point -> point.requireResult().losses().keyspacesByLossId().entrySet().stream()
-                        .allMatch(loss -> earlierLossIds.contains(loss.getKey())
-                                || Collections.disjoint(loss.getValue(), keyspaces)));
+                .filter(point -> !reportsNewLoss(point, backup, keyspaces))
+                .filter(point -> state.listBackups().stream()
+                        .noneMatch(other -> other.isCommitted()
+                                && other.start().position() > backup.start().position()
+                                && Objects.requireNonNull(other.end()).position()
+                                        <= Objects.requireNonNull(point.end()).position()
+                                && reportsNewLoss(other, backup, keyspaces)));
+    }
+
+    private static boolean reportsNewLoss(BackupEntry source, BackupEntry earlier, List<String> keyspaces) {
+        return source.requireResult().losses().keyspacesByLossId().entrySet().stream()
+                .anyMatch(loss -> !getLossIds(earlier).contains(loss.getKey())
+                        && !Collections.disjoint(loss.getValue(), keyspaces));
     }
 }

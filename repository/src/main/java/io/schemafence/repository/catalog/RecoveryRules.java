@@ -87,7 +87,7 @@ final class RecoveryRules {
         }
         BackupHistory history = new BackupHistory(state);
         Map<BackupId, List<String>> lostKeyspaces = new TreeMap<>();
-        for (String keyspace : findNewlyLostKeyspaces(history, losses)) {
+        for (String keyspace : findNewlyLostKeyspaces(state, losses)) {
             for (BackupEntry backup : keyspace.equals(SystemKeyspaces.AUTH)
                     ? history.listLastBeforeRoleLoss()
                     : history.listLastBeforeLoss(keyspace + ".*")) {
@@ -102,12 +102,12 @@ final class RecoveryRules {
     }
 
     /** Returns the keyspaces of {@code losses} for which no listed backup has reported the same loss. */
-    static Set<String> findNewlyLostKeyspaces(BackupHistory history, DataLosses losses) {
+    static Set<String> findNewlyLostKeyspaces(CatalogState state, DataLosses losses) {
         Set<String> keyspaces = new TreeSet<>();
         losses.keyspacesByLossId()
                 .forEach((lossId, names) -> names.stream()
-                        .filter(name -> history.findNewest(backup -> followsLoss(backup, lossId, name))
-                                .isEmpty())
+                        .filter(name ->
+                                state.listBackups().stream().noneMatch(backup -> followsLoss(backup, lossId, name)))
                         .forEach(keyspaces::add));
         return keyspaces;
     }
@@ -118,7 +118,8 @@ final class RecoveryRules {
                 : null;
         return reported != null
                 && (reported.contains(keyspace)
-                        || (!backup.requireResult().losses().unchecked()
+                        || (!backup.isSafetyBackup()
+                                && !backup.requireResult().losses().unchecked()
                                 && backup.restoresTables(TableSet.of(keyspace + ".*"))));
     }
 

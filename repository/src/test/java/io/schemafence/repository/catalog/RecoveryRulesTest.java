@@ -158,6 +158,44 @@ class RecoveryRulesTest {
     }
 
     @Test
+    void pointsWithoutKeyspacesAfterARecordedLossDoNotPrecedeIt() {
+        BackupId last = history.addHourly(Map.of());
+        BackupId intactPoint = history.addPoint(last);
+        history.setLosses(new DataLosses(Map.of("loss", List.of("shop")), false));
+        history.addHourly(Map.of("shop.*", ReasonCode.INSUFFICIENT_COVERAGE));
+        history.setLosses(new DataLosses(Map.of("loss", List.of()), false));
+        history.addPoint(last);
+
+        assertThatThrownBy(() -> resolveName("latest-point", SHOP)).hasMessageContaining(intactPoint.value());
+    }
+
+    @Test
+    void releasedLossThatASafetyBackupRecordedDoesNotReturn() {
+        BackupId last = history.addHourly(Map.of());
+        history.setLosses(new DataLosses(Map.of("loss", List.of("shop")), false));
+        history.addManual(RestoreId.generate().value(), SHOP);
+        assertThat(history.getState().holds()).contains(last);
+        history.appendEvent(new RetentionEvents.HoldChanged(last, false));
+
+        BackupId next = history.addHourly(Map.of());
+
+        assertThat(history.getState().holds()).doesNotContain(last);
+        assertThat(resolveName("latest", SHOP).backup().id()).isEqualTo(next);
+    }
+
+    @Test
+    void lossOfRolesRefusesLatestOnlyForARestoreOfRoles() {
+        BackupId last = history.addHourly(Map.of());
+        history.setLosses(new DataLosses(Map.of("loss", List.of("system_auth")), false));
+        BackupId withoutRoles = history.addHourly(Map.of());
+
+        assertThat(resolveName("latest", TableSelection.ALL).backup().id()).isEqualTo(withoutRoles);
+        assertThatThrownBy(() ->
+                        BackupResolver.resolveBackup(history.getStore(), history.getState(), "latest", SHOP, true))
+                .hasMessageContaining(last.value());
+    }
+
+    @Test
     void uncheckedPointIsRefusedAsLatestPoint() {
         BackupId last = history.addHourly(Map.of());
         BackupId checkedPoint = history.addPoint(last);
