@@ -203,7 +203,8 @@ final class RestorePreparation {
     }
 
     private BackupEntry findBackup(ObjectStore store, CatalogState catalog, RestoreRequest request) {
-        ResolvedBackup resolved = BackupResolver.resolveBackup(store, catalog, request.backup(), request.toSelection());
+        ResolvedBackup resolved = BackupResolver.resolveBackup(
+                store, catalog, request.backup(), request.toSelection(), request.hasOption(RestoreOption.ROLES));
         resolved.warnings().forEach(findings::addWarning);
         BackupEntry backup = resolved.backup();
         boolean isDataOnly = backup.requireResult().status() == BackupStatus.DATA_ONLY;
