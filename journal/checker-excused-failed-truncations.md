@@ -13,4 +13,9 @@ the audit runs after further writes and drops. So were the truncation records, w
 
 **Left.** For a statement that some node applied, the checker does not work out which replicas held a row.
 
+**Runs.** Two short campaigns with seed 7 had no failed truncation. So two more truncated at each fault, which gave four, and no violation of the stricter rules.
+One of those runs failed by the unchanged rule for acknowledged statements: just after its restart, one node alone applied a `TRUNCATE`, and Cassandra acknowledged it.
+The other two logged no truncation, and the backup had their four rows. The checker still assumes that an acknowledged statement reached every node.
+The campaigns truncate that table only once all nodes are live, but their temporary tables at any time.
+
 **Tests.** `TableCheckerTest.failedTruncationExcusesOnlyWhatANodeHasDiscarded` and `failedTruncationThatNoNodeAppliedExcusesNoEarlierDeletion` plant a missing row, a stale value and a deleted one.
