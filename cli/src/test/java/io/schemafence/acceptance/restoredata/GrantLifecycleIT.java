@@ -234,6 +234,38 @@ class GrantLifecycleIT {
     }
 
     @Test
+    void restoreOfRolesGivesARecreatedRoleNoFormerGrant() {
+        String backupId = createAndBackUpTable("reused", "CREATE ROLE kept", "GRANT SELECT ON reused.items TO kept");
+        executeStatements("DROP ROLE reused", "CREATE ROLE reused", "DROP TABLE reused.items");
+
+        cluster.runJson("restore", backupId, "--roles");
+
+        assertThat(listPermissions("reused")).isEmpty();
+        assertThat(listPermissions("kept")).containsExactly("SELECT <table reused.items>");
+    }
+
+    @Test
+    void restoreOfRolesKeepsTheGuardsOfOtherRestores() {
+        String table = "system_auth.resource_role_permissons_index";
+        String guardWrite = "INSERT INTO " + table + " (resource, role) VALUES ('data/guarded/%s', '')";
+        String backupId = createAndBackUpTable("guarded", guardWrite.formatted("earlier"));
+
+        Restores.assertCompleted(Restores.awaitEnd(
+                cluster,
+                runDuringImport(
+                        "stalls",
+                        "guarded",
+                        id -> executeStatements(guardWrite.formatted("later")),
+                        backupId,
+                        "--roles")));
+
+        assertThat(session.execute("SELECT resource FROM " + table + " WHERE role = '' ALLOW FILTERING")
+                        .map(row -> row.getString(0))
+                        .all())
+                .contains("data/guarded/earlier", "data/guarded/later");
+    }
+
+    @Test
     void onlyTheCreatedViewAndFunctionGetTheirGrantsInAnExistingKeyspace() {
         String backupId = createAndBackUpTable(
                 "members",

@@ -19,6 +19,7 @@ import io.schemafence.testkit.process.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -160,6 +161,64 @@ class RestoredSchemaStateIT {
         assertThat(estimateBytes(backupId))
                 .as("estimate with the target's view")
                 .isGreaterThan(tableBytes * 3 / 2);
+    }
+
+    @Test
+    void tableWhoseViewHasTombstonesIsNotFilled() {
+        createItems(cluster, "hidden", 1);
+        cluster.executeDdl(
+                "CREATE MATERIALIZED VIEW hidden.by_value AS SELECT * FROM hidden.items WHERE k IS NOT NULL AND v IS NOT NULL PRIMARY KEY (v, k)");
+        // The view has this row whether or not its build has finished.
+        cluster.executeCql("INSERT INTO hidden.items (k, v) VALUES (0, 0x01)");
+        String backupId = backUpKeyspace(cluster, "hidden");
+        deleteAndPurgeItems("hidden");
+
+        assertThat(cluster.runCli("restore", backupId).stderr()).contains("hidden.items holds data", "--replace");
+    }
+
+    @Test
+    @Order(Order.DEFAULT + 1)
+    void tableWithPaxosStateIsNotFilled() {
+        String backupId = createAndBackUpItems(cluster, "conditional", 1);
+        cluster.executeCql("DELETE FROM conditional.items WHERE k = 1 IF EXISTS");
+        cluster.executeCql("TRUNCATE conditional.items");
+
+        assertThat(cluster.runCli("restore", backupId).stderr()).contains("lightweight transactions", "--replace");
+        cluster.getNode(1).stop();
+        cluster.start();
+        cluster.awaitConnectivity();
+        Polling.waitUntil(
+                "the restarted node reports its flushed Paxos state",
+                () -> cluster.runCli("restore", backupId).stderr().contains("lightweight transactions"));
+    }
+
+    @Test
+    @Order(Order.DEFAULT + 2)
+    void crashAfterAFillReplaysNoPurgedDeletion() {
+        String backupId = createAndBackUpItems(cluster, "purged", 1);
+        deleteAndPurgeItems("purged");
+        cluster.runJson("restore", backupId);
+
+        cluster.getNode(1).kill();
+        cluster.start();
+        cluster.awaitConnectivity();
+
+        assertThat(Restores.readLocalKeys(cluster, 1, "SELECT k FROM purged.items"))
+                .hasSize(100);
+    }
+
+    private static void deleteAndPurgeItems(String keyspace) {
+        cluster.executeDdl("ALTER TABLE " + keyspace + ".items WITH gc_grace_seconds = 1");
+        IntStream.range(0, 100)
+                .forEach(key -> cluster.executeCql("DELETE FROM " + keyspace + ".items WHERE k = ?", key));
+        cluster.getNode(1).flushTables(keyspace);
+        Polling.waitUntil("the tombstones are purged", () -> {
+            cluster.getNode(1).runNodetool("compact", keyspace, "items").requireSuccess();
+            return cluster.getNode(1)
+                    .runNodetool("tablestats", keyspace + ".items")
+                    .stdout()
+                    .contains("\tSSTable count: 0");
+        });
     }
 
     private static long estimateBytes(String backupId) {

@@ -45,7 +45,6 @@ final class RestoreGrants {
     private final Grants.Builder unretractedGrants = Grants.newBuilder();
     private boolean hasWrittenFirstGrants;
     private Grants unwrittenGrants = Grants.getDefaultInstance();
-    private Set<String> importedGuardResources = Set.of();
 
     RestoreGrants(RestorePlan plan, TargetNodes nodes, SchemaClient schema) {
         this.plan = plan;
@@ -127,14 +126,20 @@ final class RestoreGrants {
 
     /**
      * After the import of {@code --roles}, returns a warning that names the saved roles that a later deletion hides. It
-     * also finds the guards that the backup held, which this restore then removes with its own.
+     * also removes the guards that only the backup held.
      */
     Optional<String> checkImportedRoles() throws InterruptedException {
         if (plan.getSavedGrants().getRolesCount() == 0) {
             return Optional.empty();
         }
         Grants current = client.readRoles();
-        importedGuardResources = current.getGuard().getResourcesMap().keySet();
+        // A guard that was written after the plan has a higher timestamp, and stays.
+        GrantGuard.Builder imported = current.getGuard().toBuilder()
+                .setTimestampMicros(plan.getOtherGuards().getTimestampMicros());
+        plan.getOtherGuards().getResourcesMap().keySet().forEach(imported::removeResources);
+        if (imported.getResourcesCount() > 0) {
+            client.removeGuard(imported.build());
+        }
         Set<String> absentRoles = new TreeSet<>(plan.getSavedGrants().getRolesList());
         current.getRolesList().forEach(absentRoles::remove);
         return absentRoles.isEmpty()
@@ -157,11 +162,7 @@ final class RestoreGrants {
         if (isUnwritten) {
             record.setGrants(unwrittenGrants).setGrantsUnwritten(true);
         }
-        GrantGuard.Builder guard = (isUnwritten || !importedGuardResources.isEmpty()
-                        ? client.renewTimestamp(recorded)
-                        : recorded)
-                .toBuilder();
-        importedGuardResources.forEach(resource -> guard.putResources(resource, ByteString.EMPTY));
+        GrantGuard.Builder guard = (isUnwritten ? client.renewTimestamp(recorded) : recorded).toBuilder();
         if (guard.getResourcesCount() == 0) {
             return record;
         }

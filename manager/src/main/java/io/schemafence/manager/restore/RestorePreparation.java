@@ -4,6 +4,7 @@ import static io.schemafence.manager.restore.plan.TablePlans.filterByAction;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
 import io.schemafence.manager.cluster.ClusterView;
 import io.schemafence.manager.eventloop.LoopFutures;
 import io.schemafence.manager.restore.node.TargetNodes;
@@ -33,10 +34,11 @@ import io.schemafence.protocol.format.TablePlan.Action;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.RestoreId;
-import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.NodeState;
+import io.schemafence.protocol.schema.GrantGuard;
 import io.schemafence.protocol.schema.Grants;
 import io.schemafence.protocol.schema.SchemaDescription;
+import io.schemafence.protocol.schema.TableInspection;
 import io.schemafence.repository.backup.BackupResolver;
 import io.schemafence.repository.backup.ResolvedBackup;
 import io.schemafence.repository.backup.RootManifests;
@@ -130,7 +132,7 @@ final class RestorePreparation {
         List<RestorePreview.Node> replicas = findings.getProblems().isEmpty()
                 ? new ReplicaChecks(nodes, findings).checkReplicas(id, plan, selection, dryRun)
                 : List.of();
-        checkTablesAreEmpty(filterByAction(plan, Action.FILL), epoch);
+        checkTablesAreEmpty(filterByAction(plan, Action.FILL), epoch, dryRun);
         checkReplacementIsRecorded(plan, view.getIdentity());
         checkSafetyBackupIsPossible(plan, view.getIdentity());
         boolean readOnly = request.hasOption(RestoreOption.READ_ONLY) || !checkMayRecord(view.getIdentity());
@@ -146,6 +148,11 @@ final class RestorePreparation {
                         .putAllDatacenterRenames(
                                 request.hasOption(RestoreOption.ROLES) ? request.datacenters() : Map.of()))
                 .build();
+        if (plan.getSavedGrants().getRolesCount() > 0 && findings.getProblems().isEmpty()) {
+            plan = plan.toBuilder()
+                    .setOtherGuards(readOtherGuards(otherRestores))
+                    .build();
+        }
         return new Result(
                 new PreparedRestore(
                         id,
@@ -250,11 +257,14 @@ final class RestorePreparation {
     }
 
     /** An unreachable replica may have missed a {@code TRUNCATE}. Its counters would be added, and its deletions would hide rows. */
-    private void checkTablesAreEmpty(List<TablePlan> tables, Epoch epoch) throws InterruptedException {
+    private void checkTablesAreEmpty(List<TablePlan> tables, Epoch epoch, boolean dryRun) throws InterruptedException {
         if (tables.isEmpty()) {
             return;
         }
-        Map<HostId, Set<TableId>> answers = schema.findNonEmptyTablesByNode(TablePlans.getTargetIds(tables), epoch);
+        Map<HostId, TableInspection> answers = schema.inspectTablesToFill(
+                TablePlans.getTargetIds(tables),
+                epoch,
+                dryRun || !findings.getProblems().isEmpty());
         for (String keyspace : TablePlans.getKeyspaceNames(tables)) {
             Set<HostId> unreachable = Sets.difference(nodes.getRing().getReplicas(keyspace), answers.keySet());
             if (!unreachable.isEmpty()) {
@@ -263,13 +273,34 @@ final class RestorePreparation {
                         + "; use --replace or --rename, or wait for those nodes");
             }
         }
-        Set<TableId> nonEmptyIds =
-                answers.values().stream().flatMap(Set::stream).collect(toSet());
-        tables.stream()
-                .map(TablePlan::getTarget)
-                .filter(table -> nonEmptyIds.contains(TableId.fromBytes(table.getId())))
-                .forEach(table ->
-                        findings.addProblem("Table " + TableName.of(table) + " holds data; use --replace or --rename"));
+        Set<ByteString> nonEmptyIds = answers.values().stream()
+                .flatMap(answer -> answer.getNonEmptyTableIdsList().stream())
+                .collect(toSet());
+        Set<ByteString> paxosIds = answers.values().stream()
+                .flatMap(answer -> answer.getPaxosTableIdsList().stream())
+                .collect(toSet());
+        for (TablePlan table : tables) {
+            TableName name = TableName.of(table.getTarget());
+            if (nonEmptyIds.contains(table.getTarget().getId())) {
+                findings.addProblem("Table " + name + " holds data; use --replace or --rename");
+            } else if (paxosIds.contains(table.getTarget().getId()) && !request.hasOption(RestoreOption.SCHEMA_ONLY)) {
+                findings.addProblem(
+                        "Table " + name
+                                + " has had lightweight transactions, which Cassandra can apply again to the restored rows; use --replace or --rename");
+            }
+        }
+    }
+
+    /** Returns the resources that {@code otherRestores} or their fill records guard, with a node's current timestamp. */
+    private GrantGuard readOtherGuards(List<RestoreEntry> otherRestores) throws InterruptedException {
+        GrantGuard.Builder guards = new GrantClient(nodes, schema).readRoles().getGuard().toBuilder();
+        // A running restore may have chosen its timestamp, and not yet written its guard.
+        otherRestores.stream()
+                .filter(RestoreEntry::isRunning)
+                .flatMap(restore ->
+                        GrantClient.listResources(restore.decodePlan().getTablesList()).stream())
+                .forEach(resource -> guards.putResources(resource, ByteString.EMPTY));
+        return guards.build();
     }
 
     /** Returns false, with a warning, if a record could fork a bucket replica or stop the owner's older managers. */

@@ -4,6 +4,7 @@ import io.schemafence.plugin.node.PluginThreads;
 import io.schemafence.plugin.replica.PeerRoleReader;
 import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.PluginException;
+import io.schemafence.protocol.schema.Grants;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,10 +36,12 @@ import org.apache.cassandra.utils.FBUtilities;
  */
 final class RevokedPermissions {
     private final Map<String, Set<String>> permissionsByResource = new HashMap<>();
+    private final long roleDropMicros;
 
     /** Fails with {@code UNAVAILABLE} unless a quorum of the replicas of {@code role} answers. */
     RevokedPermissions(String role) {
         try (UnfilteredRowIterator partition = UnfilteredRowIterators.merge(readQuorum(role))) {
+            roleDropMicros = partition.partitionLevelDeletion().markedForDeleteAt();
             partition.forEachRemaining(item -> {
                 if (item.isRow()) {
                     addTombstones((Row) item);
@@ -47,8 +50,11 @@ final class RevokedPermissions {
         }
     }
 
-    Set<String> getPermissions(String resource) {
-        return permissionsByResource.getOrDefault(resource, Set.of());
+    /** {@code DROP ROLE} deletes the partition, and so revokes all of an earlier {@code grant}. */
+    Set<String> getPermissions(Grants.Grant grant) {
+        return grant.getTimestampMicros() <= roleDropMicros
+                ? Set.copyOf(grant.getPermissionsList())
+                : permissionsByResource.getOrDefault(grant.getResource(), Set.of());
     }
 
     private void addTombstones(Row row) {

@@ -86,7 +86,7 @@ final class TableGrants {
             if (grant.getUnlessRevoked()) {
                 permissions.removeAll(revocationsByRole
                         .computeIfAbsent(grant.getRole(), RevokedPermissions::new)
-                        .getPermissions(grant.getResource()));
+                        .getPermissions(grant));
             }
             if (permissions.isEmpty()) {
                 continue;

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.schemafence.plugin.metadata.LogCatchUp;
 import io.schemafence.plugin.node.ClusterMembers;
 import io.schemafence.plugin.schema.SchemaConverter;
+import io.schemafence.plugin.transaction.PaxosProposals;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.schema.InspectTablesRequest;
 import io.schemafence.protocol.schema.TableInspection;
@@ -13,11 +14,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.SystemKeyspace;
 import org.apache.cassandra.db.memtable.Memtable;
@@ -56,12 +59,22 @@ final class TableInspector {
             waitUntil(() -> inspectStores(stores, request).getPendingBuildsCount() == 0
                     && stores.stream().allMatch(TableInspector::isEveryIndexKnownToBeBuilt));
         }
+        if (request.getDiscardPurgedWrites()) {
+            PurgedWrites.discardSegments(stores.stream()
+                    .filter(store -> !holdsData(store))
+                    .flatMap(TableInspector::streamWithViews)
+                    .toList());
+        }
+        Set<org.apache.cassandra.schema.TableId> paxosTableIds =
+                request.getReadPaxosTableIds() ? PaxosProposals.listTablesWithState() : Set.of();
         boolean hasLaggingPeer = false;
         for (ByteString hostId : request.getPeerHostIdsList()) {
             hasLaggingPeer = hasLaggingPeer || isLagging(hostId, Epoch.create(request.getMinimumEpoch()));
         }
         return inspectStores(stores, request).toBuilder()
                 .setHasLaggingPeer(hasLaggingPeer)
+                .addAllPaxosTableIds(
+                        paxosTableIds.stream().map(SchemaConverter::convertId).toList())
                 .build();
     }
 
@@ -89,7 +102,7 @@ final class TableInspector {
         TableInspection.Builder inspection = TableInspection.newBuilder();
         for (ColumnFamilyStore store : stores) {
             org.apache.cassandra.db.lifecycle.View data = store.getTracker().getView();
-            if (!data.liveSSTables().isEmpty() || !Iterables.all(data.getAllMemtables(), Memtable::isClean)) {
+            if (holdsData(store)) {
                 inspection.addNonEmptyTableIds(SchemaConverter.convertId(store.metadata.id));
             }
             LongStream.concat(
@@ -109,6 +122,23 @@ final class TableInspector {
             }
         }
         return inspection.build();
+    }
+
+    /** A view's tombstones can outlast those of its table, and would hide the restored rows. */
+    private static boolean holdsData(ColumnFamilyStore table) {
+        return streamWithViews(table)
+                .map(store -> store.getTracker().getView())
+                .anyMatch(data ->
+                        !data.liveSSTables().isEmpty() || !Iterables.all(data.getAllMemtables(), Memtable::isClean));
+    }
+
+    private static Stream<ColumnFamilyStore> streamWithViews(ColumnFamilyStore table) {
+        // A view that is being created or dropped can lack a store.
+        return Stream.concat(
+                Stream.of(table),
+                table.viewManager.stream()
+                        .map(view -> ColumnFamilyStore.getIfExists(view.getDefinition().metadata.id))
+                        .filter(Objects::nonNull));
     }
 
     /** A coordinator avoids replicas whose build it has seen start, until gossip tells it that the build has ended. */

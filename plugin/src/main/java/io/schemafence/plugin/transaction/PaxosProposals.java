@@ -1,13 +1,21 @@
 package io.schemafence.plugin.transaction;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Sets;
 import java.lang.reflect.Method;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.DataRange;
@@ -23,6 +31,7 @@ import org.apache.cassandra.db.rows.UnfilteredRowIterator;
 import org.apache.cassandra.dht.Range;
 import org.apache.cassandra.dht.Token;
 import org.apache.cassandra.io.sstable.SSTableReadsListener;
+import org.apache.cassandra.io.util.File;
 import org.apache.cassandra.schema.ColumnMetadata;
 import org.apache.cassandra.schema.DistributedMetadataLogKeyspace;
 import org.apache.cassandra.schema.SchemaConstants;
@@ -41,10 +50,21 @@ import org.apache.cassandra.utils.memory.HeapCloner;
  * Finds the partitions for which this node may have accepted a Paxos proposal without committing it. Cassandra's own
  * iterator scans the memtables of system.paxos once for each table and copies their keys to the heap, so it is not used.
  */
-final class PaxosProposals {
+public final class PaxosProposals {
     private static final Method GET_TABLE_STATE =
             findMethod(PaxosUncommittedTracker.class, "getTableState", TableId.class);
     private static final Method OPEN_ITERATOR = findMethod(UncommittedTableData.class, "iterator", Collection.class);
+    private static final Method LOAD_TABLE_STATE =
+            findMethod(UncommittedTableData.class, "load", File.class, TableId.class);
+    private static final Pattern SHORT_ID_FILE_NAME = Pattern.compile(".*-(tid:\\p{XDigit}+)-\\d+\\.paxos");
+
+    /** At its start, the tracker ignores the files whose table ID is not written as a UUID. Only a later flush for that table loads them. */
+    private static final Supplier<Set<TableId>> IGNORED_TABLE_IDS = Suppliers.memoize(
+            () -> Stream.of(PaxosState.uncommittedTracker().getDirectory().listNamesUnchecked())
+                    .map(SHORT_ID_FILE_NAME::matcher)
+                    .filter(Matcher::matches)
+                    .map(name -> TableId.fromString(name.group(1)))
+                    .collect(Collectors.toSet()));
 
     private PaxosProposals() {}
 
@@ -52,7 +72,19 @@ final class PaxosProposals {
     static boolean hasState() {
         TableId logTableId = DistributedMetadataLogKeyspace.LOG_TABLE_ID;
         return !visitUnflushedRows((key, row) -> PaxosRows.getTableId(row).equals(logTableId))
-                || !PaxosState.uncommittedTracker().tableIds().stream().allMatch(logTableId::equals);
+                || !listFlushedTables().stream().allMatch(logTableId::equals);
+    }
+
+    /** Returns the tables for which the node has, or once had, Paxos state. It reads no file. */
+    public static Set<TableId> listTablesWithState() {
+        Set<TableId> tableIds = new HashSet<>();
+        visitUnflushedRows((key, row) -> {
+            tableIds.add(PaxosRows.getTableId(row));
+            return true;
+        });
+        // A flush passes a table to the tracker before it discards the memtable.
+        tableIds.addAll(listFlushedTables());
+        return tableIds;
     }
 
     /**
@@ -75,19 +107,37 @@ final class PaxosProposals {
     }
 
     /** Passes the partitions that Cassandra's files of uncommitted state list for {@code tableId}. Returns false as soon as {@code visitor} does. */
-    @SuppressWarnings("unchecked")
     static boolean visitFlushedKeys(TableId tableId, Predicate<DecoratedKey> visitor)
             throws ReflectiveOperationException {
-        Object state = GET_TABLE_STATE.invoke(PaxosState.uncommittedTracker(), tableId);
-        if (state == null) {
-            return true;
-        }
-        Token minimum = DatabaseDescriptor.getPartitioner().getMinimumToken();
-        try (CloseableIterator<UncommittedPaxosKey> keys =
-                PaxosKeyState.toUncommittedInfo((CloseableIterator<PaxosKeyState>)
-                        OPEN_ITERATOR.invoke(state, List.of(new Range<>(minimum, minimum))))) {
+        try (CloseableIterator<UncommittedPaxosKey> keys = PaxosKeyState.toUncommittedInfo(openFlushedKeys(tableId))) {
             return Iterators.all(keys, key -> visitor.test(key.getKey()));
         }
+    }
+
+    @SuppressWarnings("unchecked")
+    private static CloseableIterator<PaxosKeyState> openFlushedKeys(TableId tableId)
+            throws ReflectiveOperationException {
+        PaxosUncommittedTracker tracker = PaxosState.uncommittedTracker();
+        Token minimum = DatabaseDescriptor.getPartitioner().getMinimumToken();
+        List<Range<Token>> ring = List.of(new Range<>(minimum, minimum));
+        if (!tracker.tableIds().contains(tableId)) {
+            if (!IGNORED_TABLE_IDS.get().contains(tableId)) {
+                return CloseableIterator.empty();
+            }
+            // The lock excludes flushes, whose temporary files a load deletes. The state stays outside the tracker,
+            // whose own repairs ignore truncations.
+            synchronized (tracker) {
+                if (!tracker.tableIds().contains(tableId)) {
+                    return (CloseableIterator<PaxosKeyState>)
+                            OPEN_ITERATOR.invoke(LOAD_TABLE_STATE.invoke(null, tracker.getDirectory(), tableId), ring);
+                }
+            }
+        }
+        return (CloseableIterator<PaxosKeyState>) OPEN_ITERATOR.invoke(GET_TABLE_STATE.invoke(tracker, tableId), ring);
+    }
+
+    private static Set<TableId> listFlushedTables() {
+        return Sets.union(PaxosState.uncommittedTracker().tableIds(), IGNORED_TABLE_IDS.get());
     }
 
     /** Reads and failed conditions propose empty updates, which are never committed. */
@@ -129,9 +179,9 @@ final class PaxosProposals {
         return Keyspace.open(SchemaConstants.SYSTEM_KEYSPACE_NAME).getColumnFamilyStore(SystemKeyspace.PAXOS);
     }
 
-    private static Method findMethod(Class<?> owner, String name, Class<?> parameterType) {
+    private static Method findMethod(Class<?> owner, String name, Class<?>... parameterTypes) {
         try {
-            Method method = owner.getDeclaredMethod(name, parameterType);
+            Method method = owner.getDeclaredMethod(name, parameterTypes);
             method.setAccessible(true);
             return method;
         } catch (NoSuchMethodException e) {

@@ -57,6 +57,10 @@ final class GrantDecoder {
                 .setRole(role)
                 .setResource(UTF8Type.instance.compose(row.clustering().bufferAt(0)));
         for (Cell<?> cell : row.cells()) {
+            grant.setTimestampMicros(
+                    grant.getPermissionsCount() == 0
+                            ? cell.timestamp()
+                            : Math.min(cell.timestamp(), grant.getTimestampMicros()));
             grant.addPermissions(UTF8Type.instance.compose(cell.path().get(0)));
         }
         findFunction(grant.getResource()).ifPresent(grant::setFunction);

@@ -84,10 +84,14 @@ public final class GrantClient {
         return tryCall(() -> sendWrite(grants));
     }
 
+    /** Waits until system_auth is available. */
+    public void removeGuard(GrantGuard guard) throws InterruptedException {
+        LoopFutures.awaitResult(nodes.getLoop(), nodes.retryCall(() -> sendRemoval(guard)));
+    }
+
     /** Returns false if system_auth is unavailable. */
     public boolean tryRemoveGuard(GrantGuard guard) throws InterruptedException {
-        return tryCall(
-                () -> schema.callCoordinator(endpoint -> nodes.getAgents().removeGrantGuard(endpoint, guard)));
+        return tryCall(() -> sendRemoval(guard));
     }
 
     private boolean tryCall(Supplier<CompletableFuture<Empty>> call) throws InterruptedException {
@@ -106,6 +110,10 @@ public final class GrantClient {
                 nodes.getLoop(),
                 nodes.retryCall(() ->
                         schema.callCoordinator(endpoint -> nodes.getAgents().readGrants(endpoint, request))));
+    }
+
+    private CompletableFuture<Empty> sendRemoval(GrantGuard guard) {
+        return schema.callCoordinator(endpoint -> nodes.getAgents().removeGrantGuard(endpoint, guard));
     }
 
     private CompletableFuture<Empty> sendWrite(Grants grants) {

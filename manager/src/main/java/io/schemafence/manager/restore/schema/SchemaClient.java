@@ -180,16 +180,15 @@ public final class SchemaClient {
                 });
     }
 
-    /** Returns, for each reachable node, those of {@code tableIds} that hold data on it. */
-    public Map<HostId, Set<TableId>> findNonEmptyTablesByNode(Collection<TableId> tableIds, Epoch epoch)
+    /** Returns what each reachable node has of {@code tableIds}. Without {@code dryRun}, those that are empty stay so after a crash. */
+    public Map<HostId, TableInspection> inspectTablesToFill(Collection<TableId> tableIds, Epoch epoch, boolean dryRun)
             throws InterruptedException {
-        InspectTablesRequest request = createInspection(tableIds, epoch).build();
-        return Maps.transformValues(
-                LoopFutures.awaitResult(
-                        loop, nodes.callAwaitedNodes(endpoint -> agents.inspectTables(endpoint, request))),
-                inspection -> inspection.getNonEmptyTableIdsList().stream()
-                        .map(TableId::fromBytes)
-                        .collect(toSet()));
+        InspectTablesRequest request = createInspection(tableIds, epoch)
+                .setReadPaxosTableIds(true)
+                .setDiscardPurgedWrites(!dryRun)
+                .build();
+        return LoopFutures.awaitResult(
+                loop, nodes.callAwaitedNodes(endpoint -> agents.inspectTables(endpoint, request)));
     }
 
     /** Returns the qualified names of those of {@code tableIds} that hold a write from before {@code time} on a reachable node. */
