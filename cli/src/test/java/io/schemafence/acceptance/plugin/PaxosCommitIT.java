@@ -69,6 +69,22 @@ class PaxosCommitIT {
                         .hasSameElementsAs(KEYS));
     }
 
+    @Test
+    void uncommittedTransactionsAreRestoredAfterEveryReplicaRestarts() {
+        cluster.executeDdl(
+                RestoredKeys.describeKeyspace("drained", 2), "CREATE TABLE drained.items (id int PRIMARY KEY)");
+        cluster.getManagers().forEach(ManagedProcess::stop);
+        executeWithoutCommit(1, "INSERT INTO drained.items (id) VALUES (?) IF NOT EXISTS");
+        cluster.getNodes().forEach(ManagedProcess::stop);
+        cluster.start();
+        cluster.awaitConnectivity();
+
+        String copy =
+                RestoredKeys.restoreKeyspace(cluster, cluster.runJson("backup", "--include", "drained.*"), "drained");
+
+        assertThat(RestoredKeys.readKeys(cluster, copy + ".items")).hasSameElementsAs(KEYS);
+    }
+
     /** Paxos v2 waits for one replica even at ANY. */
     @Test
     void transactionsThatOnlyAMissingNodeHasCommittedAreRestored() {
