@@ -40,14 +40,14 @@ final class MountCheckingObjectStore extends ForwardingObjectStore {
 
     @Override
     public void put(String key, ObjectContent content) {
-        checkMountedBeforeWrite();
+        checkMountedOrNew();
         super.put(key, content);
         checkMountedAfterWrite(key);
     }
 
     @Override
     public boolean createIfAbsent(String key, byte[] content) {
-        checkMountedBeforeWrite();
+        checkMountedOrNew();
         boolean isCreated = super.createIfAbsent(key, content);
         checkMountedAfterWrite(key);
         return isCreated;
@@ -102,7 +102,7 @@ final class MountCheckingObjectStore extends ForwardingObjectStore {
         return result;
     }
 
-    private void checkMountedBeforeWrite() {
+    void checkMountedOrNew() {
         checkMounted();
         if (!hasSeenRepository) {
             creationCheck.run();

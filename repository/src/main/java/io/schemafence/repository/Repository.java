@@ -21,6 +21,7 @@ public final class Repository implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Repository.class);
 
     private final ValidatingObjectStore store;
+    private final Runnable mountCheck;
     private final Catalog catalog;
     private final ExecutorService checkpointExecutor = Executors.newSingleThreadExecutor(new ThreadFactoryBuilder()
             .setDaemon(true)
@@ -29,17 +30,23 @@ public final class Repository implements AutoCloseable {
 
     Repository(ObjectStore rawStore, RepositorySettings settings) {
         store = new ValidatingObjectStore(rawStore, settings, true);
+        mountCheck = rawStore instanceof MountCheckingObjectStore directory ? directory::checkMountedOrNew : () -> {};
         catalog = new Catalog(store, Clock.systemUTC(), checkpointExecutor, settings.formatLocation());
     }
 
     /**
      * Opens a repository for a command, and checks its format version and key. Nothing is written unless the caller
-     * writes, and the catalog refuses the events that are reserved for the owner. A repository that has not been created yet is empty.
+     * writes, and the catalog refuses the events that are reserved for the owner. A bucket without a repository is empty.
+     *
+     * @throws MissingRepositoryException if a directory has no repository
      */
     public static Repository openForReading(RepositorySettings settings) {
-        Repository repository = openForWriting(settings);
+        Repository repository = openForWriting(settings, () -> {
+            throw new MissingRepositoryException(settings.uri());
+        });
         repository.catalog.restrictWriter(recorded -> ClusterMatch.UNRELATED);
         try {
+            repository.checkMounted();
             if (!repository.store.checkDescriptor()) {
                 LOGGER.warn("Nothing has been written to repository {} yet", settings.uri());
             }
@@ -73,6 +80,11 @@ public final class Repository implements AutoCloseable {
     public void checkWritable() {
         store.checkWritable();
         store.createProbe();
+    }
+
+    /** Throws {@link StoreException} if a directory has no repository and may be a bare mount point, whose catalog would read as empty. */
+    public void checkMounted() {
+        mountCheck.run();
     }
 
     /** Returns the key of {@code repository.properties} or of its copy, if one of them is lost or corrupt. */

@@ -27,9 +27,7 @@ class RepositoryTest {
 
     @Test
     void readingCreatesNothing() {
-        try (Repository repository = Repository.openForReading(createSettings(null))) {
-            assertThat(repository.getCatalog().read().listBackups()).isEmpty();
-        }
+        assertThatThrownBy(() -> Repository.openForReading(createSettings(null))).isInstanceOf(MissingRepositoryException.class);
         assertThat(directory).isEmptyDirectory();
     }
 

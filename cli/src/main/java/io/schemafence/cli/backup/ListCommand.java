@@ -35,9 +35,9 @@ final class ListCommand extends Subcommand {
             getOutput()
                     .printResult(
                             queryRepository(
-                                    repository -> RecoveryWindow.readListing(
+                                    repository -> RecoveryWindow.readListingWithDamage(
                                             repository.getStore(),
-                                            repository.getCatalog().read()),
+                                            repository.getCatalog()),
                                     ApiCall.of("GET", "recovery-window")),
                             RecoveryWindowText::renderListing);
             return ExitCode.SUCCESS;

@@ -1,5 +1,8 @@
 package io.schemafence.cli.command;
 
+import io.schemafence.cli.config.ConfigurationException;
+import io.schemafence.manager.api.ApiException;
+import io.schemafence.repository.MissingRepositoryException;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -60,6 +63,19 @@ public abstract class Subcommand implements Callable<Integer> {
         }
         try (Repository repository = openRepository()) {
             return ApiJson.toTree(query.apply(repository));
+        } catch (MissingRepositoryException e) {
+            return queryMissingRepository(equivalentCall, e);
+        }
+    }
+
+    /** Only a manager, through its agents, can tell a new directory from an unmounted one. */
+    private JsonNode queryMissingRepository(ApiCall call, MissingRepositoryException localFailure) throws InterruptedException {
+        try {
+            return getClient().sendRequest(call, QUERY_TIMEOUT);
+        } catch (ConfigurationException e) {
+            throw localFailure;
+        } catch (ApiException e) {
+            throw e.getReasonCode().equals(ManagerClient.MANAGER_UNREACHABLE) ? localFailure : e;
         }
     }
 

@@ -121,7 +121,6 @@ class DirectoryFaultsIT {
     /** journal/damage-of-points.md */
     @Test
     @Order(3)
-    @ExpectedFailure("listing of the damaged point")
     void recoveryWindowMarksADamagedPoint() {
         String pointId = writeRowAndPauseAfterPoint(4);
         store.delete(listKeys(".*/pack-.*"));
@@ -142,10 +141,9 @@ class DirectoryFaultsIT {
     /** journal/second-repository-on-mount-point.md. Runs last, because the directory stays unmounted. */
     @Test
     @Order(4)
-    @ExpectedFailure("commands that succeed on the mount point")
     void listAndCleanupFailOnABareMountPoint() throws IOException {
         ContinuousBackups.takeBackup(cluster);
-        List<String> commands = List.of("list", "cleanup");
+        List<String> commands = List.of("list", "cleanup", "audit");
         commands.forEach(command -> cluster.runCli(command).requireSuccess());
         cluster.getManager(1).kill();
         Files.move(cluster.getRepositoryDirectory(), FIXTURE.createDirectory().resolve("unmounted"));

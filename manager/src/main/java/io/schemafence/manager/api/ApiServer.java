@@ -95,11 +95,11 @@ public final class ApiServer implements AutoCloseable {
     List<Route> createRoutes() {
         return Stream.of(
                         new BackupRoutes(manager, peers).getRoutes(),
-                        new RestoreRoutes(manager.getRestoreService(), peers).getRoutes(),
+                        new RestoreRoutes(manager.getRestoreService(), peers).getRoutes().stream().map(route -> route.requireMount(manager.getRepository())).toList(),
                         new ControlRoutes(manager).getRoutes(),
                         new StatusRoutes(manager, settings, peers).getRoutes(),
                         List.of(
-                                cleanupRoute.getRoute(),
+                                cleanupRoute.getRoute().requireMount(manager.getRepository()),
                                 new TokenRoute(new TokenFile(settings.tokensFile())).getRoute()))
                 .flatMap(List::stream)
                 .toList();

@@ -1,5 +1,6 @@
 package io.schemafence.manager.api;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -46,15 +47,20 @@ final class BackupRoutes {
             boolean requireAllReplicas,
             boolean dryRun) {}
 
+    /** The start of a backup checks the mount with its first write. */
     List<Route> getRoutes() {
+        return Stream.concat(
+                Stream.of(Route.of(HandlerType.POST, "/backups", this::startBackup, "wait_ms")),
+                listStoredBackupRoutes().stream().map(route -> route.requireMount(repository))).toList();
+    }
+
+    private List<Route> listStoredBackupRoutes() {
         return List.of(
                 Route.of(HandlerType.GET, "/backups", this::listBackups, "table"),
                 Route.of(
                         HandlerType.GET,
                         "/recovery-window",
-                        request -> RecoveryWindow.readListing(
-                                repository.getStore(), repository.getCatalog().read())),
-                Route.of(HandlerType.POST, "/backups", this::startBackup, "wait_ms"),
+                        request -> RecoveryWindow.readListingWithDamage(repository.getStore(), repository.getCatalog())),
                 Route.of(HandlerType.GET, "/backups/{id}", this::showBackup, "wait_ms", "local"),
                 Route.of(
                         HandlerType.POST,

@@ -15,6 +15,9 @@ public final class ChangePrecondition {
     /** The request header with the catalog position that a client read before its first attempt. */
     public static final String POSITION_HEADER = "Catalog-Position";
 
+    /** Marks the request that reads this position. It is answered without a repository too, so that {@code repository adopt} can create one. */
+    public static final String POSITION_QUERY_HEADER = "Catalog-Position-Query";
+
     private static final int MAX_RECORD_COUNT = 1000;
 
     private final Catalog catalog;

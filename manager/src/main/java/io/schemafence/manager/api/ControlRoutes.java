@@ -50,10 +50,10 @@ final class ControlRoutes {
         return List.of(
                 Route.of(HandlerType.PUT, "/schedule", this::setSchedulePause),
                 Route.of(HandlerType.PUT, "/rate-limit", this::setRateLimit),
-                Route.of(HandlerType.POST, "/expirations", this::expireBackups),
-                Route.of(HandlerType.DELETE, "/retention/managers/{id}", this::forgetManager),
+                Route.of(HandlerType.POST, "/expirations", this::expireBackups).requireMount(manager.getRepository()),
+                Route.of(HandlerType.DELETE, "/retention/managers/{id}", this::forgetManager).requireMount(manager.getRepository()),
                 Route.of(HandlerType.POST, "/repository/adopt", this::adoptRepository),
-                Route.of(HandlerType.POST, "/repository/discard-unlisted", this::discardUnlistedWriters),
+                Route.of(HandlerType.POST, "/repository/discard-unlisted", this::discardUnlistedWriters).requireMount(manager.getRepository()),
                 Route.of(HandlerType.GET, "/audit", this::readAuditLog, "limit", "before"));
     }
 
@@ -159,6 +159,9 @@ final class ControlRoutes {
     }
 
     private List<AuditLog.AuditEntry> readAuditLog(ApiRequest request) {
+        if (request.context().header(ChangePrecondition.POSITION_QUERY_HEADER) == null) {
+            manager.getRepository().checkMounted();
+        }
         return AuditLog.readEntries(
                 catalog,
                 request.getNumber("limit", AuditLog.DEFAULT_LIMIT),

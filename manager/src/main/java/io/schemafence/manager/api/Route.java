@@ -1,5 +1,6 @@
 package io.schemafence.manager.api;
 
+import io.schemafence.repository.Repository;
 import io.javalin.http.HandlerType;
 import io.schemafence.manager.token.Role;
 import java.io.IOException;
@@ -20,6 +21,14 @@ record Route(HandlerType method, String path, List<String> parameters, RouteHand
     /** Returns a route below {@code /api/v1}. */
     static Route of(HandlerType method, String relativePath, RouteHandler handler, String... parameters) {
         return new Route(method, "/api/v1" + relativePath, List.of(parameters), handler);
+    }
+
+    /** Returns this route, failing while {@code repository} may be a bare mount point. */
+    Route requireMount(Repository repository) {
+        return new Route(method, path, parameters, request -> {
+            repository.checkMounted();
+            return handler.handleRequest(request);
+        });
     }
 
     /** The method decides, so that no route can be registered without a check. */

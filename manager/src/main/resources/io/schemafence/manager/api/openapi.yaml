@@ -305,6 +305,7 @@ paths:
                       properties:
                         id: {type: string}
                         time: {type: string, format: date-time}
+                        damaged: {type: boolean, description: The point needs an object that is recorded as missing or corrupt}
         default: {$ref: "#/components/responses/Failure"}
   /api/v1/status:
     get:

@@ -1,5 +1,8 @@
 package io.schemafence.repository.backup;
 
+import io.schemafence.repository.verify.DamageScanner;
+import io.schemafence.repository.catalog.Catalog;
+import java.util.Set;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.selection.TableSet;
 import io.schemafence.repository.catalog.BackupEntry;
@@ -37,20 +40,37 @@ public record RecoveryWindow(
     /** The times of two consecutive points that are more than a minute apart. */
     public record Gap(Instant from, Instant to) {}
 
-    /** One recovery point. */
-    public record Point(String id, Instant time) {}
+    /** One recovery point. It is {@code damaged} if it needs an object that is recorded as missing or corrupt. */
+    public record Point(String id, Instant time, boolean damaged) {}
 
     /** The window, which is null without points, and all of its points, oldest first. */
     public record Listing(@Nullable RecoveryWindow recoveryWindow, List<Point> points) {}
 
-    /** Reads the points from the repository alone. */
+    /** Like {@link #readListing}, and marks the damaged points. That reads their manifests if the catalog has any damage. */
+    public static Listing readListingWithDamage(ObjectStore store, Catalog catalog) {
+        CatalogState state = catalog.read();
+        Listing listing = readListing(store, state);
+        Set<BackupId> damagedIds = DamageScanner.findDamagedPoints(store, state);
+        if (damagedIds.isEmpty()) {
+            return listing;
+        }
+        // A cleanup may have deleted the objects of a series that expired during the scan.
+        CatalogState current = catalog.read();
+        List<Point> points = listing.points().stream()
+                .map(point -> BackupId.parse(point.id()))
+                .map(id -> new Point(id.value(), id.parseTime(), damagedIds.contains(id) && current.findSeriesOfPoint(id).isPresent()))
+                .toList();
+        return new Listing(listing.recoveryWindow(), points);
+    }
+
+    /** Reads the points from the repository alone, and marks none as damaged. */
     public static Listing readListing(ObjectStore store, CatalogState state) {
         RecoveryPoints stored = new RecoveryPoints(store);
         Optional<BackupEntry> newest = stored.findNewestPoint(state);
         List<BackupId> ids = stored.listPoints(state);
         List<Point> points = ids.stream()
                 .limit(newest.map(point -> ids.indexOf(point.id()) + 1).orElse(0))
-                .map(id -> new Point(id.value(), id.parseTime()))
+                .map(id -> new Point(id.value(), id.parseTime(), false))
                 .toList();
         if (points.isEmpty()) {
             return new Listing(null, points);

@@ -95,6 +95,18 @@ public final class DamageScanner {
         return Optional.empty();
     }
 
+    /** Returns the recovery points that the recorded damage affects. Without any, this costs no request. */
+    public static Set<BackupId> findDamagedPoints(ObjectStore store, CatalogState state) {
+        Set<String> keys = state.reuse().damagedKeys().keySet();
+        if (keys.isEmpty()) {
+            return Set.of();
+        }
+        RecoveryPoints stored = new RecoveryPoints(store);
+        List<BackupEntry> points = StoreTasks.mapConcurrently(store.getRequestExecutor(), stored.listPoints(state), id -> stored.findReadablePoint(state, id))
+                .stream().flatMap(Optional::stream).toList();
+        return new DamageScanner(store, ReferencedObjects.ofKeys(keys)).findDamage(points).keySet();
+    }
+
     /** Returns the damage of each of the committed {@code backups} that has any. A backup is scanned only once. */
     Map<BackupId, Damage> findDamage(List<BackupEntry> backups) {
         scanBackups(backups.stream()
