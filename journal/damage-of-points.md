@@ -11,13 +11,16 @@ Repair checks every point. The newest of each series would not do, because runs 
 `latest-point` takes the newest point without damage in the requested tables, with a warning, and the newest if all have some.
 
 **Cost.** Repair makes one request for each point and node, and four for each point. It only lists the segments of points.
-`list --recovery-window` still reads no manifest, so it does not mark damaged points; `show` does.
+`list --recovery-window` read no manifest, and so marked no point. While the catalog has any damaged key, it now reads each point's entry, its root
+manifest and the affected nodes' manifests. `status` does not.
 
-**Tests.** `LostObjectIT.repairMarksAPointThatLacksAPackAndLatestPointSkipsIt` and `commandThatMeetsAMissingPackMarksAnOlderPoint`.
+**Tests.** `LostObjectIT.repairMarksAPointThatLacksAPackAndLatestPointSkipsIt` and `commandThatMeetsAMissingPackMarksAnOlderPoint`, and
+`DirectoryFaultsIT.recoveryWindowMarksADamagedPoint`.
 
 A [truncated object](truncated-object-in-points.md) was a separate bug.
 
 **What remains.** Only a read finds changed bytes in an object of the right length. Until one does, later points and backups reference it.
 `point_references_corrupt_pack.py` shows that, and is expected to fail.
 
-**Expected to fail:** `DirectoryFaultsIT.recoveryWindowMarksADamagedPoint`.
+No practical fix exists. A point references every base and the log since, so it would have to read the cluster's whole data every 30 s: 13 TB/s at 400 TB.
+Comparing a listing's modification times or ETags was considered, and not built. It would find an overwrite, as in that script, but bytes that decay on a disk change neither.

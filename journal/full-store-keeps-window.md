@@ -13,7 +13,13 @@ The first version learned of a loss only from the newest point, and a full store
 sole replica's rows. Now every node must confirm before each expiry that it has no new loss, or `cleanup` fails. A dry run tests for space too, and counts the series at risk.
 
 The same verifier lost every point under a MinIO quota, which still counted 100 MiB that the cleanup had just deleted. Trusting its own deletions would miss those of an earlier
-cleanup, so points now expire only on a full file system. **Open:** a full bucket or a quota keeps its window until `continuous.window` is 0.
+cleanup, so points inside the window expire only on a full file system.
+
+In a bucket, a shorter `continuous.window` had no effect either, so the only remedy was 0, which loses every point. Now `cleanup` of any full store expires the series outside the configured
+window, counted from the newest point, and reports `store_full` if that was not enough. No misread error can cost a point that the window promises.
+
+**Open, on purpose:** in a bucket, `cleanup` does not shorten the window by itself. A versioned bucket, a quota that lags and a volume that other buckets fill give the same refusal as one that an expiry
+would free, and only deleting points tells them apart.
 
 The opening of a series no longer takes from the space reserve, which the expiries need.
 
@@ -21,6 +27,7 @@ An `expire POINT` was rejected: points expire in series, so it would remove poin
 
 **Cost.** The window shrinks, and is lost if other files have filled the store. The report has `expired_series_count`.
 
-**Tests.** `PinnedBackupCleanupTest.fullStore*`, and `FullRepositoryIT`, which now runs with recovery points.
+**Tests.** `PinnedBackupCleanupTest.fullStore*`, `fullBucketLosesTheSeriesOutsideAShortenedWindowUntilItHasSpace` and `bucketThatStaysFullKeepsItsWindowAndIsReported`,
+and `FullRepositoryIT`, which now runs with recovery points.
 
 **Expected to fail:** `PinnedBackupCleanupTest.fullBucketLosesItsOldestSeries`.

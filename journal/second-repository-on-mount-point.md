@@ -14,8 +14,13 @@ Refusing only the first backup was rejected: the descriptor would let that host'
 **Cost.** A new directory repository is created only once a seed agent runs.
 
 **What remains.** A cluster has no evidence until a second or two after its first backup has started, or with agents of 0.2.0.
-Only writes are guarded, so `list` still finds no backup there, and `cleanup` has nothing to do.
 
 **Test.** `CatalogIntegrityIT.managerOnABareMountPointCreatesNoRepositoryUntilItIsAdopted`.
 
-**Expected to fail:** `DirectoryFaultsIT.listAndCleanupFailOnABareMountPoint`.
+## Reads of the mount point
+
+At first only writes were guarded, so `list` was empty and `cleanup` completed. Now the API's routes run the same check before they read. A command that finds
+no repository in a directory asks a manager, and fails if it has none. Failing at once would break a `list` just before a new manager's first write.
+Guarding the store's reads instead would make every background poll call the agents. The position query of a change stays unguarded, because `repository adopt` starts with it.
+
+**Cost.** `list` of a new directory needs a manager and an agent. **Test.** `DirectoryFaultsIT.listAndCleanupFailOnABareMountPoint`.

@@ -1,5 +1,7 @@
 package io.schemafence.cli;
 
+import io.schemafence.cli.config.Configuration;
+import io.schemafence.repository.Repository;
 import io.schemafence.testkit.process.CommandResult;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -36,6 +38,13 @@ public final class InProcessCli {
                         "127.0.0.1")
                 .requireSuccess();
         return directory.resolve("schemafence.yaml");
+    }
+
+    /** Creates the repository that a configuration names, as a manager's first write does. */
+    public static void createRepository(Configuration settings) {
+        try (Repository repository = Repository.openForWriting(settings.getRepositorySettings())) {
+            repository.checkWritable();
+        }
     }
 
     public static String readManualPage(String name) throws IOException {

@@ -52,7 +52,9 @@ class MainTest {
             show 20270108T020000Z-7f3a9c             | 1 | not_found             | does not exist
             """)
     void printsOneJsonDocumentOnFailure(String arguments, int exitCode, String reasonCode, String reason) {
-        Stream<?> options = Stream.of("--json", "--config", initializeDirectory(directory, "node.invalid"));
+        Path configFile = initializeDirectory(directory, "node.invalid");
+        InProcessCli.createRepository(Configuration.load(configFile));
+        Stream<?> options = Stream.of("--json", "--config", configFile);
         CommandResult result =
                 runCli(Stream.concat(Stream.of(arguments.split(" ")), options).toArray());
         assertThat(result.exitCode()).isEqualTo(exitCode);

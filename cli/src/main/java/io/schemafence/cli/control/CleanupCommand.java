@@ -45,6 +45,10 @@ final class CleanupCommand extends Subcommand {
                 + (seriesCount > 0
                         ? "\n" + (dryRun ? "Would expire up to " : "Expired ") + seriesCount
                                 + " series of recovery points, because the repository is full."
+                        : "")
+                + (report.path("store_full").asBoolean() && !dryRun
+                        ? "\nThe repository is still full. A bucket or a quota can take minutes to notice a deletion."
+                                + " If it stays full, add space, or expire backups or shorten continuous.window and repeat the command."
                         : "");
     }
 }

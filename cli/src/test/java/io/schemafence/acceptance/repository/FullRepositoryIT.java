@@ -1,5 +1,7 @@
 package io.schemafence.acceptance.repository;
 
+import io.schemafence.testkit.cluster.ClusterSettings;
+import java.nio.file.StandardOpenOption;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -131,9 +133,7 @@ class FullRepositoryIT {
                 command -> Stream.concat(Stream.of("env", "MINIO_SCANNER_SPEED=fastest"), command.stream())
                         .toList());
         server.start();
-        ObjectStore store = FIXTURE.registerResource(new S3ObjectStore(
-                server.getRepositoryUri("full"),
-                S3Settings.forEndpoint(server.getEndpoint(), S3Server.ACCESS_KEY, S3Server.SECRET_KEY)));
+        ObjectStore store = openStore(server);
         try (TestCluster cluster = FIXTURE.startCluster(
                 settings -> server.configureCluster(settings, "full").nodeCount(1))) {
             String large = takeLargeAndSmallBackup(cluster, store);
@@ -170,6 +170,54 @@ class FullRepositoryIT {
             cluster.runJson("verify", "latest", "--read-data");
             assertNewBackupRestores(cluster);
         }
+    }
+
+    /** journal/full-minio-volume.md */
+    @Test
+    void fullMinioVolumeIsReportedAndCostsNoPoint() throws IOException {
+        Path volume = mountFileSystem("64m");
+        Files.createDirectories(volume.resolve("data").resolve(S3Server.BUCKET));
+        S3Server server =
+                FIXTURE.registerResource(new MinioServer(FIXTURE.createDirectory(), FIXTURE.reserveSubnet() + ".1"));
+        // The last argument is the data directory.
+        server.setCommandMapper(command -> Stream.concat(
+                        command.stream().limit(command.size() - 1), Stream.of(volume.resolve("data").toString()))
+                .toList());
+        server.start();
+        try (TestCluster cluster = FIXTURE.startCluster(settings -> server.configureCluster(settings, "full")
+                .nodeCount(1).continuous(true).putConfig(ClusterSettings.WINDOW_KEY, "1h"))) {
+            Orders.createTable(cluster);
+            Orders.takeBackup(cluster);
+            Polling.waitUntil("a recovery point exists", () -> !listPointIds(cluster).isEmpty());
+            awaitReserve(openStore(server));
+            List<String> pointIds = listPointIds(cluster);
+
+            Polling.waitUntil("status reports the full volume", () -> {
+                fillVolume(volume);
+                return cluster.runCli("status").stdout().contains("Free space with");
+            });
+            fillVolume(volume);
+            JsonNode report = cluster.runJson("cleanup");
+
+            assertThat(report.path("store_full").asBoolean()).isTrue();
+            assertThat(listPointIds(cluster)).containsAll(pointIds);
+        }
+    }
+
+    private static ObjectStore openStore(S3Server server) {
+        return FIXTURE.registerResource(new S3ObjectStore(
+                server.getRepositoryUri("full"),
+                S3Settings.forEndpoint(server.getEndpoint(), S3Server.ACCESS_KEY, S3Server.SECRET_KEY)));
+    }
+
+    /** Also occupies what background deletions have freed since the previous call. */
+    private static void fillVolume(Path volume) {
+        assertThatThrownBy(() -> Files.write(volume.resolve("filler"), new byte[64 << 20], StandardOpenOption.CREATE, StandardOpenOption.APPEND))
+                .hasMessageContaining("No space left");
+    }
+
+    private static List<String> listPointIds(TestCluster cluster) {
+        return cluster.runJson("list", "--recovery-window").path("points").findValuesAsText("id");
     }
 
     /** Returns the ID of the first backup, of 20 MB. The second needs only the packs that also hold system tables. */

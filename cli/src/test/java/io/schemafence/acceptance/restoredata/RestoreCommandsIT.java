@@ -117,10 +117,9 @@ class RestoreCommandsIT {
                 .containsOnly(1, 2);
     }
 
-    /** journal/write-block-during-store-outage.md. An error response would count as an answer. */
+    /** journal/write-block-during-store-outage.md */
     @Test
     @Order(3)
-    @ExpectedFailure("cancel has answered during the outage")
     void cancelAnswersDuringAStoreOutage() {
         String backupId = Restores.createAndBackUpItems(cluster, "cancelled", 1);
         SafetyBackups.throttleUploads(cluster, "cancelled");
@@ -134,22 +133,18 @@ class RestoreCommandsIT {
                 cluster.getCli().configFile().path(), cluster.getManager(1).getUrl());
         String path = "/api/v1/restores/" + restoreId;
 
-        CompletableFuture<HttpResponse<String>> response;
-        boolean hasAnswered;
+        HttpResponse<String> response;
         storeProxy.setBlocked(true);
         try {
             assertThat(client.sendGet(path + "?wait_ms=1").body()).contains("running");
-            response = CompletableFuture.supplyAsync(
-                    () -> client.sendRequest("POST", path + "/cancel", ""), task -> new Thread(task).start());
-            hasAnswered = response.thenApply(unused -> true)
-                    .completeOnTimeout(false, 20, TimeUnit.SECONDS)
-                    .join();
+            response = client.sendRequest("POST", path + "/cancel", "");
         } finally {
             storeProxy.setBlocked(false);
         }
 
-        assertThat(response.join().body()).contains(restoreId, "\"cancelled\"");
-        assertThat(hasAnswered).as("cancel has answered during the outage").isTrue();
+        assertThat(response.body()).contains("store_error", restoreId + " within 15 s");
+        Polling.waitUntil("the store has recorded the cancellation", () -> client.sendRequest("POST", path + "/cancel", "").statusCode() != 503);
+        assertThat(client.sendGet(path).body()).contains(restoreId, "\"cancelled\"");
     }
 
     private static Path downloadKeyspace(String keyspace) {

@@ -1,5 +1,6 @@
 package io.schemafence.manager.api;
 
+import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import static java.util.Objects.requireNonNullElse;
 
@@ -65,7 +66,7 @@ final class BackupRoutes {
                 Route.of(
                         HandlerType.POST,
                         "/backups/{id}/cancel",
-                        request -> backups.cancelBackup(BackupId.parse(request.getId()), request.actor())),
+                        this::cancelBackup),
                 Route.of(HandlerType.PUT, "/backups/{id}/hold", request -> setHold(request, true)),
                 Route.of(HandlerType.DELETE, "/backups/{id}/hold", request -> setHold(request, false)),
                 Route.of(
@@ -127,6 +128,11 @@ final class BackupRoutes {
         backups.startBackup(new BackupRequest(request.actor(), selection, body.requireAllReplicas(), id, null));
         request.context().status(HttpStatus.ACCEPTED);
         return backups.awaitBackup(id, waitTimeout);
+    }
+
+    private Object cancelBackup(ApiRequest request) throws InterruptedException, ExecutionException {
+        BackupId id = BackupId.parse(request.getId());
+        return Cancellations.awaitCancellation(id.value(), () -> backups.cancelBackup(id, request.actor()));
     }
 
     private JsonNode setHold(ApiRequest request, boolean held) {

@@ -1,5 +1,10 @@
 package io.schemafence.manager.api;
 
+import io.schemafence.protocol.id.SessionId;
+import io.schemafence.manager.continuous.SeriesRotation;
+import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.RecoveryPoints;
+import java.util.List;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -33,9 +38,11 @@ final class CleanupRoute implements AutoCloseable {
             CacheBuilder.newBuilder().maximumSize(MAX_RETAINED_RESULT_COUNT).build();
     private final Cleanup cleanup;
     private final BackupService backups;
+    private final RecoveryPoints points;
 
     CleanupRoute(Repository repository, BackupService backups) {
         this.backups = backups;
+        points = new RecoveryPoints(repository.getStore());
         cleanup = new Cleanup(repository.getStore(), repository.getCatalog(), requestExecutor);
     }
 
@@ -51,7 +58,7 @@ final class CleanupRoute implements AutoCloseable {
         Future<CleanupReport> report = cleanups.get(
                 key,
                 () -> cleanupQueue.submit(
-                        () -> cleanup.runOnRequest(request.actor(), key.options(), backups::isClusterIntact)));
+                        () -> cleanup.runOnRequest(request.actor(), key.options(), backups::isClusterIntact, this::selectOutsideWindow)));
         ObjectNode view = JsonNodeFactory.instance.objectNode().put("id", key.id());
         try {
             return view.put("status", "completed")
@@ -59,6 +66,10 @@ final class CleanupRoute implements AutoCloseable {
         } catch (TimeoutException e) {
             return view.put("status", "running");
         }
+    }
+
+    private List<SessionId> selectOutsideWindow(CatalogState state) {
+        return points.findNewestPoint(state).map(point -> SeriesRotation.selectSeriesBeforeWindow(state, point.id())).orElse(List.of());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.schemafence.manager.api;
 
+import java.util.concurrent.ExecutionException;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -108,10 +109,10 @@ final class RestoreRoutes {
         }
     }
 
-    private Object cancelRestore(ApiRequest request) {
+    private Object cancelRestore(ApiRequest request) throws InterruptedException, ExecutionException {
         RestoreId id = RestoreId.parse(request.getId());
         try {
-            return restores.cancelRestore(id, request.actor());
+            return Cancellations.awaitCancellation(id.value(), () -> restores.cancelRestore(id, request.actor()));
         } catch (CatalogRefusalException e) {
             return forwardIfNotFound(
                     e,

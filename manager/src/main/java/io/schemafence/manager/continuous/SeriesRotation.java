@@ -1,5 +1,6 @@
 package io.schemafence.manager.continuous;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import io.schemafence.protocol.id.BackupId;
@@ -23,7 +24,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Decides when a series of recovery points opens and expires. A wrong clock can change the window's length, but no retained point's content. */
-final class SeriesRotation {
+public final class SeriesRotation {
     private static final Duration MAX_POINT_INTERVAL = Duration.ofSeconds(30);
     private static final int MIN_POINT_COUNT = 10;
 
@@ -68,17 +69,22 @@ final class SeriesRotation {
 
     /** Returns the series that ended at least a window before {@code newestPoint}, which must be in the open series. */
     static List<SessionId> selectOutsideWindow(CatalogState state, BackupId newestPoint) {
+        return state.findSeriesOfPoint(newestPoint).filter(PointSeries::open).isPresent()
+                ? selectSeriesBeforeWindow(state, newestPoint)
+                : List.of();
+    }
+
+    /** Like {@link #selectOutsideWindow}, but series without points may follow that of {@code newestPoint}, as in a full store. */
+    public static List<SessionId> selectSeriesBeforeWindow(CatalogState state, BackupId newestPoint) {
         Optional<Duration> window = findExpiryWindow(state);
-        if (window.isEmpty()
-                || state.findSeriesOfPoint(newestPoint)
-                        .filter(PointSeries::open)
-                        .isEmpty()) {
+        int seriesCount = Iterables.indexOf(state.pointSeries(), series -> newestPoint.isPointOf(series.id())) + 1;
+        if (window.isEmpty()) {
             return List.of();
         }
         List<SessionId> ids = new ArrayList<>();
         Instant end = newestPoint.parseTime();
         Duration age = Duration.ZERO;
-        for (PointSeries series : Lists.reverse(state.pointSeries())) {
+        for (PointSeries series : Lists.reverse(state.pointSeries().subList(0, seriesCount))) {
             if (age.compareTo(window.get()) > 0) {
                 ids.add(series.id());
             }

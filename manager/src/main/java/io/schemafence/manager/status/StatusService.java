@@ -162,6 +162,7 @@ public final class StatusService {
         }
         List<SystemStatus.TaskStatus> tasks = describeTasks(nodeStates);
         problems.checkTasks(tasks);
+        FreeSpaceCheck.findRefusal(problems.getProblems()).ifPresent(problems::addRepositoryFailure);
         problems.checkCertificate(
                 "this manager", readCertificateExpiry(settings.agents().tls().certificate()));
         state.filter(current -> !foreign)

@@ -561,6 +561,7 @@ components:
         unmeasured_object_count: {type: integer, format: int64}
         unknown_object_count: {type: integer, format: int64}
         expired_series_count: {type: integer}
+        store_full: {type: [boolean, "null"], description: Whether the store still refuses 16 MiB. Null without continuous backup}
     AuditEntry:
       type: object
       properties:

@@ -1,5 +1,6 @@
 package io.schemafence.repository.catalog;
 
+import java.util.ArrayList;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.repository.store.ObjectContent;
 import io.schemafence.repository.store.ObjectKeys;
@@ -21,6 +22,7 @@ public final class SpaceReserve {
 
     private static final int PIECE_COUNT = 4;
     private static final int PIECE_BYTES = 256 << 10;
+    private static final int SMALL_PROBE_BYTES = 64 << 10;
 
     private final ObjectStore store;
 
@@ -51,9 +53,34 @@ public final class SpaceReserve {
                 .isPresent();
     }
 
+    private void probeWithObject(int byteCount) {
+        String key = createPieceKey();
+        try {
+            store.put(key, createRandomContent(byteCount));
+        } catch (StoreException e) {
+            if (!StoreException.isRetryable(e)) {
+                throw e;
+            }
+            probeWithSmallObjects(byteCount);
+        }
+        store.delete(List.of(key));
+    }
+
+    /** A full MinIO answers a large PUT with IncompleteBody or a reset connection, and names the cause only for a small one. */
+    private void probeWithSmallObjects(int byteCount) {
+        List<String> keys = new ArrayList<>();
+        try {
+            for (int offset = 0; offset < byteCount; offset += SMALL_PROBE_BYTES) {
+                keys.add(writePiece(SMALL_PROBE_BYTES));
+            }
+        } finally {
+            store.delete(keys);
+        }
+    }
+
     private Optional<String> findWriteRefusal(int byteCount) {
         try {
-            store.delete(List.of(writePiece(byteCount)));
+            probeWithObject(byteCount);
             return Optional.empty();
         } catch (StoreException e) {
             if (e.getKind() != StoreErrorKind.FULL) {
@@ -87,10 +114,17 @@ public final class SpaceReserve {
 
     @CanIgnoreReturnValue
     private String writePiece(int byteCount) {
+        return ObjectWrites.writeObject(store, SpaceReserve::createPieceKey, createRandomContent(byteCount));
+    }
+
+    private static String createPieceKey() {
+        return PREFIX + "piece-" + ObjectKeys.createToken();
+    }
+
+    private static ObjectContent createRandomContent(int byteCount) {
         byte[] content = new byte[byteCount];
         ThreadLocalRandom.current().nextBytes(content);
-        return ObjectWrites.writeObject(
-                store, () -> PREFIX + "piece-" + ObjectKeys.createToken(), ObjectContent.of(content));
+        return ObjectContent.of(content);
     }
 
     private List<String> listKeys() {

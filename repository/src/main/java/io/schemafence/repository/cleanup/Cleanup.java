@@ -1,5 +1,6 @@
 package io.schemafence.repository.cleanup;
 
+import java.util.function.Function;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
@@ -114,25 +115,27 @@ public final class Cleanup {
      * A dry run counts all series that could expire.
      *
      * @param isClusterIntact whether the nodes confirm that they have no data loss that a state lacks. A full store cannot record one
+     * @param outsideWindow selects the series that the configured window no longer keeps. Only those expire in a bucket or under a
+     *     quota, where a deletion may free space late or never
      */
-    public CleanupReport runOnRequest(String actor, CleanupOptions options, Predicate<CatalogState> isClusterIntact) {
+    public CleanupReport runOnRequest(String actor, CleanupOptions options, Predicate<CatalogState> isClusterIntact, Function<CatalogState, List<SessionId>> outsideWindow) {
         CleanupReport report = run(actor, options);
         CatalogState state = catalog.getCachedState();
         Set<SessionId> openIds = state.sessions().open().keySet();
-        if ((openIds.isEmpty() && state.pointSeries().isEmpty()) || hasFreeSpace()) {
+        if (openIds.isEmpty() && state.pointSeries().isEmpty()) {
             return report;
         }
+        if (hasFreeSpace()) {
+            return report.withStoreFull(false);
+        }
         if (options.dryRun()) {
-            return report.addExpiredSeries(
-                    isPointExpirySuspended(state)
-                            ? 0
-                            : state.listExpirableSeries().size());
+            return report.addExpiredSeries(selectExpirableSeries(state, outsideWindow).size()).withStoreFull(true);
         }
         for (PointSeries series : state.pointSeries()) {
-            if (!series.open() && expireSeries(actor, series.id()::equals, isClusterIntact) > 0) {
+            if (!series.open() && expireSeries(actor, series.id()::equals, isClusterIntact, outsideWindow) > 0) {
                 report = run(actor, options).addDeletions(report).addExpiredSeries(1);
                 if (hasFreeSpace()) {
-                    return report;
+                    return report.withStoreFull(false);
                 }
             }
         }
@@ -144,8 +147,8 @@ public final class Cleanup {
                             .map(SessionEvents.SessionClosed::new));
         }
         // Only now, because the successor of the open series would pin the open sessions again.
-        int seriesCount = expireSeries(actor, id -> true, isClusterIntact);
-        return run(actor, options).addDeletions(report).addExpiredSeries(seriesCount);
+        int seriesCount = expireSeries(actor, id -> true, isClusterIntact, outsideWindow);
+        return run(actor, options).addDeletions(report).addExpiredSeries(seriesCount).withStoreFull(!hasFreeSpace());
     }
 
     private boolean hasFreeSpace() {
@@ -153,16 +156,11 @@ public final class Cleanup {
     }
 
     /** Expires the series that pass {@code filter} and that only their age keeps, and returns their number. */
-    private int expireSeries(String actor, Predicate<SessionId> filter, Predicate<CatalogState> isClusterIntact) {
+    private int expireSeries(String actor, Predicate<SessionId> filter, Predicate<CatalogState> isClusterIntact, Function<CatalogState, List<SessionId>> outsideWindow) {
         List<SessionId> ids = new ArrayList<>();
         catalog.appendIfPresent(actor, state -> {
             ids.clear();
-            if (!isPointExpirySuspended(state)) {
-                state.listExpirableSeries().stream()
-                        .map(PointSeries::id)
-                        .filter(filter)
-                        .forEach(ids::add);
-            }
+            selectExpirableSeries(state, outsideWindow).stream().filter(filter).forEach(ids::add);
             if (!ids.isEmpty() && !isClusterIntact.test(state)) {
                 throw new StoreException(
                         StoreErrorKind.FULL,
@@ -173,9 +171,18 @@ public final class Cleanup {
         return ids.size();
     }
 
+    private List<SessionId> selectExpirableSeries(CatalogState state, Function<CatalogState, List<SessionId>> outsideWindow) {
+        if (isPointExpirySuspended(state)) {
+            return List.of();
+        }
+        List<SessionId> ids = Lists.transform(state.listExpirableSeries(), PointSeries::id);
+        return new SpaceReserve(store).isFileSystemFull(Extents.MAX_LENGTH)
+                ? ids
+                : ids.stream().filter(outsideWindow.apply(state)::contains).toList();
+    }
+
     private boolean isPointExpirySuspended(CatalogState state) {
-        return !new SpaceReserve(store).isFileSystemFull(Extents.MAX_LENGTH)
-                || state.schedulePaused()
+        return state.schedulePaused()
                 || state.managerPolicies().containsKey(ManagerPolicy.REPAIR_NAME)
                 || new RecoveryPoints(store)
                         .findNewestPoint(state)

@@ -1,5 +1,7 @@
 package io.schemafence.repository.cleanup;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a cleanup deleted, or would delete in a dry run.
  *
@@ -8,6 +10,7 @@ package io.schemafence.repository.cleanup;
  * @param unmeasuredObjectCount deleted objects whose sizes would have cost too many requests
  * @param unknownObjectCount objects that were kept because the catalog does not know their writer
  * @param expiredSeriesCount the series of recovery points that it expired because the store was full
+ * @param storeFull whether the store still refuses a pack, or null if the cleanup has not tested that
  */
 public record CleanupReport(
         boolean dryRun,
@@ -16,7 +19,8 @@ public record CleanupReport(
         long deletedBytes,
         long unmeasuredObjectCount,
         long unknownObjectCount,
-        int expiredSeriesCount) {
+        int expiredSeriesCount,
+        @Nullable Boolean storeFull) {
     CleanupReport(
             boolean dryRun,
             boolean full,
@@ -24,11 +28,15 @@ public record CleanupReport(
             long deletedBytes,
             long unmeasuredObjectCount,
             long unknownObjectCount) {
-        this(dryRun, full, deletedObjectCount, deletedBytes, unmeasuredObjectCount, unknownObjectCount, 0);
+        this(dryRun, full, deletedObjectCount, deletedBytes, unmeasuredObjectCount, unknownObjectCount, 0, null);
+    }
+
+    CleanupReport withStoreFull(boolean isFull) {
+        return new CleanupReport(dryRun, full, deletedObjectCount, deletedBytes, unmeasuredObjectCount, unknownObjectCount, expiredSeriesCount, isFull);
     }
 
     CleanupReport addExpiredSeries(int seriesCount) {
-        return add(new CleanupReport(dryRun, full, 0, 0, 0, 0, seriesCount));
+        return add(new CleanupReport(dryRun, full, 0, 0, 0, 0, seriesCount, null));
     }
 
     /** Adds an earlier cleanup of the same objects, which has counted the same unknown ones. */
@@ -40,7 +48,7 @@ public record CleanupReport(
                 earlier.deletedBytes,
                 earlier.unmeasuredObjectCount,
                 0,
-                earlier.expiredSeriesCount));
+                earlier.expiredSeriesCount, null));
     }
 
     CleanupReport add(CleanupReport other) {
@@ -51,6 +59,6 @@ public record CleanupReport(
                 deletedBytes + other.deletedBytes,
                 unmeasuredObjectCount + other.unmeasuredObjectCount,
                 unknownObjectCount + other.unknownObjectCount,
-                expiredSeriesCount + other.expiredSeriesCount);
+                expiredSeriesCount + other.expiredSeriesCount, null);
     }
 }

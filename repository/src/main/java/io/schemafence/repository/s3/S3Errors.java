@@ -25,12 +25,14 @@ final class S3Errors {
                 .anyMatch(cause ->
                         cause instanceof CertPathBuilderException || cause instanceof CertPathValidatorException);
         String errorCode = failure instanceof AwsServiceException response ? getErrorCode(response) : "";
+        StoreErrorKind kind = classifyFailure(failure);
+        String prefix = kind == StoreErrorKind.FULL ? StoreException.FULL_STORE_MESSAGE + ": " : "";
         return new StoreException(
-                classifyFailure(failure),
+                kind,
                 isUntrusted
                         ? message
                                 + ", because the server's certificate is not trusted. If a private CA issued it, set repository.s3.ca_file to that CA's PEM certificate"
-                        : message + (errorCode.isEmpty() ? "" : " (" + errorCode + ")"),
+                        : prefix + message + (errorCode.isEmpty() ? "" : " (" + errorCode + ")"),
                 failure);
     }
 
@@ -42,6 +44,14 @@ final class S3Errors {
         return Throwables.getCausalChain(failure).stream()
                 .anyMatch(cause -> cause instanceof CertificateException
                         || (cause instanceof StoreException && !StoreException.isRetryable(cause)));
+    }
+
+    /** Returns whether MinIO's drive filled during a PUT, which it reports with status 500. */
+    static boolean isDriveFull(Throwable failure) {
+        return Throwables.getCausalChain(failure).stream()
+                .anyMatch(cause -> cause instanceof AwsServiceException response
+                        && getErrorCode(response).equals("InternalError")
+                        && String.valueOf(response.getMessage()).contains("no space left on device"));
     }
 
     /** Returns whether a read failed because the object is in an archive storage class or tier. */

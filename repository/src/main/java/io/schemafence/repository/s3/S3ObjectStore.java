@@ -79,7 +79,11 @@ public final class S3ObjectStore implements ObjectStore {
     public void put(String key, ObjectContent content) {
         PutObjectRequest request = PutRequests.createRequest(bucket, resolveKey(key), key, content, settings)
                 .build();
-        putOnce(key, request, content);
+        try {
+            putOnce(key, request, content);
+        } catch (UnknownOutcomeException e) {
+            throw S3Errors.isDriveFull(e) ? new StoreException(StoreErrorKind.FULL, StoreException.FULL_STORE_MESSAGE, Objects.requireNonNull(e.getCause())) : e;
+        }
     }
 
     private void putOnce(String key, PutObjectRequest request, ObjectContent content) {

@@ -4,6 +4,9 @@ import java.io.IOException;
 
 /** A store operation failed, after any retries. {@link #getKind} tells why. */
 public class StoreException extends RuntimeException {
+    /** Starts the message of an S3 server's refusal for lack of space. Agents report the failure of a task only as text. */
+    public static final String FULL_STORE_MESSAGE = "The store is full";
+
     private static final long serialVersionUID = 1L;
 
     private final StoreErrorKind kind;

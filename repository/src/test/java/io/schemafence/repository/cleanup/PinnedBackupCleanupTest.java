@@ -1,5 +1,7 @@
 package io.schemafence.repository.cleanup;
 
+import io.schemafence.repository.store.UnknownOutcomeException;
+import java.net.SocketException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -42,6 +44,8 @@ class PinnedBackupCleanupTest {
     private final ObjectStore store = fixture.getStore();
     private final RandomHistory history = new RandomHistory(fixture, random);
     private boolean isClusterIntact = true;
+    private boolean resetsLargeWrites;
+    private List<SessionId> seriesOutsideWindow = List.of();
     private String refusalMessage = "No space left on device";
 
     @ParameterizedTest
@@ -139,6 +143,36 @@ class PinnedBackupCleanupTest {
         assertThat(fixture.getCatalog().read().pointSeries()).hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fullBucketLosesTheSeriesOutsideAShortenedWindowUntilItHasSpace(boolean resetsConnections) {
+        refusalMessage = "Bucket quota exceeded";
+        resetsLargeWrites = resetsConnections;
+        BackupId largeId = history.takeBackup();
+        SessionId oldestSeriesId = openSeries(largeId);
+        BackupId newerId = history.takeBackup();
+        List<SessionId> expectedIds = List.of(openSeries(newerId), openSeries(newerId));
+        seriesOutsideWindow = List.of(oldestSeriesId, expectedIds.get(0));
+
+        CleanupReport report = expireInFullStore(largeId);
+
+        assertThat(fixture.getCatalog().read().pointSeries()).extracting(PointSeries::id).isEqualTo(expectedIds);
+        assertThat(report.storeFull()).isFalse();
+    }
+
+    @Test
+    void bucketThatStaysFullKeepsItsWindowAndIsReported() {
+        refusalMessage = "Bucket quota exceeded";
+        BackupId largeId = history.takeBackup();
+        seriesOutsideWindow = List.of(openSeries(largeId));
+        SessionId expectedId = openSeries(largeId);
+
+        CleanupReport report = expireInFullStore(largeId);
+
+        assertThat(fixture.getCatalog().read().pointSeries()).extracting(PointSeries::id).containsExactly(expectedId);
+        assertThat(report.storeFull()).isTrue();
+    }
+
     /** journal/full-store-keeps-window.md */
     @Test
     @ExpectedFailure("series that a full bucket has expired")
@@ -170,6 +204,9 @@ class PinnedBackupCleanupTest {
         ObjectStore fullStore = new ForwardingObjectStore(store) {
             @Override
             public void put(String key, ObjectContent content) {
+                if (resetsLargeWrites && content.getLength() > 1 << 20) {
+                    throw new UnknownOutcomeException(key, new SocketException("Connection reset"));
+                }
                 if (findSize(rootKey).isPresent()) {
                     throw new StoreException(StoreErrorKind.FULL, refusalMessage);
                 }
@@ -178,7 +215,7 @@ class PinnedBackupCleanupTest {
         };
         history.expireBackup(id);
         return new Cleanup(fullStore, fixture.getCatalog(), Runnable::run)
-                .runOnRequest("tester", CleanupOptions.DEFAULT, state -> isClusterIntact);
+                .runOnRequest("tester", CleanupOptions.DEFAULT, state -> isClusterIntact, state -> seriesOutsideWindow);
     }
 
     @CanIgnoreReturnValue

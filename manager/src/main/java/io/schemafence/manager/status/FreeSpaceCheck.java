@@ -1,0 +1,23 @@
+package io.schemafence.manager.status;
+
+import io.schemafence.manager.status.SystemStatus.Problem;
+import io.schemafence.repository.store.StoreErrorKind;
+import io.schemafence.repository.store.StoreException;
+import java.util.List;
+import java.util.Optional;
+
+/** Finds a full S3 server by the failures of tasks, because it answers the conditional write of {@code status} with 412 as usual. */
+final class FreeSpaceCheck {
+    private FreeSpaceCheck() {}
+
+    /** Returns the store's refusal for lack of space, unless {@code problems} report the repository already. */
+    static Optional<StoreException> findRefusal(List<Problem> problems) {
+        if (problems.stream().anyMatch(problem -> problem.code().equals("repository_unusable"))) {
+            return Optional.empty();
+        }
+        return problems.stream()
+                .filter(problem -> problem.code().equals("task_failing") && problem.message().contains(StoreException.FULL_STORE_MESSAGE))
+                .findFirst()
+                .map(problem -> new StoreException(StoreErrorKind.FULL, StoreException.FULL_STORE_MESSAGE));
+    }
+}
