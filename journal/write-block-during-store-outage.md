@@ -13,8 +13,7 @@ a table that was altered after the block, so the restore repeats its safety back
 A manager that restarts during the outage knows no restore. So one that has not read the catalog for 60 polls asks the nodes for their blocks, and removes
 those of each restore for which no manager has polled any agent in 30 s. Without that condition, one manager that is cut off would fail the restores of the others.
 
-`cancel` answers only once the store has recorded it, because a successor would otherwise resume a restore whose cancellation was confirmed.
+`cancel` succeeds only once the store has recorded it, because a successor would otherwise resume a restore whose cancellation was confirmed.
+It used to wait without a limit. After 15 s it now fails with `store_error`, for backups too, while the manager keeps trying to write the record.
 
-**Test.** `WriteBlockOutageIT` covers the timeout, with and without a restart, but not `cancel`.
-
-**Expected to fail:** `RestoreCommandsIT.cancelAnswersDuringAStoreOutage`.
+**Test.** `WriteBlockOutageIT` covers the timeout, with and without a restart, and `RestoreCommandsIT.cancelAnswersDuringAStoreOutage` covers `cancel`.

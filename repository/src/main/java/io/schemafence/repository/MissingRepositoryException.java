@@ -9,6 +9,8 @@ public final class MissingRepositoryException extends StoreException {
     private static final long serialVersionUID = 1L;
 
     MissingRepositoryException(URI uri) {
-        super(StoreErrorKind.TRANSIENT, "There is no repository at " + uri + ". Mount it, or start a manager to create a new one");
+        super(
+                StoreErrorKind.TRANSIENT,
+                "There is no repository at " + uri + ". Mount it, or start a manager to create a new one");
     }
 }

@@ -27,7 +27,8 @@ class RepositoryTest {
 
     @Test
     void readingCreatesNothing() {
-        assertThatThrownBy(() -> Repository.openForReading(createSettings(null))).isInstanceOf(MissingRepositoryException.class);
+        assertThatThrownBy(() -> Repository.openForReading(createSettings(null)))
+                .isInstanceOf(MissingRepositoryException.class);
         assertThat(directory).isEmptyDirectory();
     }
 

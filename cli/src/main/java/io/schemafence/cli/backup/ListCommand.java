@@ -36,8 +36,7 @@ final class ListCommand extends Subcommand {
                     .printResult(
                             queryRepository(
                                     repository -> RecoveryWindow.readListingWithDamage(
-                                            repository.getStore(),
-                                            repository.getCatalog()),
+                                            repository.getStore(), repository.getCatalog()),
                                     ApiCall.of("GET", "recovery-window")),
                             RecoveryWindowText::renderListing);
             return ExitCode.SUCCESS;

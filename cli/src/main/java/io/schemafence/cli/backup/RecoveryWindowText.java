@@ -26,7 +26,11 @@ public final class RecoveryWindowText {
 
     static String renderListing(JsonNode listing) {
         TextTable points = new TextTable().addRow("ID", "TIME", "DAMAGE");
-        listing.path("points").forEach(point -> points.addRow(point.path("id"), point.path("time"), point.path("damaged").asBoolean() ? "damaged" : ""));
+        listing.path("points")
+                .forEach(point -> points.addRow(
+                        point.path("id"),
+                        point.path("time"),
+                        point.path("damaged").asBoolean() ? "damaged" : ""));
         TextTable summary = new TextTable();
         addRows(summary, listing.path("recovery_window"));
         return (listing.path("points").isEmpty() ? "" : points + "\n") + summary;

@@ -80,7 +80,9 @@ public final class ManagerClient {
 
     /** Like {@link #sendRequest(ApiCall)}, but a manager that handles an attempt late does not apply it over a later change. */
     public JsonNode sendChange(ApiCall call) throws InterruptedException {
-        long position = sendRequest(ApiCall.of("GET", "audit").withParameter("limit", 1).withHeaders(Map.of(ChangePrecondition.POSITION_QUERY_HEADER, "true")))
+        long position = sendRequest(ApiCall.of("GET", "audit")
+                        .withParameter("limit", 1)
+                        .withHeaders(Map.of(ChangePrecondition.POSITION_QUERY_HEADER, "true")))
                 .path(0)
                 .path("position")
                 .asLong();

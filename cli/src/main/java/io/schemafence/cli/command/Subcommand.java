@@ -1,16 +1,16 @@
 package io.schemafence.cli.command;
 
-import io.schemafence.cli.config.ConfigurationException;
-import io.schemafence.manager.api.ApiException;
-import io.schemafence.repository.MissingRepositoryException;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.cli.client.ApiCall;
 import io.schemafence.cli.client.ManagerClient;
 import io.schemafence.cli.config.Configuration;
+import io.schemafence.cli.config.ConfigurationException;
 import io.schemafence.cli.output.Output;
+import io.schemafence.manager.api.ApiException;
 import io.schemafence.manager.api.ApiJson;
+import io.schemafence.repository.MissingRepositoryException;
 import io.schemafence.repository.Repository;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -69,7 +69,8 @@ public abstract class Subcommand implements Callable<Integer> {
     }
 
     /** Only a manager, through its agents, can tell a new directory from an unmounted one. */
-    private JsonNode queryMissingRepository(ApiCall call, MissingRepositoryException localFailure) throws InterruptedException {
+    private JsonNode queryMissingRepository(ApiCall call, MissingRepositoryException localFailure)
+            throws InterruptedException {
         try {
             return getClient().sendRequest(call, QUERY_TIMEOUT);
         } catch (ConfigurationException e) {

@@ -1,7 +1,5 @@
 package io.schemafence.acceptance.repository;
 
-import io.schemafence.testkit.cluster.ClusterSettings;
-import java.nio.file.StandardOpenOption;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +16,7 @@ import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.S3Settings;
 import io.schemafence.repository.store.StoreException;
 import io.schemafence.repository.store.StoredObject;
+import io.schemafence.testkit.cluster.ClusterSettings;
 import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Polling;
 import io.schemafence.testkit.s3.MinioServer;
@@ -26,6 +25,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -181,14 +181,18 @@ class FullRepositoryIT {
                 FIXTURE.registerResource(new MinioServer(FIXTURE.createDirectory(), FIXTURE.reserveSubnet() + ".1"));
         // The last argument is the data directory.
         server.setCommandMapper(command -> Stream.concat(
-                        command.stream().limit(command.size() - 1), Stream.of(volume.resolve("data").toString()))
+                        command.stream().limit(command.size() - 1),
+                        Stream.of(volume.resolve("data").toString()))
                 .toList());
         server.start();
         try (TestCluster cluster = FIXTURE.startCluster(settings -> server.configureCluster(settings, "full")
-                .nodeCount(1).continuous(true).putConfig(ClusterSettings.WINDOW_KEY, "1h"))) {
+                .nodeCount(1)
+                .continuous(true)
+                .putConfig(ClusterSettings.WINDOW_KEY, "1h"))) {
             Orders.createTable(cluster);
             Orders.takeBackup(cluster);
-            Polling.waitUntil("a recovery point exists", () -> !listPointIds(cluster).isEmpty());
+            Polling.waitUntil(
+                    "a recovery point exists", () -> !listPointIds(cluster).isEmpty());
             awaitReserve(openStore(server));
             List<String> pointIds = listPointIds(cluster);
 
@@ -212,7 +216,11 @@ class FullRepositoryIT {
 
     /** Also occupies what background deletions have freed since the previous call. */
     private static void fillVolume(Path volume) {
-        assertThatThrownBy(() -> Files.write(volume.resolve("filler"), new byte[64 << 20], StandardOpenOption.CREATE, StandardOpenOption.APPEND))
+        assertThatThrownBy(() -> Files.write(
+                        volume.resolve("filler"),
+                        new byte[64 << 20],
+                        StandardOpenOption.CREATE,
+                        StandardOpenOption.APPEND))
                 .hasMessageContaining("No space left");
     }
 

@@ -20,8 +20,6 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -143,7 +141,9 @@ class RestoreCommandsIT {
         }
 
         assertThat(response.body()).contains("store_error", restoreId + " within 15 s");
-        Polling.waitUntil("the store has recorded the cancellation", () -> client.sendRequest("POST", path + "/cancel", "").statusCode() != 503);
+        Polling.waitUntil(
+                "the store has recorded the cancellation",
+                () -> client.sendRequest("POST", path + "/cancel", "").statusCode() != 503);
         assertThat(client.sendGet(path).body()).contains(restoreId, "\"cancelled\"");
     }
 

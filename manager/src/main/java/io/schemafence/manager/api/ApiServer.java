@@ -95,7 +95,10 @@ public final class ApiServer implements AutoCloseable {
     List<Route> createRoutes() {
         return Stream.of(
                         new BackupRoutes(manager, peers).getRoutes(),
-                        new RestoreRoutes(manager.getRestoreService(), peers).getRoutes().stream().map(route -> route.requireMount(manager.getRepository())).toList(),
+                        new RestoreRoutes(manager.getRestoreService(), peers)
+                                .getRoutes().stream()
+                                        .map(route -> route.requireMount(manager.getRepository()))
+                                        .toList(),
                         new ControlRoutes(manager).getRoutes(),
                         new StatusRoutes(manager, settings, peers).getRoutes(),
                         List.of(

@@ -1,7 +1,5 @@
 package io.schemafence.manager.api;
 
-import java.util.concurrent.ExecutionException;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -27,6 +25,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Starts, shows, cancels and holds backups. */
@@ -51,8 +51,9 @@ final class BackupRoutes {
     /** The start of a backup checks the mount with its first write. */
     List<Route> getRoutes() {
         return Stream.concat(
-                Stream.of(Route.of(HandlerType.POST, "/backups", this::startBackup, "wait_ms")),
-                listStoredBackupRoutes().stream().map(route -> route.requireMount(repository))).toList();
+                        Stream.of(Route.of(HandlerType.POST, "/backups", this::startBackup, "wait_ms")),
+                        listStoredBackupRoutes().stream().map(route -> route.requireMount(repository)))
+                .toList();
     }
 
     private List<Route> listStoredBackupRoutes() {
@@ -61,12 +62,10 @@ final class BackupRoutes {
                 Route.of(
                         HandlerType.GET,
                         "/recovery-window",
-                        request -> RecoveryWindow.readListingWithDamage(repository.getStore(), repository.getCatalog())),
+                        request ->
+                                RecoveryWindow.readListingWithDamage(repository.getStore(), repository.getCatalog())),
                 Route.of(HandlerType.GET, "/backups/{id}", this::showBackup, "wait_ms", "local"),
-                Route.of(
-                        HandlerType.POST,
-                        "/backups/{id}/cancel",
-                        this::cancelBackup),
+                Route.of(HandlerType.POST, "/backups/{id}/cancel", this::cancelBackup),
                 Route.of(HandlerType.PUT, "/backups/{id}/hold", request -> setHold(request, true)),
                 Route.of(HandlerType.DELETE, "/backups/{id}/hold", request -> setHold(request, false)),
                 Route.of(

@@ -19,7 +19,8 @@ final class Cancellations {
     private Cancellations() {}
 
     /** Returns the result of {@code cancellation}. After a timeout it keeps running, so that it takes effect if the store returns soon. */
-    static <T> T awaitCancellation(String operationId, Callable<T> cancellation) throws InterruptedException, ExecutionException {
+    static <T> T awaitCancellation(String operationId, Callable<T> cancellation)
+            throws InterruptedException, ExecutionException {
         FutureTask<T> task = new FutureTask<>(cancellation);
         Thread thread = new Thread(task, "cancellation");
         thread.setDaemon(true);
@@ -32,7 +33,8 @@ final class Cancellations {
         } catch (TimeoutException e) {
             throw new StoreException(
                     StoreErrorKind.UNKNOWN_OUTCOME,
-                    "The store has not confirmed the cancellation of " + operationId + " within " + RECORD_TIMEOUT.toSeconds()
+                    "The store has not confirmed the cancellation of " + operationId + " within "
+                            + RECORD_TIMEOUT.toSeconds()
                             + " s, so the operation may continue. Repeat the command until it succeeds");
         }
     }

@@ -1,10 +1,5 @@
 package io.schemafence.manager.api;
 
-import io.schemafence.protocol.id.SessionId;
-import io.schemafence.manager.continuous.SeriesRotation;
-import io.schemafence.repository.catalog.CatalogState;
-import io.schemafence.repository.catalog.RecoveryPoints;
-import java.util.List;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -12,12 +7,17 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.javalin.http.HandlerType;
 import io.schemafence.manager.backup.BackupService;
+import io.schemafence.manager.continuous.SeriesRotation;
+import io.schemafence.protocol.id.SessionId;
 import io.schemafence.repository.Repository;
+import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.RecoveryPoints;
 import io.schemafence.repository.cleanup.Cleanup;
 import io.schemafence.repository.cleanup.CleanupOptions;
 import io.schemafence.repository.cleanup.CleanupReport;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -57,8 +57,8 @@ final class CleanupRoute implements AutoCloseable {
         Duration waitTimeout = request.getWaitTimeout();
         Future<CleanupReport> report = cleanups.get(
                 key,
-                () -> cleanupQueue.submit(
-                        () -> cleanup.runOnRequest(request.actor(), key.options(), backups::isClusterIntact, this::selectOutsideWindow)));
+                () -> cleanupQueue.submit(() -> cleanup.runOnRequest(
+                        request.actor(), key.options(), backups::isClusterIntact, this::selectOutsideWindow)));
         ObjectNode view = JsonNodeFactory.instance.objectNode().put("id", key.id());
         try {
             return view.put("status", "completed")
@@ -69,7 +69,9 @@ final class CleanupRoute implements AutoCloseable {
     }
 
     private List<SessionId> selectOutsideWindow(CatalogState state) {
-        return points.findNewestPoint(state).map(point -> SeriesRotation.selectSeriesBeforeWindow(state, point.id())).orElse(List.of());
+        return points.findNewestPoint(state)
+                .map(point -> SeriesRotation.selectSeriesBeforeWindow(state, point.id()))
+                .orElse(List.of());
     }
 
     @Override

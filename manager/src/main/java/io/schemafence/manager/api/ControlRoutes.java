@@ -51,9 +51,11 @@ final class ControlRoutes {
                 Route.of(HandlerType.PUT, "/schedule", this::setSchedulePause),
                 Route.of(HandlerType.PUT, "/rate-limit", this::setRateLimit),
                 Route.of(HandlerType.POST, "/expirations", this::expireBackups).requireMount(manager.getRepository()),
-                Route.of(HandlerType.DELETE, "/retention/managers/{id}", this::forgetManager).requireMount(manager.getRepository()),
+                Route.of(HandlerType.DELETE, "/retention/managers/{id}", this::forgetManager)
+                        .requireMount(manager.getRepository()),
                 Route.of(HandlerType.POST, "/repository/adopt", this::adoptRepository),
-                Route.of(HandlerType.POST, "/repository/discard-unlisted", this::discardUnlistedWriters).requireMount(manager.getRepository()),
+                Route.of(HandlerType.POST, "/repository/discard-unlisted", this::discardUnlistedWriters)
+                        .requireMount(manager.getRepository()),
                 Route.of(HandlerType.GET, "/audit", this::readAuditLog, "limit", "before"));
     }
 

@@ -1,8 +1,8 @@
 package io.schemafence.manager.api;
 
-import io.schemafence.repository.Repository;
 import io.javalin.http.HandlerType;
 import io.schemafence.manager.token.Role;
+import io.schemafence.repository.Repository;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.ExecutionException;

@@ -1,7 +1,7 @@
 package io.schemafence.manager.continuous;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.SessionId;

@@ -16,7 +16,8 @@ final class FreeSpaceCheck {
             return Optional.empty();
         }
         return problems.stream()
-                .filter(problem -> problem.code().equals("task_failing") && problem.message().contains(StoreException.FULL_STORE_MESSAGE))
+                .filter(problem -> problem.code().equals("task_failing")
+                        && problem.message().contains(StoreException.FULL_STORE_MESSAGE))
                 .findFirst()
                 .map(problem -> new StoreException(StoreErrorKind.FULL, StoreException.FULL_STORE_MESSAGE));
     }

@@ -1,11 +1,9 @@
 package io.schemafence.repository.backup;
 
-import io.schemafence.repository.verify.DamageScanner;
-import io.schemafence.repository.catalog.Catalog;
-import java.util.Set;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.selection.TableSet;
 import io.schemafence.repository.catalog.BackupEntry;
+import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.PointSeries;
 import io.schemafence.repository.catalog.RecoveryPoints;
@@ -13,10 +11,12 @@ import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.repository.store.CorruptObjectException;
 import io.schemafence.repository.store.ObjectNotFoundException;
 import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.verify.DamageScanner;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +58,10 @@ public record RecoveryWindow(
         CatalogState current = catalog.read();
         List<Point> points = listing.points().stream()
                 .map(point -> BackupId.parse(point.id()))
-                .map(id -> new Point(id.value(), id.parseTime(), damagedIds.contains(id) && current.findSeriesOfPoint(id).isPresent()))
+                .map(id -> new Point(
+                        id.value(),
+                        id.parseTime(),
+                        damagedIds.contains(id) && current.findSeriesOfPoint(id).isPresent()))
                 .toList();
         return new Listing(listing.recoveryWindow(), points);
     }

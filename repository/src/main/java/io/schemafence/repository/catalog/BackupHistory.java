@@ -119,8 +119,28 @@ public final class BackupHistory {
                 .toList();
     }
 
+    /** Returns whether backups after {@code header}, of {@code selection} or of each schedule, show that no table is unfinished. */
+    boolean areFinishedAfter(TableSelection selection, RecordHeader header) {
+        // A transient reason can hide that a table is unfinished.
+        Predicate<TableSelection> isFinished = tables -> isSavedAfter(
+                TableSet.of(tables),
+                header,
+                backup -> !backup.getUnrestorableTables().hasTransientReason()
+                        && !backup.getUnrestorableTables()
+                                .reasonsByGlob()
+                                .containsValue(ReasonCode.RESTORE_UNFINISHED));
+        Collection<TableSelection> scheduled = getScheduledSelections().values();
+        return isFinished.test(selection)
+                || (!scheduled.isEmpty() && scheduled.stream().allMatch(isFinished));
+    }
+
     private boolean isSavedAfter(TableSet tables, RecordHeader header) {
+        return isSavedAfter(tables, header, backup -> true);
+    }
+
+    private boolean isSavedAfter(TableSet tables, RecordHeader header, Predicate<BackupEntry> filter) {
         return findNewest(backup -> backup.start().position() > header.position()
+                        && filter.test(backup)
                         && tables.isSubsetOf(
                                 List.of(TableSet.of(backup.parameters().selection())))
                         && backup.getRestorableTables().mayOverlap(tables))

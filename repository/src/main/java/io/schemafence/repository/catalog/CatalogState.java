@@ -144,8 +144,22 @@ public record CatalogState(
         return findSeriesOfPoint(id).orElseThrow(() -> RecoveryPoints.createNotFound(id));
     }
 
-    /** Returns the series that are not held, not read by a running restore, and do not follow the last backup before a data loss. */
+    /** Returns the series that may expire. The source of a failed restore may not, so that the restore can be repeated. */
     public List<PointSeries> listExpirableSeries() {
+        return listUnprotectedSeries().stream()
+                .filter(series -> restores.values().stream()
+                        .filter(restore ->
+                                !restore.isCompleted() && restore.backupId().isPointOf(series.id()))
+                        .allMatch(restore ->
+                                new BackupHistory(this).areFinishedAfter(series.selection(), restore.lastUpdate())))
+                .toList();
+    }
+
+    /**
+     * Returns the series that are not held, not read by a running restore, and do not follow the last backup before a data loss.
+     * Stored records are validated by this, so it must not become stricter.
+     */
+    List<PointSeries> listUnprotectedSeries() {
         return pointSeries.stream()
                 .filter(series -> !series.held()
                         && recovery.lostKeyspaces().entrySet().stream()

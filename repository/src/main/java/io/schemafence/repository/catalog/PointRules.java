@@ -21,7 +21,7 @@ final class PointRules {
     }
 
     static void validateExpiry(CatalogState state, PointEvents.SeriesExpired event) {
-        if (!Lists.transform(state.listExpirableSeries(), PointSeries::id).containsAll(event.ids())) {
+        if (!Lists.transform(state.listUnprotectedSeries(), PointSeries::id).containsAll(event.ids())) {
             throw new CatalogRefusalException(
                     Refusal.HELD, "One of the series " + event.ids() + " is unknown, held or being restored");
         }

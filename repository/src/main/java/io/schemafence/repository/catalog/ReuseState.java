@@ -75,8 +75,14 @@ public record ReuseState(
                 .map(PartialUpload::backupId)
                 .collect(Collectors.toCollection(ArrayList::new));
         Collections.reverse(uploads);
+        // A point unites the selections of all schedules, so no single backup need cover it.
+        List<TableSelection> selections = Stream.concat(
+                        Stream.of(running), running.id().isPoint() ? pinnedBackups.stream() : Stream.empty())
+                .map(backup -> backup.parameters().selection())
+                .distinct()
+                .toList();
         return new ReuseSources(
-                selectBases(pinnedBackups, hostId, running.parameters().selection()),
+                selectSources(pinnedBackups, selections, hostId).baseBackups(),
                 List.copyOf(uploads),
                 listDamagedKeys(hostId));
     }

@@ -1,6 +1,5 @@
 package io.schemafence.repository.catalog;
 
-import java.util.ArrayList;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.repository.store.ObjectContent;
 import io.schemafence.repository.store.ObjectKeys;
@@ -9,6 +8,7 @@ import io.schemafence.repository.store.ObjectWrites;
 import io.schemafence.repository.store.StoreErrorKind;
 import io.schemafence.repository.store.StoreException;
 import io.schemafence.repository.store.StoredObject;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;

@@ -1,6 +1,5 @@
 package io.schemafence.repository.cleanup;
 
-import java.util.function.Function;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
@@ -32,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -118,7 +118,11 @@ public final class Cleanup {
      * @param outsideWindow selects the series that the configured window no longer keeps. Only those expire in a bucket or under a
      *     quota, where a deletion may free space late or never
      */
-    public CleanupReport runOnRequest(String actor, CleanupOptions options, Predicate<CatalogState> isClusterIntact, Function<CatalogState, List<SessionId>> outsideWindow) {
+    public CleanupReport runOnRequest(
+            String actor,
+            CleanupOptions options,
+            Predicate<CatalogState> isClusterIntact,
+            Function<CatalogState, List<SessionId>> outsideWindow) {
         CleanupReport report = run(actor, options);
         CatalogState state = catalog.getCachedState();
         Set<SessionId> openIds = state.sessions().open().keySet();
@@ -129,7 +133,9 @@ public final class Cleanup {
             return report.withStoreFull(false);
         }
         if (options.dryRun()) {
-            return report.addExpiredSeries(selectExpirableSeries(state, outsideWindow).size()).withStoreFull(true);
+            return report.addExpiredSeries(
+                            selectExpirableSeries(state, outsideWindow).size())
+                    .withStoreFull(true);
         }
         for (PointSeries series : state.pointSeries()) {
             if (!series.open() && expireSeries(actor, series.id()::equals, isClusterIntact, outsideWindow) > 0) {
@@ -148,7 +154,10 @@ public final class Cleanup {
         }
         // Only now, because the successor of the open series would pin the open sessions again.
         int seriesCount = expireSeries(actor, id -> true, isClusterIntact, outsideWindow);
-        return run(actor, options).addDeletions(report).addExpiredSeries(seriesCount).withStoreFull(!hasFreeSpace());
+        return run(actor, options)
+                .addDeletions(report)
+                .addExpiredSeries(seriesCount)
+                .withStoreFull(!hasFreeSpace());
     }
 
     private boolean hasFreeSpace() {
@@ -156,7 +165,11 @@ public final class Cleanup {
     }
 
     /** Expires the series that pass {@code filter} and that only their age keeps, and returns their number. */
-    private int expireSeries(String actor, Predicate<SessionId> filter, Predicate<CatalogState> isClusterIntact, Function<CatalogState, List<SessionId>> outsideWindow) {
+    private int expireSeries(
+            String actor,
+            Predicate<SessionId> filter,
+            Predicate<CatalogState> isClusterIntact,
+            Function<CatalogState, List<SessionId>> outsideWindow) {
         List<SessionId> ids = new ArrayList<>();
         catalog.appendIfPresent(actor, state -> {
             ids.clear();
@@ -171,7 +184,8 @@ public final class Cleanup {
         return ids.size();
     }
 
-    private List<SessionId> selectExpirableSeries(CatalogState state, Function<CatalogState, List<SessionId>> outsideWindow) {
+    private List<SessionId> selectExpirableSeries(
+            CatalogState state, Function<CatalogState, List<SessionId>> outsideWindow) {
         if (isPointExpirySuspended(state)) {
             return List.of();
         }

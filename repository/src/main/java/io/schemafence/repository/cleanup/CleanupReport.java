@@ -32,7 +32,15 @@ public record CleanupReport(
     }
 
     CleanupReport withStoreFull(boolean isFull) {
-        return new CleanupReport(dryRun, full, deletedObjectCount, deletedBytes, unmeasuredObjectCount, unknownObjectCount, expiredSeriesCount, isFull);
+        return new CleanupReport(
+                dryRun,
+                full,
+                deletedObjectCount,
+                deletedBytes,
+                unmeasuredObjectCount,
+                unknownObjectCount,
+                expiredSeriesCount,
+                isFull);
     }
 
     CleanupReport addExpiredSeries(int seriesCount) {
@@ -48,7 +56,8 @@ public record CleanupReport(
                 earlier.deletedBytes,
                 earlier.unmeasuredObjectCount,
                 0,
-                earlier.expiredSeriesCount, null));
+                earlier.expiredSeriesCount,
+                null));
     }
 
     CleanupReport add(CleanupReport other) {
@@ -59,6 +68,7 @@ public record CleanupReport(
                 deletedBytes + other.deletedBytes,
                 unmeasuredObjectCount + other.unmeasuredObjectCount,
                 unknownObjectCount + other.unknownObjectCount,
-                expiredSeriesCount + other.expiredSeriesCount, null);
+                expiredSeriesCount + other.expiredSeriesCount,
+                null);
     }
 }

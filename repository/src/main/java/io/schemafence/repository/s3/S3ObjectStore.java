@@ -82,7 +82,12 @@ public final class S3ObjectStore implements ObjectStore {
         try {
             putOnce(key, request, content);
         } catch (UnknownOutcomeException e) {
-            throw S3Errors.isDriveFull(e) ? new StoreException(StoreErrorKind.FULL, StoreException.FULL_STORE_MESSAGE, Objects.requireNonNull(e.getCause())) : e;
+            throw S3Errors.isDriveFull(e)
+                    ? new StoreException(
+                            StoreErrorKind.FULL,
+                            StoreException.FULL_STORE_MESSAGE,
+                            Objects.requireNonNull(e.getCause()))
+                    : e;
         }
     }
 

@@ -102,9 +102,14 @@ public final class DamageScanner {
             return Set.of();
         }
         RecoveryPoints stored = new RecoveryPoints(store);
-        List<BackupEntry> points = StoreTasks.mapConcurrently(store.getRequestExecutor(), stored.listPoints(state), id -> stored.findReadablePoint(state, id))
-                .stream().flatMap(Optional::stream).toList();
-        return new DamageScanner(store, ReferencedObjects.ofKeys(keys)).findDamage(points).keySet();
+        List<BackupEntry> points = StoreTasks.mapConcurrently(
+                        store.getRequestExecutor(), stored.listPoints(state), id -> stored.findReadablePoint(state, id))
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
+        return new DamageScanner(store, ReferencedObjects.ofKeys(keys))
+                .findDamage(points)
+                .keySet();
     }
 
     /** Returns the damage of each of the committed {@code backups} that has any. A backup is scanned only once. */

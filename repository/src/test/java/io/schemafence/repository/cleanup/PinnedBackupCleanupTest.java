@@ -1,7 +1,5 @@
 package io.schemafence.repository.cleanup;
 
-import io.schemafence.repository.store.UnknownOutcomeException;
-import java.net.SocketException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,6 +26,8 @@ import io.schemafence.repository.store.ObjectKeys;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoreErrorKind;
 import io.schemafence.repository.store.StoreException;
+import io.schemafence.repository.store.UnknownOutcomeException;
+import java.net.SocketException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Random;
@@ -156,7 +156,9 @@ class PinnedBackupCleanupTest {
 
         CleanupReport report = expireInFullStore(largeId);
 
-        assertThat(fixture.getCatalog().read().pointSeries()).extracting(PointSeries::id).isEqualTo(expectedIds);
+        assertThat(fixture.getCatalog().read().pointSeries())
+                .extracting(PointSeries::id)
+                .isEqualTo(expectedIds);
         assertThat(report.storeFull()).isFalse();
     }
 
@@ -169,7 +171,9 @@ class PinnedBackupCleanupTest {
 
         CleanupReport report = expireInFullStore(largeId);
 
-        assertThat(fixture.getCatalog().read().pointSeries()).extracting(PointSeries::id).containsExactly(expectedId);
+        assertThat(fixture.getCatalog().read().pointSeries())
+                .extracting(PointSeries::id)
+                .containsExactly(expectedId);
         assertThat(report.storeFull()).isTrue();
     }
 
