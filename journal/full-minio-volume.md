@@ -7,7 +7,7 @@
 One of 16 MiB, the probe of `cleanup`, gets 500 `InternalError` with "no space left on device", 400 `IncompleteBody`, or a reset connection.
 
 **Fix.** That 500 is `FULL` for an unconditional write. After any retryable failure of the large probe, `cleanup` repeats it in pieces of 64 KiB, whose refusal names the cause.
-A reset alone never counts as full. `status` reports `repository_unusable` while a task keeps failing with such a refusal.
+A reset alone never counts as full. `status` reports `repository_unusable` while a task keeps failing with such a refusal, or with `IncompleteBody`.
 `cleanup` reports `store_full`. [Which points expire](full-store-keeps-window.md) is a separate question.
 
 **Failed attempt.** Pieces of 256 KiB, only after an unknown outcome, missed `IncompleteBody`, which curl never got. A probe of that size in `status` missed a volume with 216 KiB free,

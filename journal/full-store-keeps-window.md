@@ -17,6 +17,7 @@ cleanup, so points inside the window expire only on a full file system.
 
 In a bucket, a shorter `continuous.window` had no effect either, so the only remedy was 0, which loses every point. Now `cleanup` of any full store expires the series outside the configured
 window, counted from the newest point, and reports `store_full` if that was not enough. No misread error can cost a point that the window promises.
+The newest series still pins its session, so only `window: 0` frees that session's log.
 
 **Open, on purpose:** in a bucket, `cleanup` does not shorten the window by itself. A versioned bucket, a quota that lags and a volume that other buckets fill give the same refusal as one that an expiry
 would free, and only deleting points tells them apart.

@@ -6,7 +6,6 @@ import com.google.common.base.Splitter;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.acceptance.operations.RestClient;
-import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.manager.token.Role;
 import io.schemafence.manager.token.TokenFile;
 import io.schemafence.testkit.cluster.ClusterSettings;

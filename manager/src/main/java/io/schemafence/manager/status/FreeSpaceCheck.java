@@ -15,10 +15,20 @@ final class FreeSpaceCheck {
         if (problems.stream().anyMatch(problem -> problem.code().equals("repository_unusable"))) {
             return Optional.empty();
         }
+        if (hasTaskFailure(problems, StoreException.FULL_STORE_MESSAGE)) {
+            return Optional.of(new StoreException(StoreErrorKind.FULL, StoreException.FULL_STORE_MESSAGE));
+        }
+        return hasTaskFailure(problems, "(IncompleteBody)")
+                ? Optional.of(
+                        new StoreException(
+                                StoreErrorKind.TRANSIENT,
+                                "Uploads fail with IncompleteBody. MinIO answers so if its volume is full; see 'schemafence cleanup --dry-run --json'"))
+                : Optional.empty();
+    }
+
+    private static boolean hasTaskFailure(List<Problem> problems, String errorText) {
         return problems.stream()
-                .filter(problem -> problem.code().equals("task_failing")
-                        && problem.message().contains(StoreException.FULL_STORE_MESSAGE))
-                .findFirst()
-                .map(problem -> new StoreException(StoreErrorKind.FULL, StoreException.FULL_STORE_MESSAGE));
+                .anyMatch(problem -> problem.code().equals("task_failing")
+                        && problem.message().contains(errorText));
     }
 }
