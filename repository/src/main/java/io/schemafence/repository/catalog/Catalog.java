@@ -24,6 +24,7 @@ public final class Catalog {
     private static final int CHECKPOINT_INTERVAL = 10;
 
     private final ObjectStore store;
+    private final SpaceReserve reserve;
     private final RecordLog log;
     private final CatalogReader reader;
     private final Clock clock;
@@ -53,6 +54,7 @@ public final class Catalog {
             @Nullable String location,
             boolean ignoresFaults) {
         this.store = store;
+        reserve = new SpaceReserve(store);
         this.clock = clock;
         this.backgroundExecutor = backgroundExecutor;
         this.location = location;
@@ -235,11 +237,15 @@ public final class Catalog {
         byte[] bytes = encoded.bytes().toByteArray();
         // A backup, session or series that cannot store its start would only use up the reserve.
         CatalogEvent event = encoded.record().event();
+        if (event instanceof BackupEvents.BackupStarted) {
+            // The records of repeated failures would leave no piece for an expiry.
+            reserve.refillAfterUse();
+        }
         boolean hasPrimary = (event instanceof BackupEvents.BackupStarted
                         || event instanceof SessionEvents.SessionOpened
                         || event instanceof PointEvents.SeriesOpened)
                 ? store.createIfAbsent(key, bytes)
-                : new SpaceReserve(store).createIfAbsent(key, bytes);
+                : reserve.createIfAbsent(key, bytes);
         try {
             return hasPrimary && createMirror(encoded.record(), encoded.bytes());
         } catch (StoreException e) {
@@ -250,7 +256,7 @@ public final class Catalog {
     /** Another writer's encrypted mirror of the same record has other bytes, so the hash decides. */
     private boolean createMirror(CatalogRecord record, ByteString bytes) {
         long position = record.header().position();
-        return new SpaceReserve(store).createIfAbsent(RecordLog.getMirrorKey(position), bytes.toByteArray())
+        return reserve.createIfAbsent(RecordLog.getMirrorKey(position), bytes.toByteArray())
                 || log.containsRecord(position, record.sha256());
     }
 

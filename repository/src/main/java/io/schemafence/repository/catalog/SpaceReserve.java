@@ -25,6 +25,7 @@ public final class SpaceReserve {
     private static final int SMALL_PROBE_BYTES = 64 << 10;
 
     private final ObjectStore store;
+    private volatile boolean hasReleasedPiece;
 
     public SpaceReserve(ObjectStore store) {
         this.store = store;
@@ -38,6 +39,14 @@ public final class SpaceReserve {
         }
         for (long count = keys.stream().filter(key -> !key.equals(MARKER_KEY)).count(); count < PIECE_COUNT; count++) {
             writePiece(PIECE_BYTES);
+        }
+    }
+
+    /** Fills the reserve if this instance has deleted a piece, and throws {@link StoreException} if that does not fit. */
+    void refillAfterUse() {
+        if (hasReleasedPiece) {
+            fillReserve();
+            hasReleasedPiece = false;
         }
     }
 
@@ -108,6 +117,7 @@ public final class SpaceReserve {
                         .filter(piece -> !piece.equals(MARKER_KEY))
                         .findFirst()
                         .orElseThrow(() -> e)));
+                hasReleasedPiece = true;
             }
         }
     }

@@ -6,14 +6,65 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.schemafence.protocol.id.SessionId;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.store.ForwardingObjectStore;
+import io.schemafence.repository.store.ObjectContent;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoreErrorKind;
 import io.schemafence.repository.store.StoreException;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class SpaceReserveTest {
+    /** journal/failed-backups-exhaust-reserve.md. The store has space for each start's primary, and for no mirror. */
+    @Test
+    void repeatedBackupsInAFullStoreTakeOnePiece() {
+        CatalogFixture fixture = new CatalogFixture();
+        new SpaceReserve(fixture.getStore()).fillReserve();
+        AtomicBoolean hasSpace = new AtomicBoolean();
+        Catalog catalog = CatalogFixture.openCatalog(new ForwardingObjectStore(fixture.getStore()) {
+            @Override
+            public void put(String key, ObjectContent content) {
+                checkSpace();
+                super.put(key, content);
+            }
+
+            @Override
+            public boolean createIfAbsent(String key, byte[] content) {
+                if (CatalogRepair.isMirrorKey(key)) {
+                    checkSpace();
+                }
+                return super.createIfAbsent(key, content);
+            }
+
+            @Override
+            public void delete(Collection<String> keys) {
+                hasSpace.set(true);
+                super.delete(keys);
+            }
+
+            private void checkSpace() {
+                if (!hasSpace.get()) {
+                    throw new StoreException(StoreErrorKind.FULL, "No space left on device");
+                }
+            }
+        });
+        Runnable startBackup =
+                () -> catalog.append("tester", fixture.createStart(TableSelection.ALL, CatalogFixture.CLUSTER, null));
+        startBackup.run();
+        hasSpace.set(false);
+
+        assertThatThrownBy(startBackup::run).hasMessageContaining("No space left");
+        assertThat(fixture.getStore().list("catalog/reserve/"))
+                .as("the marker and three pieces")
+                .hasSize(4);
+
+        hasSpace.set(true);
+        startBackup.run();
+        assertThat(fixture.getStore().list("catalog/reserve/")).hasSize(5);
+    }
+
     @Test
     void openingASessionInAFullStoreLeavesTheReserve() {
         CatalogFixture fixture = new CatalogFixture();
