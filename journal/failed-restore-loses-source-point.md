@@ -8,6 +8,8 @@ under 16 MiB free, then expired that point. The restore could not be repeated, a
 **Fix.** The series stays until a backup of its selection, or one of each schedule, follows the restore's end and has no unfinished table. A backup with a transient reason does not count,
 because that reason can hide the mark. The rule applies to new expiries only, so that stored records stay valid.
 
-**Cost.** One series, with what it pins, outlasts the window, also in a full store and with `window: 0`.
+**Cost.** One series, with what it pins, outlasts the window, also in a full store.
+
+**Failed attempt.** The first version kept it with `window: 0` too, which must expire every unheld point. `PointSimulationTest` found that.
 
 **Test.** `PointSeriesTest.sourceOfAFailedRestoreStaysUntilABackupHasNoUnfinishedTable`.

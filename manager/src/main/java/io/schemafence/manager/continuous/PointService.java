@@ -67,10 +67,7 @@ public final class PointService {
 
     /** Does what is due, and returns the delay after which to call this again. A failed point is thrown, and remains due. */
     public Duration takeDuePoint() throws InterruptedException {
-        expireSeries(state ->
-                SeriesRotation.findExpiryWindow(state).filter(Duration::isZero).isPresent()
-                        ? Lists.transform(state.pointSeries(), PointSeries::id)
-                        : List.of());
+        expireSeries(state -> hasZeroWindow(state) ? Lists.transform(state.pointSeries(), PointSeries::id) : List.of());
         Optional<Duration> interval = SeriesRotation.findPointInterval(catalog.getCachedState());
         if (interval.isEmpty()) {
             return POLL_INTERVAL;
@@ -143,14 +140,20 @@ public final class PointService {
         expireSeries(current -> emptyIds);
     }
 
+    /** The operator has then given up all points, including the source of a failed restore. */
+    private static boolean hasZeroWindow(CatalogState state) {
+        return SeriesRotation.findExpiryWindow(state).filter(Duration::isZero).isPresent();
+    }
+
     private void expireSeries(Function<CatalogState, List<SessionId>> selector) {
-        Function<CatalogState, Optional<CatalogEvent>> eventFactory =
-                state -> Optional.of(state.listExpirableSeries().stream()
-                                .map(PointSeries::id)
-                                .filter(Set.copyOf(selector.apply(state))::contains)
-                                .toList())
-                        .filter(ids -> !ids.isEmpty())
-                        .map(PointEvents.SeriesExpired::new);
+        Function<CatalogState, Optional<CatalogEvent>> eventFactory = state -> Optional.of(
+                        (hasZeroWindow(state) ? state.listUnprotectedSeries() : state.listExpirableSeries())
+                                .stream()
+                                        .map(PointSeries::id)
+                                        .filter(Set.copyOf(selector.apply(state))::contains)
+                                        .toList())
+                .filter(ids -> !ids.isEmpty())
+                .map(PointEvents.SeriesExpired::new);
         if (eventFactory.apply(catalog.getCachedState()).isPresent()) {
             catalog.appendIfPresent(managerId, eventFactory);
         }

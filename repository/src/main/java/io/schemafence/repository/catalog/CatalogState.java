@@ -159,7 +159,7 @@ public record CatalogState(
      * Returns the series that are not held, not read by a running restore, and do not follow the last backup before a data loss.
      * Stored records are validated by this, so it must not become stricter.
      */
-    List<PointSeries> listUnprotectedSeries() {
+    public List<PointSeries> listUnprotectedSeries() {
         return pointSeries.stream()
                 .filter(series -> !series.held()
                         && recovery.lostKeyspaces().entrySet().stream()
