@@ -17,6 +17,8 @@ New backups set `where_clause_escaped` for every view, and not only if the text 
 
 **Alternatives and cost.** Keeping casts and calls was rejected, since the target could then not restart. The plugin runs such a function once
 for each version of the view. An ordinary `IN ('a', 'b')` of 0.2.0 is refused too: the operator excludes the view and creates it afterwards.
-Backups with such a view are `incomplete` while a plugin of 0.2.0 captures the schema.
+Backups with such a view are `incomplete` while a plugin of 0.2.0 captures the schema. At first they advised creating the view again, which
+an independent tester of upgrades did, in vain. They now ask for the upgrade (`BackupOutcomeTest`). The same tester found that a restore into the existing table needs
+that `--exclude` too, although it would not create the view. That is not fixed.
 
 **Test.** `AlteredSchemaIT.viewFiltersSelectTheSameRows`, and `SavedTextTest` for stored backups.

@@ -133,7 +133,10 @@ final class RootManifestAssembler {
         for (TableDefinition table : fenced.metadata().schema().getTablesList()) {
             Optional<String> rejection = ViewFilter.findAmbiguity(
                             fenced.metadata().schema(), table)
-                    .map(ambiguity -> ambiguity + "; create the view again")
+                    .map(ambiguity -> ambiguity
+                            + (table.getView().getWhereClauseEscaped()
+                                    ? "; create the view again"
+                                    : "; upgrade the agents and their plugins"))
                     .or(() -> Optional.ofNullable(fenced.metadata().rejections().get(table.getId()))
                             .map(reason -> "Cassandra rejects the statements that create it: " + reason));
             boolean isSelected = liveIds.contains(table.getId());

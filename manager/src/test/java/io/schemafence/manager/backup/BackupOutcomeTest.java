@@ -52,6 +52,8 @@ class BackupOutcomeTest {
             SchemaReference.newBuilder().setEpoch(10).build();
     private static final TableDefinition ORDERS = createTable(1, "orders");
 
+    private final ClusterSchema.Builder schema =
+            ClusterSchema.newBuilder().addTables(ORDERS).addTables(createTable(3, "items"));
     private final CaptureSchemaResponse.Builder capture = CaptureSchemaResponse.newBuilder();
     private final List<NodeManifest.Builder> manifests = new ArrayList<>();
     private final List<NodeSnapshot> snapshots = new ArrayList<>();
@@ -98,6 +100,19 @@ class BackupOutcomeTest {
         assertThat(outcome.reason()).isEqualTo(new Reason(ReasonCode.HEADER_MISMATCH, "Table shop.orders: detail"));
         assertThat(outcome.unrestorableTables().reasonsByGlob())
                 .isEqualTo(Map.of("shop.orders", ReasonCode.HEADER_MISMATCH));
+    }
+
+    @Test
+    void ambiguousFilterFromAnEarlierPluginAsksForAnUpgrade() {
+        schema.addTablesBuilder()
+                .mergeFrom(createTable(4, "open"))
+                .getViewBuilder()
+                .setBaseTableId(ORDERS.getId())
+                .setWhereClause("v IN ('a', 'b')");
+
+        assertThat(decideOutcome(false).reason().message())
+                .contains("shop.open", "upgrade the agents")
+                .doesNotContain("create the view");
     }
 
     @Test
@@ -206,12 +221,7 @@ class BackupOutcomeTest {
     private BackupOutcome decideOutcome(boolean requireAllReplicas) {
         FencedSnapshots fenced = new FencedSnapshots(
                 snapshots,
-                new CapturedMetadata(
-                        ClusterSchema.newBuilder()
-                                .addTables(ORDERS)
-                                .addTables(createTable(3, "items"))
-                                .build(),
-                        capture.build()),
+                new CapturedMetadata(schema.build(), capture.build()),
                 Optional.of(new FencedSnapshots.Proof(
                         BarrierProof.newBuilder().setEpoch(10).build(), SCHEMA)),
                 "",
