@@ -87,7 +87,7 @@ class BaseValidityIT {
         try {
             cluster.executeOnNode(1, ConsistencyLevel.ONE, describeWrite("missed", 1000));
             flushTable("missed");
-            backupId = takeBackup(cluster);
+            backupId = takeBackup(cluster, "--require-all-replicas");
         } finally {
             cluster.clearMessageFilters();
         }
@@ -127,7 +127,7 @@ class BaseValidityIT {
 
         segments.forEach(segment -> node.getJmx().invoke(TableFiles.COMMIT_LOG, "recover", segment.toString()));
 
-        assertRestoresTable(cluster, takeBackup(cluster), "shop.replayed");
+        assertRestoresTable(cluster, takeBackup(cluster, "--require-all-replicas"), "shop.replayed");
     }
 
     private static String describeWrite(String name, long timestamp) {

@@ -294,6 +294,8 @@ class ContinuousBackupIT {
 
         agent.kill();
         for (Map.Entry<Path, byte[]> file : oldFiles.entrySet()) {
+            // The agent deletes the directory of its warm-up, which the first kill may have interrupted.
+            MoreFiles.createParentDirectories(file.getKey());
             Files.write(file.getKey(), file.getValue());
         }
         changeRows();

@@ -195,6 +195,8 @@ class LogControlIT {
     @Test
     @Order(6)
     void oneManagerTurnsItOffAndCleanupKeepsOnlyWhatBackupsNeed() {
+        // Recovery points keep their sessions for the longest window of any manager, even a stopped one.
+        restartManager(1, "continuous.window", 0);
         cluster.runJson("schedule", "pause");
         takeBackup();
         insertOrder();

@@ -149,7 +149,7 @@ class LostObjectIT {
         cluster.executeCql("TRUNCATE shop.orders");
         ContinuousBackups.awaitBases(cluster);
         writeRowAndAwaitPoint(6);
-        cluster.runJson("schedule", "pause");
+        stopPoints();
         store.delete(packKeys);
 
         CommandResult result = command.equals("restore")
@@ -171,9 +171,16 @@ class LostObjectIT {
         Set<String> earlierKeys = listLogPackKeys();
         String pointId = writeRowAndAwaitPoint(key);
         cluster.runJson("hold", pointId);
-        cluster.runJson("schedule", "pause");
+        stopPoints();
         store.delete(Sets.difference(listLogPackKeys(), earlierKeys));
         return pointId;
+    }
+
+    /** The pause prevents new points, and the restart ends a running one. */
+    private static void stopPoints() {
+        cluster.runJson("schedule", "pause");
+        cluster.getManager(1).stop();
+        cluster.getManager(1).start();
     }
 
     @CanIgnoreReturnValue

@@ -155,7 +155,10 @@ class AccordIT {
     private void assertRestoresTransactions(String keyspace, String expectedCoverage) {
         writers.forEach(Writer::awaitMoreRows);
         writers.forEach(writer -> writer.requiredKeys = new HashSet<>(writer.acknowledgedKeys));
-        JsonNode backup = cluster.runJson("backup", "--include", keyspace + ".*");
+        // By default, a backup omits a slow node that coverage does not need.
+        JsonNode backup = expectedCoverage.equals("all")
+                ? cluster.runJson("backup", "--include", keyspace + ".*", "--require-all-replicas")
+                : cluster.runJson("backup", "--include", keyspace + ".*");
         endFaults();
         assertThat(backup.get("coverage").asText()).as("%s", backup).isEqualTo(expectedCoverage);
 

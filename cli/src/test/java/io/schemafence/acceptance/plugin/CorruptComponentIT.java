@@ -42,8 +42,10 @@ class CorruptComponentIT {
 
     @BeforeAll
     static void startCluster() {
+        // The backups must save each node, but a corrupt replica rules out --require-all-replicas.
         cluster = FIXTURE.startCluster(settings -> settings.nodeCount(3)
                 .cmsCount(1)
+                .putConfig("backup.unreachable_node_timeout", "2m")
                 .configureEachNode((number, node) ->
                         node.putYaml("sstable", Map.of("selected_format", number == 2 ? "bti" : "big"))));
         cluster.pauseRenewals();

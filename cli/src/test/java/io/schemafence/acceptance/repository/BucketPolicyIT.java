@@ -74,8 +74,11 @@ class BucketPolicyIT {
 
     @Test
     void managerCleansUpButCannotDeleteARecord() {
+        // A recovery point between the backup and its expiry would pin it for the window.
+        cluster.runJson("schedule", "pause");
         String expired = Orders.takeBackup(cluster);
         cluster.runJson("expire", expired, "--yes");
+        cluster.runJson("schedule", "resume");
         cluster.runJson("cleanup");
 
         ObjectStore store = openStore("manager");

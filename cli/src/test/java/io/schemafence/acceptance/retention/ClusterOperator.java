@@ -4,11 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Streams;
+import com.google.common.io.Files;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.acceptance.operations.RestClient;
 import io.schemafence.testkit.cluster.ServiceProcess;
-import java.io.IOException;
-import java.nio.file.Files;
+import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -128,18 +129,19 @@ record ClusterOperator(TestCluster cluster) {
     }
 
     /** Returns the objects of one kind, such as {@code pack}, that a backup wrote. */
-    List<Path> listObjects(String backupId, String kind) throws IOException {
+    List<Path> listObjects(String backupId, String kind) {
         return findFiles(cluster.getRepositoryDirectory(), ".*/" + backupId + "/" + kind + "-.*");
     }
 
-    static List<Path> findFiles(Path directory, String pathPattern) throws IOException {
-        try (Stream<Path> paths = Files.walk(directory)) {
-            List<Path> files = paths.filter(path -> path.toString().matches(pathPattern))
-                    .sorted()
-                    .toList();
-            assertThat(files).as(pathPattern).isNotEmpty();
-            return files;
-        }
+    /** Unlike {@code Files.walk}, tolerates files that are deleted meanwhile, such as the temporary file of a heartbeat. */
+    static List<Path> findFiles(Path directory, String pathPattern) {
+        List<Path> files = Streams.stream(Files.fileTraverser().breadthFirst(directory.toFile()))
+                .map(File::toPath)
+                .filter(path -> path.toString().matches(pathPattern))
+                .sorted()
+                .toList();
+        assertThat(files).as(pathPattern).isNotEmpty();
+        return files;
     }
 
     static void waitUntil(String description, Callable<Boolean> condition) {

@@ -125,7 +125,7 @@ class DamageIT {
             pair.executeDdl(
                     "CREATE KEYSPACE shop WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 2}");
             pairOperator.createTables("shop", "orders");
-            String id = pairOperator.takeBackup();
+            String id = ContinuousBackups.takeBackup(pair, "--require-all-replicas");
             for (Path pack : ClusterOperator.findFiles(
                     pair.getRepositoryDirectory(), ".*/" + pair.getNode(1).getHostId() + "/.*/pack-.*")) {
                 Files.delete(pack);

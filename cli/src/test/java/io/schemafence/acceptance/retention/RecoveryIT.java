@@ -35,6 +35,8 @@ class RecoveryIT {
             ClusterOperator operator = new ClusterOperator(lost);
             operator.createTables("shop", "orders");
             operator.createTables("billing", "invoices");
+            // A recovery point that follows the last backup would replace it as the source to restore.
+            lost.runJson("schedule", "pause");
             lostIds = Stream.generate(operator::takeBackup).limit(3).toList();
             lost.runJson("expire", "--yes");
             lostManager = operator.readSystemStatus().at("/managers/0/name").asText();
@@ -46,6 +48,7 @@ class RecoveryIT {
             softly.assertThat(operator.readProblems("foreign_repository"))
                     .containsSubsequence("schemafence restore", "repository adopt");
             target.runJson("repository", "adopt");
+            target.runJson("schedule", "resume");
             operator.takeBackup();
             target.runJson("expire", "--yes");
             softly.assertThat(operator.readStatuses().keySet()).containsAll(lostIds);

@@ -141,7 +141,7 @@ class RetentionIT {
         assertThat(operator.readMetric(series)).isZero();
     }
 
-    private static List<Path> listCatalogRecords() throws IOException {
+    private static List<Path> listCatalogRecords() {
         List<Path> files = new ArrayList<>();
         for (String prefix : List.of("catalog/mirrors", "catalog/records")) {
             files.addAll(
