@@ -153,9 +153,7 @@ class GrantRestoreIT {
         cluster.runJson("cancel", restoreId);
         cluster.clearMessageFilters();
 
-        Polling.waitUntil(
-                "the restore is released",
-                () -> cluster.runJson("audit").findValuesAsText("action").contains("restore_released"));
+        Restores.awaitRelease(cluster, restoreId);
         assertThat(listPermissions("leaver")).isEmpty();
         assertThat(listPermissions("employee")).containsExactly("SELECT <table cancelled.orders>");
         executeStatements("DROP TABLE cancelled.orders");

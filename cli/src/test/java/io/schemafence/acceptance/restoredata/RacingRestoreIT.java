@@ -258,24 +258,18 @@ class RacingRestoreIT {
         String backupId = createAndBackUpItems(cluster, "undone", 2);
         cluster.executeCql("INSERT INTO undone.items (k, v) VALUES (-1, 0x01)");
         String selectComment = "SELECT comment FROM system_schema.tables WHERE keyspace_name = 'undone'";
-        CompletableFuture<String> restoreId =
-                CompletableFuture.supplyAsync(() -> startRestore(cluster, backupId, "--replace", "--yes"));
-        // The safety backup lasts much longer than one poll, and node 2 needs no further log entry for it.
-        Polling.waitUntil(
-                "node 2 blocks writes",
-                () -> cluster.executeOnNode(
-                                        2,
-                                        ConsistencyLevel.ONE,
-                                        "SELECT trigger_name FROM system_schema.triggers WHERE keyspace_name = 'undone'")
-                                .one()
-                        != null);
+        SafetyBackups.throttleUploads(cluster, "undone");
+        String restoreId = startRestore(cluster, backupId, "--replace", "--yes");
+        // Node 2 has applied the write block, and needs no further log entry for the safety backup.
+        SafetyBackups.awaitSnapshots(cluster, 2);
         cluster.getNode(2).blockLogReplication();
+        SafetyBackups.resumeUploads(cluster);
         Polling.waitUntil(
                 "the table is created again",
                 () -> cluster.executeOnNode(1, ConsistencyLevel.ONE, selectComment).all().stream()
                         .anyMatch(row -> row.getString(0).startsWith("[incomplete")));
 
-        JsonNode cancelled = cluster.runJson("cancel", restoreId.join());
+        JsonNode cancelled = cluster.runJson("cancel", restoreId);
         cluster.clearMessageFilters();
         cluster.awaitSchemaAgreement();
 
@@ -284,7 +278,7 @@ class RacingRestoreIT {
         assertThat(cancelled.get("reason").asText()).contains("dropped", undoCommand);
         assertThat(readProblems(cluster, "replace_unfinished")).contains("undone.items", undoCommand);
         cluster.runJson("restore", safetyBackupId, "--replace", "--yes");
-        assertThat(readLocalKeys(cluster, 2, "SELECT k FROM undone.items")).hasSize(101);
+        assertThat(readLocalKeys(cluster, 2, "SELECT k FROM undone.items")).hasSize(201);
         assertThat(readProblems(cluster, "replace_unfinished")).isEmpty();
     }
 

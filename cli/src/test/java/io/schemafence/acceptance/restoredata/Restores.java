@@ -138,6 +138,8 @@ final class Restores {
         new Random(0).nextBytes(firstValuePrefix);
         Closer outages = Closer.create();
         List<Path> packs = TableFiles.listFiles(cluster.getRepositoryDirectory().resolve("nodes")).stream()
+                // The temporary file of a running upload can vanish before it is read.
+                .filter(file -> !file.getFileName().toString().startsWith(".upload-"))
                 .filter(file -> Bytes.indexOf(Unchecked.call(() -> Files.readAllBytes(file)), firstValuePrefix) >= 0)
                 .toList();
         assertThat(packs).isNotEmpty();

@@ -137,12 +137,18 @@ class UnreadableReplicaIT {
     @Test
     void aNodeWhoseOwnFilesAreLostReadsTheOtherReplicas() throws IOException {
         List<String> expected = createTable("own");
-        String backupId = backUpTable("own");
-        for (Path object : listObjects(backupId, 3, "own", "pack")) {
-            Files.delete(object);
-        }
+        // A recovery point would record the lost packs, and the restore would be refused before it reads them.
+        cluster.runJson("schedule", "pause");
+        try {
+            String backupId = backUpTable("own");
+            for (Path object : listObjects(backupId, 3, "own", "pack")) {
+                Files.delete(object);
+            }
 
-        restoreCopy(backupId, "own", "own_copy", "--own-files").requireSuccess();
+            restoreCopy(backupId, "own", "own_copy", "--own-files").requireSuccess();
+        } finally {
+            cluster.runJson("schedule", "resume");
+        }
 
         assertEveryReplicaHolds("own_copy", expected);
     }
@@ -213,7 +219,7 @@ class UnreadableReplicaIT {
     }
 
     private static String backUpTable(String table) {
-        JsonNode backup = cluster.runJson("backup", "--include", "shop." + table);
+        JsonNode backup = cluster.runJson("backup", "--require-all-replicas", "--include", "shop." + table);
         assertThat(backup.get("nodes")).hasSize(3);
         return backup.get("id").asText();
     }
