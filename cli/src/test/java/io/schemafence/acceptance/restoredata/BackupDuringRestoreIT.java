@@ -110,7 +110,6 @@ class BackupDuringRestoreIT {
                 backupId,
                 "--rename",
                 "unrecorded.items=unrecorded.copy",
-                "--read-only",
                 "--replace",
                 "--skip-safety-backup",
                 "--yes");

@@ -163,13 +163,14 @@ final class TableInventory {
                                 && !compactions.get().isEmpty()));
     }
 
-    /** Returns whether the outputs of the flush or compaction that wrote {@code live} have only timestamps from before the process. */
-    private static boolean hasOnlyEarlierWrites(LiveSstable live, List<LiveSstable> unrecorded, LiveTable table) {
+    /** Returns whether the outputs of the flush or compaction that wrote {@code live} end before the process, or where an input did. */
+    private boolean hasOnlyEarlierWrites(LiveSstable live, List<LiveSstable> unrecorded, LiveTable table) {
         return unrecorded.stream()
                 .map(LiveSstable::summary)
                 .filter(output -> getCommitLogPosition(output).equals(getCommitLogPosition(live.summary())))
                 .allMatch(output ->
-                        output.getMaxTimestamp() < TimeUnit.MILLISECONDS.toMicros(table.processStartMillis()));
+                        output.getMaxTimestamp() < TimeUnit.MILLISECONDS.toMicros(table.processStartMillis())
+ || sstablesByFingerprint.values().stream().anyMatch(recorded -> recorded.getMaxTimestamp() == output.getMaxTimestamp()));
     }
 
     /** Cleanup and scrub remove a file's commit log intervals, but keep its header. */

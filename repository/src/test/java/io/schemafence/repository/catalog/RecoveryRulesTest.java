@@ -233,6 +233,21 @@ class RecoveryRulesTest {
                 .isNotNull();
     }
 
+    /** The backup after the drop lists the loss without the keyspace. See journal/drop-hides-data-loss.md. */
+    @Test
+    @ExpectedFailure("refusal of latest")
+    void lossOutlastsTheDropOfItsKeyspace() {
+        history.addHourly(Map.of());
+        history.setLosses(new DataLosses(Map.of("loss", List.of()), false));
+        history.addHourly(Map.of());
+        history.setLosses(new DataLosses(Map.of("loss", List.of("shop")), false));
+        history.addHourly(Map.of());
+
+        assertThat(catchThrowable(() -> resolveName("latest", SHOP)))
+                .as("refusal of latest")
+                .isNotNull();
+    }
+
     @Test
     void backupsBeforeAnUnfinishedRestoreStayUntilItsTablesAreSaved() {
         BackupId source = history.addHourly(Map.of());
