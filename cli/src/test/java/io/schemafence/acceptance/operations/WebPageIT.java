@@ -134,6 +134,28 @@ class WebPageIT {
 
     @Test
     @Order(4)
+    void recommendsOnlyTheSourceFromBeforeALossOfData() {
+        Object summary = browser.executeAsyncScript("""
+                const [resolve] = arguments;
+                const headers = { Authorization: `Bearer ${sessionStorage.getItem('schemafence-token')}` };
+                const fetchJson = path => fetch(`api/v1/${path}`, { headers }).then(response => response.json());
+                Promise.all([import(`${location.origin}/summary.js`), fetchJson('status'), fetchJson('backups/latest')])
+                  .then(([{ renderSummary }, status, backup]) => {
+                    status.problems = [{ code: 'data_lost', message: 'Lost.', remedy: 'schemafence restore EARLIER' }];
+                    return renderSummary(status, { backup }).map(element => element.textContent).join(' ');
+                  })
+                  .then(resolve, error => resolve(String(error)));
+                """);
+
+        assertThat(summary)
+                .asString()
+                .startsWith("Data was lost")
+                .contains("schemafence restore EARLIER")
+                .containsOnlyOnce("schemafence restore");
+    }
+
+    @Test
+    @Order(5)
     void loadsOnlyOwnAssetsAndSaysWhenItIsStale() {
         assertThat(
                         browser.executeScript(

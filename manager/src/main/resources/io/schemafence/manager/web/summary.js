@@ -16,6 +16,19 @@ function renderSource(backup, unrestorableTables, note) {
   ];
 }
 
+function renderProblems(problems) {
+  return createHtml('ul', { class: 'problems' }, problems.map(problem =>
+    createHtml('li', {}, problem.message, createHtml('div', { class: 'note' }, problem.remedy))));
+}
+
+/** The remedy of each loss names the last source from before it. */
+function renderLosses(losses) {
+  return [
+    createHtml('h2', { class: 'status failed' }, 'Data was lost: the newest backup and recovery point can lack rows'),
+    renderProblems(losses),
+  ];
+}
+
 /** A newer point comes first. The backup is still shown, because the point can omit tables. */
 function renderAnswer({ repository, recovery_window: recoveryWindow }, { backup, point }) {
   if (!repository.reachable) {
@@ -43,8 +56,9 @@ function describeNextBackup(schedules) {
 }
 
 export function renderSummary(status, sources) {
+  const losses = status.repository.reachable ? status.problems.filter(problem => problem.code === 'data_lost') : [];
   return [
-    ...renderAnswer(status, sources),
+    ...(losses.length > 0 ? renderLosses(losses) : renderAnswer(status, sources)),
     createDefinitionList({
       'Nodes reachable': `${status.nodes.filter(node => node.reachable).length} of ${status.nodes.length}`,
       'CMS members up': status.nodes.length === 0 ? 'unknown' : `${status.cms.alive_count} of ${status.cms.member_count}`,
@@ -52,7 +66,6 @@ export function renderSummary(status, sources) {
       'Next backup': describeNextBackup(status.schedules),
       'Running': status.repository.running_operations.join(', ') || 'nothing',
     }),
-    createHtml('ul', { class: 'problems' }, status.problems.map(problem =>
-      createHtml('li', {}, problem.message, createHtml('div', { class: 'note' }, problem.remedy)))),
+    renderProblems(status.problems.filter(problem => !losses.includes(problem))),
   ];
 }
