@@ -118,7 +118,10 @@ public final class TrainingRun {
 
     private void uploadFiles() throws IOException, InterruptedException {
         HttpServer server = HttpServer.create(ANY_LOOPBACK_PORT, 0);
-        server.createContext("/", exchange -> sendResponse(exchange, 200, "<DeleteResult/>"));
+        server.createContext("/", exchange -> {
+            exchange.getResponseHeaders().set("ETag", "training");
+            sendResponse(exchange, 200, "<DeleteResult/>");
+        });
         server.start();
         URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
         S3Settings settings = S3Settings.forEndpoint(endpoint, "a", "training");

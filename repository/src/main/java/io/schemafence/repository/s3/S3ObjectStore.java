@@ -278,6 +278,11 @@ public final class S3ObjectStore implements ObjectStore {
         UploadLimiter.Outcome outcome = UploadLimiter.Outcome.ABORTED;
         try {
             PutObjectResponse response = client.putObject(request, body);
+            if (response.eTag() == null) {
+                // A proxy's own page can have status 200. The IOException makes the failure retryable.
+                String message = "The response to a PUT has no ETag, so it does not confirm the write";
+                throw SdkException.create(message, new IOException(message));
+            }
             outcome = UploadLimiter.Outcome.STORED;
             return response;
         } catch (SdkException e) {
@@ -304,11 +309,20 @@ public final class S3ObjectStore implements ObjectStore {
                 throw new ObjectNotFoundException(key);
             } catch (S3Exception e) {
                 if (e.statusCode() == 416) {
+                    checkOffsetIsBeyondEnd(key, firstOffset);
                     return Optional.empty();
                 }
                 throw e;
             }
         });
+    }
+
+    /** A short object counts as damage, so its size must confirm a response with status 416. */
+    private void checkOffsetIsBeyondEnd(String key, long offset) throws IOException {
+        long size = findSize(key).orElseThrow(() -> new ObjectNotFoundException(key));
+        if (offset < size) {
+            throw new IOException("The response for offset " + offset + " of " + size + " bytes has status 416");
+        }
     }
 
     private Stream<ListObjectsV2Response> listPages(

@@ -81,6 +81,14 @@ class S3FailureTest {
     }
 
     @Test
+    void putResponseWithoutAnETagConfirmsNoWrite() {
+        server.addResponses(ScriptedS3Server.PROXY_PAGE, ScriptedS3Server.PROXY_PAGE, createResponse(200, ""));
+        assertThatThrownBy(() -> store.put("pack", TOKEN)).isInstanceOf(UnknownOutcomeException.class);
+        assertThat(store.createIfAbsent("record", TOKEN)).isTrue();
+        assertThat(server.getRequests()).hasSize(3);
+    }
+
+    @Test
     void objectOfOwnUnacknowledgedAttemptIsWrittenAgain() {
         addResponsesOfUnacknowledgedWrite();
         server.addResponses(createResponse(200, ""));

@@ -43,6 +43,20 @@ class S3RangeTest {
     }
 
     @Test
+    void status416CountsOnlyBeyondTheSizeOfTheObject() {
+        HttpHandler sizeResponse = exchange -> {
+            exchange.getResponseHeaders().set("Content-Length", "9");
+            createResponse(200, "").handle(exchange);
+        };
+        server.addResponses(createResponse(416, ""), sizeResponse);
+        server.addResponses(addContentRange("0-8/9", createResponse(206, "own-token")));
+        server.addResponses(createResponse(416, ""), sizeResponse);
+
+        assertThat(store.readRange("object", 0, TOKEN.length)).isEqualTo(TOKEN);
+        assertThat(store.readAtMost("object", TOKEN.length, 1)).isEmpty();
+    }
+
+    @Test
     void brokenDownloadResumesAtTheNextByte() {
         server.addResponses(
                 addContentRange("100-109/200", createResponse(206, "abcd", 10)),

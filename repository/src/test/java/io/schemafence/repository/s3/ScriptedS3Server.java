@@ -20,6 +20,11 @@ import java.util.concurrent.CopyOnWriteArrayList;
 final class ScriptedS3Server implements AutoCloseable {
     record Request(String method, String path, Headers headers, String body) {}
 
+    static final HttpHandler PROXY_PAGE = exchange -> {
+        exchange.getResponseHeaders().remove("ETag");
+        createResponse(200, "<html><body>Maintenance</body></html>").handle(exchange);
+    };
+
     private final Queue<HttpHandler> responses = new ConcurrentLinkedQueue<>();
     private final List<Request> requests = new CopyOnWriteArrayList<>();
     private final HttpServer server;
@@ -74,6 +79,9 @@ final class ScriptedS3Server implements AutoCloseable {
                 exchange.getRequestURI().getPath(),
                 exchange.getRequestHeaders(),
                 new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8)));
+        if (exchange.getRequestMethod().equals("PUT")) {
+            exchange.getResponseHeaders().set("ETag", "scripted");
+        }
         Objects.requireNonNullElse(responses.poll(), createError(400, "UnexpectedRequest"))
                 .handle(exchange);
     }
