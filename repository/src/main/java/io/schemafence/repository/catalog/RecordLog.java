@@ -23,6 +23,8 @@ final class RecordLog {
     static final String PREFIX = ObjectKeys.CATALOG_PREFIX + "records/";
     static final String MIRROR_PREFIX = ObjectKeys.CATALOG_PREFIX + "mirrors/";
 
+    private static final int MAX_READ_ATTEMPT_COUNT = 4;
+
     private final ObjectStore store;
 
     RecordLog(ObjectStore store) {
@@ -52,12 +54,16 @@ final class RecordLog {
         return readObject(getKey(position), position);
     }
 
-    /** Like {@link #findStoredRecord}, but returns empty for a corrupt record. */
+    /** Like {@link #findStoredRecord}, but returns empty for a record that is corrupt in every read, and so not only in transit. */
     Optional<StoredRecord> findIntactRecord(long position) {
-        try {
-            return findStoredRecord(position);
-        } catch (CorruptObjectException e) {
-            return Optional.empty();
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return findStoredRecord(position);
+            } catch (CorruptObjectException e) {
+                if (attempt == MAX_READ_ATTEMPT_COUNT) {
+                    return Optional.empty();
+                }
+            }
         }
     }
 

@@ -4,6 +4,7 @@ import static io.schemafence.repository.catalog.CatalogFixture.openCatalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.SessionId;
 import io.schemafence.protocol.selection.TableSelection;
@@ -59,6 +60,33 @@ class RepositoryRepairTest {
         fixture = new CatalogFixture();
         history = new RandomHistory(fixture, new Random(1));
         store = fixture.getStore();
+    }
+
+    @Test
+    void oneCorruptReadOfBothCopiesOfARecordIsNoLoss() {
+        history.takeBackup();
+        AtomicInteger readCount = new AtomicInteger();
+        List<String> commitKeys = List.of(getRecordKey("records", 2), getRecordKey("mirrors", 2));
+        ObjectStore corrupting = new ForwardingObjectStore(store) {
+            @Override
+            public Optional<byte[]> find(String key) {
+                boolean isCorrupt = commitKeys.contains(key) && readCount.incrementAndGet() <= 2;
+                return isCorrupt ? Optional.of(new byte[90]) : super.find(key);
+            }
+        };
+
+        assertThat(new CatalogRepair(corrupting, Clock.systemUTC()).findFault()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("lost positions before the newest checkpoint")
+    void lostRecordBeforeTheNewestCheckpointIsReported() {
+        IntStream.range(0, 7).forEach(index -> history.takeBackup());
+        store.delete(List.of(getRecordKey("records", 5), getRecordKey("mirrors", 5)));
+
+        assertThat(repairRepository().lostPositions())
+                .as("lost positions before the newest checkpoint")
+                .containsExactly(5L);
     }
 
     @Test
