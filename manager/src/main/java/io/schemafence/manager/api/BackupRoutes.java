@@ -19,6 +19,8 @@ import io.schemafence.repository.backup.PointResolver;
 import io.schemafence.repository.backup.RecoveryWindow;
 import io.schemafence.repository.backup.ResolvedBackup;
 import io.schemafence.repository.catalog.BackupStatus;
+import io.schemafence.repository.catalog.CatalogEvent;
+import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.RetentionEvents;
 import java.io.IOException;
 import java.time.Duration;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -140,12 +143,18 @@ final class BackupRoutes {
         BackupId id = resolved.backup().id();
         // In an earlier attempt, 'latest' may have resolved to another backup. All points share one hold.
         boolean releasesAlias = !held && !BackupId.isValid(request.getId());
-        precondition.appendOnce(
-                new RetentionEvents.HoldChanged(id, held),
-                event -> event instanceof RetentionEvents.HoldChanged other
-                        && (releasesAlias
-                                || other.id().equals(id)
-                                || (other.id().isPoint() && id.isPoint() && other.held() != held)));
+        CatalogEvent change = new RetentionEvents.HoldChanged(id, held);
+        Predicate<CatalogEvent> concernsHold = event -> event instanceof RetentionEvents.HoldChanged other
+                && (releasesAlias
+                        || other.id().equals(id)
+                        || (other.id().isPoint() && id.isPoint() && other.held() != held));
+        if (releasesAlias && !id.isPoint()) {
+            CatalogState state = repository.getCatalog().read();
+            if (!precondition.isApplied(state, concernsHold, change::equals)) {
+                BackupResolver.checkReleaseOfLatest(state, id);
+            }
+        }
+        precondition.appendOnce(change, concernsHold);
         return ApiJson.addWarnings(Map.of("id", id, "held", held), resolved.warnings());
     }
 

@@ -161,6 +161,16 @@ public final class BackupResolver {
         return PointResolver.findPoint(store, state, name).orElseGet(() -> resolveRestorable(state, name));
     }
 
+    /** Refuses to release {@code latestId} as {@code latest} while only other backups are held, as after {@code hold latest} and a backup. */
+    public static void checkReleaseOfLatest(CatalogState state, BackupId latestId) {
+        if (!state.holds().isEmpty() && !state.holds().contains(latestId)) {
+            String heldIds = state.holds().stream().map(BackupId::value).collect(Collectors.joining(", "));
+            throw new CatalogRefusalException(
+                    Refusal.AMBIGUOUS_LATEST,
+                    "latest is backup " + latestId + ", which is not held. Held: " + heldIds + ". Name one by its ID");
+        }
+    }
+
     /** Returns the backup to inspect: for {@code latest}, the newest backup of the cluster with a restorable table. */
     public static BackupEntry resolveNewest(CatalogState state, String idOrLatest) {
         return resolveInCluster(state, idOrLatest, BackupEntry::hasRestorableTables)

@@ -2,7 +2,9 @@ package io.schemafence.repository.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.selection.TableSelection;
@@ -77,6 +79,28 @@ class BackupResolverTest {
 
         history.appendEvent(new RetentionEvents.HoldChanged(whole, false));
         assertThat(resolveLatest(TableSelection.ALL).backup().id()).isEqualTo(empty);
+    }
+
+    @Test
+    void releaseOfLatestIsRefusedWhileOnlyAnOlderBackupIsHeld() {
+        history.appendEvent(new RetentionEvents.HoldChanged(whole, true));
+        BackupResolver.checkReleaseOfLatest(history.getState(), whole);
+
+        BackupId newer = history.addHourly(Map.of());
+
+        assertThatThrownBy(() -> BackupResolver.checkReleaseOfLatest(history.getState(), newer))
+                .hasMessageContainingAll(newer + ", which is not held", "Held: " + whole);
+    }
+
+    @Test
+    @ExpectedFailure("refusal of the backup to verify")
+    void backupOfTheOnlyScheduleCanBeVerifiedAsLatest() {
+        HistoryFixture partial = new HistoryFixture();
+        partial.addScheduled("orders", ORDERS);
+
+        assertThat(catchThrowable(() -> BackupResolver.resolveNewest(partial.getState(), "latest")))
+                .as("refusal of the backup to verify")
+                .isNull();
     }
 
     private void assertPassesOver(ResolvedBackup resolved, BackupId newer) {
