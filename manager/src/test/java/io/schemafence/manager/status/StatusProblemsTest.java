@@ -2,6 +2,7 @@ package io.schemafence.manager.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.manager.continuous.ContinuousStatus;
 import io.schemafence.manager.status.SystemStatus.Problem;
 import io.schemafence.protocol.fill.RestoreProtocol;
@@ -16,10 +17,18 @@ import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupParameters;
 import io.schemafence.repository.catalog.BackupResult;
 import io.schemafence.repository.catalog.BackupStatus;
+import io.schemafence.repository.catalog.Catalog;
+import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.ControlEvents;
 import io.schemafence.repository.catalog.Coverage;
 import io.schemafence.repository.catalog.DataLosses;
+import io.schemafence.repository.catalog.LogPolicy;
+import io.schemafence.repository.catalog.ManagerPolicy;
 import io.schemafence.repository.catalog.RecordHeader;
+import io.schemafence.repository.catalog.RetentionEvents;
 import io.schemafence.repository.catalog.UnrestorableTables;
+import io.schemafence.repository.store.MemoryObjectStore;
+import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -46,6 +55,23 @@ class StatusProblemsTest {
 
     private final Random random = new Random(1);
     private final SessionId seriesId = SessionId.generate(NOW.minusSeconds(3_600), random);
+
+    @Test
+    @ExpectedFailure("problems while recovery points are paused")
+    void pauseOfRecoveryPointsIsReportedWithoutASchedule() {
+        LogPolicy log = new LogPolicy(LogPolicy.DEFAULT_BASE_AGE, List.of(), LogPolicy.DEFAULT_WINDOW);
+        ManagerPolicy policy = new ManagerPolicy(true, null, List.of(), log);
+        Catalog catalog = new Catalog(new MemoryObjectStore(), Clock.systemUTC(), Runnable::run);
+        catalog.append("manager", new RetentionEvents.ManagerPolicyPublished("manager", policy));
+        CatalogState state = catalog.append("operator", new ControlEvents.SchedulePauseChanged(true));
+        StatusProblems problems = new StatusProblems(NOW);
+
+        problems.checkBackups(state, List.of(), Duration.ofHours(1));
+
+        assertThat(problems.getProblems().stream().map(Problem::code))
+                .as("problems while recovery points are paused")
+                .contains("schedule_paused");
+    }
 
     @Test
     void nodeIsReportedOnceTwoConsecutiveResultsLackIt() {
