@@ -12,3 +12,7 @@ stores that report, since the node can be down at the drop. No point that ends a
 **Cost.** The ledger holds each keyspace's ranges once more. An intended drop of a damaged table leaves `data_lost` until a `release`.
 
 **Tests.** `DataLossIT.lossOfAllReplicasOutlastsTheDropOfItsTable`, `RecoveryRulesTest.pointsWithoutKeyspacesAfterARecordedLossDoNotPrecedeIt`.
+
+**Still open.** An independent tester of this fix dropped the keyspace, or its only table. The next backup has no ownership for that keyspace, so it lists the loss ID without it,
+and holds nothing. `RecoveryRules.followsLoss` then takes that backup for one that has checked the keyspace. After the table was created again, `restore latest` had 0 of 1,000 rows.
+No fix was tried. `RecoveryRulesTest.lossOutlastsTheDropOfItsKeyspace` is expected to fail.

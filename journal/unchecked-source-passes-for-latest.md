@@ -15,3 +15,6 @@ Refusing each such backup was not built: after an ordinary restart it would last
 
 **Tests.** `RecoveryRulesTest.uncheckedPointIsRefusedAsLatestPoint` and `uncheckedBackupIsRefusedAsLatestOnceAPointReportsALoss`.
 `uncheckedBackupIsRefusedAsLatestWithoutALaterPoint` is expected to fail.
+
+**A needless refusal, still open.** An independent tester raised the replication of `system_auth` without a repair, dropped a keyspace with a gap, and stopped one of three nodes.
+Each point was then unchecked, and `latest-point` was refused for an intact keyspace. The mark would have to name its keyspaces. The fix stays, since the former bug restored too few rows.

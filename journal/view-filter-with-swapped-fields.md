@@ -18,3 +18,6 @@ the source's view can have rows of both meanings.
 first schema capture. That was not measured on a long log. Such a view from Cassandra 5 makes backups `incomplete` until it is created again.
 
 **Test.** `AlteredSchemaIT.viewWhoseFilterFieldsSwappedNamesIsRefused`. It replaces an expected failure that accepted only the same rows.
+
+**A needless refusal, still open.** An independent tester saw it in one of two runs. A node that has joined from a metadata snapshot reads the earlier entries from the CMS.
+While that is down, the history is unknown, even if the local log reaches back to the view's creation. A restore of that `data_only` backup then refuses the view.

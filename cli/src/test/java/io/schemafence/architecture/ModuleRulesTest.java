@@ -67,7 +67,10 @@ class ModuleRulesTest {
                 .check(CLASSES);
     }
 
-    /** The repacker writes a reserved key, which it cannot replace. The spool is on the local disk, and the last two classes write to memory. */
+    /**
+     * The repacker writes a reserved key, which it cannot replace. The spool is on the local disk. Nothing references the
+     * reserve's probe, which is not retried. The last two classes write to memory.
+     */
     @Test
     void writesObjectsThroughObjectWrites() {
         assertThat(CLASSES.stream()
@@ -82,6 +85,7 @@ class ModuleRulesTest {
                         "MetadataCopies",
                         "Repacker",
                         "LogSpool",
+                        "SpaceReserve",
                         "ManifestRepair",
                         "RepositoryDescriptor");
     }

@@ -101,7 +101,12 @@ class UnreadableReplicaIT {
         Files.write(info, content);
         cluster.renewBases("shop.offsets");
 
-        restoreCopy(backUpTable("offsets"), "offsets", "offsets_copy").requireSuccess();
+        // The corrupt replica cannot count, so this backup does not require all.
+        restoreCopy(
+                        getIdOfThreeNodeBackup(cluster.runJson("backup", "--include", "shop.offsets")),
+                        "offsets",
+                        "offsets_copy")
+                .requireSuccess();
 
         assertEveryReplicaHolds("offsets_copy", expected);
     }
@@ -219,7 +224,11 @@ class UnreadableReplicaIT {
     }
 
     private static String backUpTable(String table) {
-        JsonNode backup = cluster.runJson("backup", "--require-all-replicas", "--include", "shop." + table);
+        return getIdOfThreeNodeBackup(
+                cluster.runJson("backup", "--require-all-replicas", "--include", "shop." + table));
+    }
+
+    private static String getIdOfThreeNodeBackup(JsonNode backup) {
         assertThat(backup.get("nodes")).hasSize(3);
         return backup.get("id").asText();
     }

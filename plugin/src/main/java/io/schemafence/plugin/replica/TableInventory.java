@@ -168,9 +168,10 @@ final class TableInventory {
         return unrecorded.stream()
                 .map(LiveSstable::summary)
                 .filter(output -> getCommitLogPosition(output).equals(getCommitLogPosition(live.summary())))
-                .allMatch(output ->
-                        output.getMaxTimestamp() < TimeUnit.MILLISECONDS.toMicros(table.processStartMillis())
- || sstablesByFingerprint.values().stream().anyMatch(recorded -> recorded.getMaxTimestamp() == output.getMaxTimestamp()));
+                .allMatch(
+                        output -> output.getMaxTimestamp() < TimeUnit.MILLISECONDS.toMicros(table.processStartMillis())
+                                || sstablesByFingerprint.values().stream()
+                                        .anyMatch(recorded -> recorded.getMaxTimestamp() == output.getMaxTimestamp()));
     }
 
     /** Cleanup and scrub remove a file's commit log intervals, but keep its header. */

@@ -266,11 +266,13 @@ class TableInventoryTest {
         LiveSstable merged = setMaxTimestamp(createSstable(3, 0, 200, 0, 50), futureMicros);
         LiveTable table = new LiveTable(List.of(merged), TokenRanges.WHOLE_RING, RECORD_MILLIS, 0, 0, SIZE, id -> 0);
 
-        assertThat(inventory.findLoss(table, () -> List.of(new Compaction(RECORD_MILLIS, 2 * SIZE, SIZE)))).isEmpty();
+        assertThat(inventory.findLoss(table, () -> List.of(new Compaction(RECORD_MILLIS, 2 * SIZE, SIZE))))
+                .isEmpty();
     }
 
     private static LiveSstable setMaxTimestamp(LiveSstable sstable, long micros) {
-        return new LiveSstable(sstable.summary().toBuilder().setMaxTimestamp(micros).build(), true, sstable.commitLogIntervals(), 0);
+        return new LiveSstable(
+                sstable.summary().toBuilder().setMaxTimestamp(micros).build(), true, sstable.commitLogIntervals(), 0);
     }
 
     @Test
