@@ -27,11 +27,22 @@ is damaged or its store is full, the owner must use `--rename`, or drop the tabl
 
 ## Remainder
 
-A cluster can restore from one repository while other managers back it up to another. That catalog has no record of the restore, with or without `--read-only`,
-so between the drop and the create its backups treat the table as dropped by a client. This is from reading the code.
+A cluster can restore from one repository and be backed up to another. That catalog has no record of the restore, with or without `--read-only`,
+so between the drop and the create its backups treat the table as dropped by a client. An agent serves one repository, so this takes a second set of agents, or
+an interrupted restore after which the operator configures the other repository. The latter is reproduced: the backup is `restorable` without the table.
+
+No fix was built. These were considered:
+
+| Option | Why not |
+| --- | --- |
+| Refuse `--replace` on a cluster that does not own the repository | It is the only way to repeat an interrupted restore into a new cluster. Dropping the table by hand gives the same backups |
+| Have agents report the tables that they stage | The other repository has other agents, and staged files expire |
+| Mark the table before its drop, and report it from the plugin's history | A restart loses the history, and a client's drop of an unfinished table looks the same |
+| Drop and create in one log entry | Only a bulk entry can, and a cluster with other tables gets none |
+| Name the tables in a user type that exists from before the drop until the creation | It would work, as the schema is ordered against backups. But backups, restores and downloads must then all omit that type, and a crashed `--read-only` restore never removes it |
 
 ## Test
 
 `InterruptedDropsIT.backupsNameTheDroppedTableUntilAnUndoThatKeepsTheOtherTable` and
 `backupsNameATableThatWasDroppedWithoutASafetyBackup`. No test has over 500 tables.
-`readOnlyRestoreDropsNoTableOfTheOwner` shows the refusal.
+`readOnlyRestoreDropsNoTableOfTheOwner` shows the refusal. `backupToAnotherRepositoryNamesTheDroppedTable` is expected to fail.

@@ -14,8 +14,16 @@ Cost: one call to each node. The IDs are in memory, so the fix needs one node th
 
 A table that a client creates just before the restore does [loses the saved grants as it is created](table-inherits-view-grants.md).
 
-Still open: without such a node the drop keeps the grants while the guard exists. The end of the restore retracts those that it wrote, but not those that
-a replaced table had, and a `--read-only` restore whose manager crashed has no end. Storing the IDs would not suffice, because a node applies drops before its plugin is attached.
+Without such a node, the drop kept the grants until the restore ended. Storing the IDs would not suffice, because a node applies drops before its plugin is attached.
+But the guard is needed only until every member has applied the restore's drops. `RestoreGrants.removeGuardAfterDrops` now removes it then, at the start of the import,
+and Cassandra revokes as usual from there on. That costs one more call to each node, and a second deletion of each guard.
 
-Test: `GrantLifecycleIT.dropDuringTheImportRevokesTheGrantsOfTheTableAndItsView`. `dropAfterARestartRevokesTheSavedGrants` shows the retraction, and its last
-assertion is the expected failure.
+Still open, if every node has restarted since the call:
+
+- While the restore creates its schema, or if a member is unreachable when the import starts, the guard exists and the drop keeps the grants.
+- A planned view has its grants before it exists, so a client's table that takes its name gets them.
+
+The end of the restore retracts the grants that it wrote, but not those that a replaced table had, and a `--read-only` restore whose manager crashed has no end.
+
+Test: `GrantLifecycleIT.dropDuringTheImportRevokesTheGrantsOfTheTableAndItsView`. `dropAfterARestartRevokesTheSavedGrants` shows the early removal and the retraction, and its last
+assertion, on the view, is the expected failure.

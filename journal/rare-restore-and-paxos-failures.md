@@ -1,4 +1,4 @@
-# Three failures that were seen once (open)
+# Three failures that were seen once (one is open)
 
 **Found by** the fault campaigns.
 
@@ -10,12 +10,9 @@
 **The view's build is fixed.** `ViewLoader.prepareDrops` stops the builds of all replaced tables before the first drop, and nothing
 started those of an undropped table again. The release now does. `InterruptedDropsIT.undroppedTableGetsAllItsViewsBack` shows it.
 
-**Cause** of the other two. Unknown. [The restore campaign](restore-campaign.md), [views](restore-views.md) and [transactions](transactions.md)
-describe the runs.
+**The trigger is fixed.** Cassandra stores a log entry, drops the table's files, and only then updates `system_schema`. A start only adds the current rows. So a node that is killed
+in between keeps the dropped table's rows there. Writes use the log's schema, so the trigger's row blocks nothing, but drivers list it, and `DROP TRIGGER` cannot remove it.
+When the plugin starts, `StaleWriteBlocks` deletes the rows of write blocks that the schema lacks. That costs one local read. The table's other rows stay, as after a client's drop.
+`InterruptedDropsIT.nodeThatIsKilledInADropListsNoWriteBlock` holds the drop with an open read, and kills the node.
 
-Cassandra's source suggests a cause for the trigger, which was not reproduced. `DistributedSchema` copies each schema change to `system_schema` after the log has it,
-and `Startup` only adds the current rows. A node that is killed in between keeps the dropped table's rows there. Writes use the log's schema, so such a row blocks nothing.
-
-**Not fixed,** and no fix was tried. Workaround: drop the trigger; back up again.
-
-**Test.** None yet.
+**The Paxos repair is open.** Its cause is unknown, no fix was tried, and it has no test. [Transactions](transactions.md) describes the run. Workaround: back up again.

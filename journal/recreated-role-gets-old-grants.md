@@ -6,4 +6,10 @@
 
 **Fix.** Each saved grant carries its timestamp, and `RevokedPermissions` omits it if the role's partition was deleted later. This needs no further read.
 
-**Test.** `GrantLifecycleIT.restoreOfRolesGivesARecreatedRoleNoFormerGrant`.
+**The same without `--roles`.** The first fix checked only the grants that `--roles` merges under their saved names. A test of the other cases showed that a plain restore,
+and one with `--rename`, gave the new role the former one's grants on the table and the keyspace. Every write of a saved grant now makes the check.
+
+**Cost.** One read for each role. It names the rows, because a role that has created many dropped tables can exceed `tombstone_failure_threshold`. A role that was dropped by mistake and
+created again needs a new `GRANT`. The evidence ends when compaction purges the tombstone, after 90 days at the earliest.
+
+**Test.** `GrantLifecycleIT.restoreOfRolesGivesARecreatedRoleNoFormerGrant` and `restoreWithoutRolesGivesARecreatedRoleNoFormerGrant`.

@@ -93,7 +93,7 @@ Open findings:
   A later control run of 30 faults found the bursts in Cassandra alone: 890 timeouts without schemafence, 510 with it idle, and 793 during
   small restores. The returning node's response threads block in `ResponseVerbHandler.maybeFetchLogs`. The campaign has no control arm yet.
 - In seed 2 of 9895dda, which was stopped early, a node was killed in the middle of a `DROP TABLE`. It then listed the
-  dropped table's write block among its triggers in every later round. Whether only `system_schema` kept the row was not checked.
+  dropped table's write block among its triggers in every later round. [Only `system_schema` kept the row](rare-restore-and-paxos-failures.md).
 
 Not covered: topology changes, several datacenters, grants, read-only restores, cancellation and full disks, which have
 their own tests, and faults while a pending node is being filled. A fill often ends before its node counts as

@@ -11,7 +11,8 @@ tombstone. The second restore of an unfinished table had the same fault, and doe
 role. `--dry-run` still lists the omitted permissions.
 
 Still open: another `GRANT` on that table puts the role back into the index. The drop then deletes the row, which discards
-the cell tombstone, so the target keeps no evidence of the `REVOKE`.
+the cell tombstone, so the target keeps no evidence of the `REVOKE`. The drop deletes the index's partition too, so both tables are as after a plain
+drop. Omitting every grant that a row tombstone hides would therefore omit all grants of every dropped table, which a restore promises to return.
 
 Test: `GrantLifecycleIT.restoreOfRolesUndoesTheDropButNotAnEarlierRevocation`.
 `restoreOfRolesKeepsARevocationThatAnotherGrantFollowed` is expected to fail.

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.schemafence.plugin.ddl.BulkEntryRecorder;
 import io.schemafence.plugin.ddl.GrantGuards;
 import io.schemafence.plugin.ddl.SchemaHandlers;
+import io.schemafence.plugin.ddl.StaleWriteBlocks;
 import io.schemafence.plugin.fill.FillHandlers;
 import io.schemafence.plugin.fill.FillRecords;
 import io.schemafence.plugin.metadata.PlacementLog;
@@ -135,6 +136,9 @@ public final class Plugin implements AutoCloseable {
         methods.register(PluginMethods.CAPTURE_SCHEMA, new SchemaCapture(converter, placements)::captureSchema);
         methods.register(PluginMethods.SAMPLE_CLIENT_LATENCY, request -> ClientLatency.readSample());
         StagingHandlers.register(methods);
+        PluginThreads.createFactory("triggers")
+                .newThread(StaleWriteBlocks::deleteRows)
+                .start();
     }
 
     private void refuseCalls(CallStatus.Code code, String message) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.BeforeAll;
@@ -29,6 +30,8 @@ class GrantLifecycleIT {
 
     private static final String VIEW_DEFINITION =
             "CREATE MATERIALIZED VIEW %1$s.by_v AS SELECT * FROM %1$s.items WHERE v IS NOT NULL AND k IS NOT NULL PRIMARY KEY (v, k)";
+
+    private static final String INDEX_TABLE = "system_auth.resource_role_permissons_index";
 
     private static TestCluster cluster;
     private static CqlSession session;
@@ -78,31 +81,34 @@ class GrantLifecycleIT {
     }
 
     @Test
-    @ExpectedFailure("permissions after an outage of system_auth")
     void revocationHoldsAlthoughSystemAuthHadNoQuorumAtTheCreation() {
         String backupId = createAndBackUpTable(
-                "outage", "CREATE ROLE operator WITH SUPERUSER = true AND LOGIN = true AND PASSWORD = 'operator'");
+                "outage",
+                "GRANT MODIFY ON outage.items TO outage",
+                "CREATE ROLE operator WITH SUPERUSER = true AND LOGIN = true AND PASSWORD = 'operator'");
         executeStatements("DROP TABLE outage.items");
         String alteration =
                 "ALTER KEYSPACE system_auth WITH replication = {'class': 'SimpleStrategy', 'replication_factor': %s}";
         // Unlike the default superuser, this role needs no quorum.
         try (CqlSession operator = logIn("operator")) {
             operator.execute(alteration.formatted(3));
-            Restores.awaitEnd(
-                    cluster,
-                    runDuringImport(
-                            "stalls",
-                            "outage",
-                            id -> {
-                                operator.execute(alteration.formatted(1));
-                                operator.execute("REVOKE SELECT ON outage.items FROM outage");
-                            },
-                            backupId));
+            String restoreId = stallImport("stalls", "outage", () -> {
+                String id = Restores.startRestore(cluster, backupId);
+                Polling.waitUntil(
+                        id + " has failed to write the grants",
+                        () -> cluster.getManager(1)
+                                .readLog()
+                                .lines()
+                                .anyMatch(line -> line.contains(id) && line.contains("Cannot write grants")));
+                operator.execute(alteration.formatted(1));
+                awaitImport(id);
+                operator.execute("REVOKE SELECT ON outage.items FROM outage");
+                return id;
+            });
+            Restores.assertCompleted(Restores.awaitEnd(cluster, restoreId));
         }
 
-        assertThat(listPermissions("outage"))
-                .as("permissions after an outage of system_auth")
-                .isEmpty();
+        assertThat(listPermissions("outage")).containsExactly("MODIFY <table outage.items>");
     }
 
     @ParameterizedTest
@@ -162,24 +168,38 @@ class GrantLifecycleIT {
     }
 
     @Test
-    @ExpectedFailure("permissions before the restore ends")
+    @ExpectedFailure("permissions on the planned view before the restore ends")
     void dropAfterARestartRevokesTheSavedGrants() {
-        String backupId = createAndBackUpTable("restarted");
-        executeStatements("DROP TABLE restarted.items");
+        String backupId = createAndBackUpTable("restarted", VIEW_DEFINITION, "GRANT SELECT ON %1$s.by_v TO %1$s");
+        executeStatements("DROP MATERIALIZED VIEW restarted.by_v", "DROP TABLE restarted.items");
         String restoreId = runDuringImport(
-                "stalls", "restarted", id -> cluster.getManager(1).kill(), backupId);
+                "stalls",
+                "restarted",
+                id -> {
+                    Polling.waitUntil(
+                            "the guard is removed",
+                            () -> !listGuardedResources().contains("data/restarted/items"));
+                    cluster.getManager(1).kill();
+                },
+                backupId);
         cluster.getAgent(1).kill();
         cluster.getNode(1).stop();
         cluster.getNode(1).start();
         openSession();
 
-        executeStatements("DROP TABLE restarted.items", "CREATE TABLE restarted.items (k int PRIMARY KEY)");
+        executeStatements(
+                "DROP TABLE restarted.items",
+                "CREATE TABLE restarted.items (k int PRIMARY KEY)",
+                "CREATE TABLE restarted.by_v (k int PRIMARY KEY)");
         List<String> earlyPermissions = listPermissions("restarted");
         cluster.start();
         awaitRelease(restoreId);
 
         assertThat(listPermissions("restarted")).isEmpty();
-        assertThat(earlyPermissions).as("permissions before the restore ends").isEmpty();
+        assertThat(earlyPermissions).doesNotContain("SELECT <table restarted.items>");
+        assertThat(earlyPermissions)
+                .as("permissions on the planned view before the restore ends")
+                .isEmpty();
     }
 
     @Test
@@ -245,9 +265,25 @@ class GrantLifecycleIT {
     }
 
     @Test
+    void restoreWithoutRolesGivesARecreatedRoleNoFormerGrant() {
+        String backupId = createAndBackUpTable(
+                "rehired",
+                "GRANT CREATE ON KEYSPACE rehired TO rehired",
+                "CREATE ROLE unchanged",
+                "GRANT SELECT ON rehired.items TO unchanged");
+        executeStatements("DROP ROLE rehired", "CREATE ROLE rehired", "DROP KEYSPACE rehired");
+
+        cluster.runJson("restore", backupId, "--include", "rehired.*");
+        cluster.runJson("restore", backupId, "--include", "rehired.*", "--rename", "rehired=rehired_copy");
+
+        assertThat(listPermissions("rehired")).isEmpty();
+        assertThat(listPermissions("unchanged"))
+                .containsExactlyInAnyOrder("SELECT <table rehired.items>", "SELECT <table rehired_copy.items>");
+    }
+
+    @Test
     void restoreOfRolesKeepsTheGuardsOfOtherRestores() {
-        String table = "system_auth.resource_role_permissons_index";
-        String guardWrite = "INSERT INTO " + table + " (resource, role) VALUES ('data/guarded/%s', '')";
+        String guardWrite = "INSERT INTO " + INDEX_TABLE + " (resource, role) VALUES ('data/guarded/%s', '')";
         String backupId = createAndBackUpTable("guarded", guardWrite.formatted("earlier"));
 
         Restores.assertCompleted(Restores.awaitEnd(
@@ -259,10 +295,7 @@ class GrantLifecycleIT {
                         backupId,
                         "--roles")));
 
-        assertThat(session.execute("SELECT resource FROM " + table + " WHERE role = '' ALLOW FILTERING")
-                        .map(row -> row.getString(0))
-                        .all())
-                .contains("data/guarded/earlier", "data/guarded/later");
+        assertThat(listGuardedResources()).contains("data/guarded/earlier", "data/guarded/later");
     }
 
     @Test
@@ -363,26 +396,42 @@ class GrantLifecycleIT {
 
     /** Starts {@code restore arguments}, passes its ID to {@code action} while the import of the existing {@code keyspace.table} is stalled, and returns it. */
     private static String runDuringImport(String keyspace, String table, Consumer<String> action, String... arguments) {
+        return stallImport(keyspace, table, () -> {
+            String restoreId = Restores.startRestore(cluster, arguments);
+            awaitImport(restoreId);
+            action.accept(restoreId);
+            return restoreId;
+        });
+    }
 
+    /** Returns the result of {@code action}, during which an import into the existing {@code keyspace.table} is stalled. */
+    private static String stallImport(String keyspace, String table, Supplier<String> action) {
         String stall = "io.schemafence.testkit:type=AdditionStall,name=" + table;
         var jmx = cluster.getNode(1).getJmx();
         jmx.createMBean(stall, "io.schemafence.testnode.AdditionStall");
         jmx.invoke(stall, "stallTable", keyspace, table);
-        String restoreId = Restores.startRestore(cluster, arguments);
         try {
-            JsonNode stalled = Restores.awaitRestore(
-                    cluster,
-                    restoreId,
-                    "is importing",
-                    restore -> restore.path("phase").asText().equals("importing") || restore.hasNonNull("finished_at"));
-            assertThat(stalled.path("status").asText()).as(stalled.toString()).isEqualTo("running");
-            action.accept(restoreId);
+            return action.get();
         } finally { // Each later import into the table needs a permit too.
             for (int index = 0; index < 20; index++) {
                 jmx.invoke(stall, "resumeAddition");
             }
         }
-        return restoreId;
+    }
+
+    private static void awaitImport(String restoreId) {
+        JsonNode stalled = Restores.awaitRestore(
+                cluster,
+                restoreId,
+                "is importing",
+                restore -> restore.path("phase").asText().equals("importing") || restore.hasNonNull("finished_at"));
+        assertThat(stalled.path("status").asText()).as(stalled.toString()).isEqualTo("running");
+    }
+
+    private static List<String> listGuardedResources() {
+        return session.execute("SELECT resource FROM " + INDEX_TABLE + " WHERE role = '' ALLOW FILTERING")
+                .map(row -> row.getString(0))
+                .all();
     }
 
     private static void awaitRelease(String restoreId) {

@@ -14,6 +14,9 @@ import io.schemafence.protocol.fill.FillMethods;
 import io.schemafence.protocol.plugin.PluginClient;
 import io.schemafence.testkit.cluster.CqlSessions;
 import io.schemafence.testkit.process.Polling;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -160,6 +163,25 @@ class GrantRestoreIT {
         awaitRevocation("employee");
     }
 
+    /** journal/replace-stalls-metadata-log.md */
+    @Test
+    void creationWaitsForANodeThatHasNotAppliedTheDrop() {
+        String backupId = createAndBackUpTable("awaited", "reviewer");
+        long epoch = cluster.getNode(1).getEpoch();
+        cluster.getNode(3).blockLogReplication();
+
+        String restoreId = Restores.startRestore(cluster, backupId, "--replace", "--skip-safety-backup", "--yes");
+        Polling.waitUntil(
+                "the table is dropped and created", () -> cluster.getNode(1).getEpoch() >= epoch + 2);
+        cluster.clearMessageFilters();
+
+        Restores.assertCompleted(Restores.awaitEnd(cluster, restoreId));
+        assertThat(Duration.between(readCommitTime(epoch + 1), readCommitTime(epoch + 2)))
+                .as("interval between the drop and the creation")
+                .isGreaterThan(Duration.ofSeconds(5));
+        assertThat(listPermissions("reviewer")).containsExactly("SELECT <table awaited.orders>");
+    }
+
     @Test
     void resultNamesARoleThatWasDroppedAfterTheBackup() {
         executeStatements("CREATE ROLE readers", "CREATE ROLE writers");
@@ -217,6 +239,14 @@ class GrantRestoreIT {
             executeStatements("CREATE ROLE " + role, "GRANT SELECT ON " + keyspace + ".orders TO " + role);
         }
         return cluster.runJson("backup", "--include", keyspace + ".*").get("id").asText();
+    }
+
+    private static Instant readCommitTime(long epoch) {
+        return executeOnFirstNode(
+                        "SELECT writetime(kind) FROM system_cluster_metadata.distributed_metadata_log WHERE epoch = "
+                                + epoch)
+                .map(row -> Instant.EPOCH.plus(row.getLong(0), ChronoUnit.MICROS))
+                .one();
     }
 
     private static void disconnectThirdNode() {

@@ -16,6 +16,7 @@ import com.google.common.collect.ObjectArrays;
 import com.google.protobuf.ByteString;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.protocol.fill.DrainClientRequestsRequest;
 import io.schemafence.protocol.fill.FillMethods;
 import io.schemafence.protocol.format.WriteBlock;
@@ -24,24 +25,32 @@ import io.schemafence.protocol.plugin.PluginClient;
 import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
 import io.schemafence.protocol.schema.SchemaChange;
 import io.schemafence.protocol.schema.SchemaMethods;
+import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.cluster.ClusterSettings;
 import io.schemafence.testkit.cluster.CqlSessions;
+import io.schemafence.testkit.cluster.ServiceProcess;
 import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Acts on a {@code restore --replace} between its drops of the tables {@code early} and {@code items}. Each test has its own keyspace. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class InterruptedDropsIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
@@ -248,6 +257,82 @@ class InterruptedDropsIT {
 
         assertThat(result.stderr()).contains("nothing was changed", "--read-only cannot replace");
         assertThat(readLocalKeys(cluster, 1, "SELECT k FROM unrecorded.early")).containsExactlyInAnyOrder(7, 8);
+    }
+
+    /** journal/rare-restore-and-paxos-failures.md */
+    @Test
+    @Order(Order.DEFAULT + 1)
+    void nodeThatIsKilledInADropListsNoWriteBlock() {
+        String restoreId = suspendAfterFirstDrop("killed");
+        cluster.getManager(1).kill();
+        CassandraNode node = cluster.getNode(2);
+        String stall = "io.schemafence.testkit:type=RequestStall";
+        node.getJmx().createMBean(stall, "io.schemafence.testnode.RequestStall");
+        // The drop waits for this read after the node has stored its log entry, and before it updates system_schema.
+        node.getJmx().invoke(stall, "startRead", "killed", "early");
+        node.flushTables("system_schema");
+        long dropEpoch = cluster.getNode(1).getEpoch();
+        resumeLogReplication();
+        Polling.waitUntil(
+                "node 2 has logged the drop",
+                () -> cluster.executeOnNode(
+                                        2,
+                                        ConsistencyLevel.ONE,
+                                        "SELECT epoch FROM system.local_metadata_log WHERE epoch = ?",
+                                        dropEpoch)
+                                .one()
+                        != null);
+        node.flushTables("system");
+
+        node.kill();
+        node.start();
+        cluster.awaitConnectivity();
+
+        Polling.waitUntil(
+                "node 2 lists only the block of the undropped table",
+                () -> listTablesWithTriggers("killed").equals(List.of("items")));
+        cluster.start();
+        assertCompleted(awaitEnd(cluster, restoreId));
+        assertThat(listTablesWithTriggers("killed")).isEmpty();
+    }
+
+    /** journal/backup-between-drop-and-create.md */
+    @Test
+    @Order(Order.DEFAULT + 2)
+    @ExpectedFailure("status of the backup to another repository")
+    void backupToAnotherRepositoryNamesTheDroppedTable() {
+        suspendAfterFirstDrop("foreign");
+        List<ServiceProcess> services = Stream.concat(cluster.getManagers().stream(), cluster.getAgents().stream())
+                .toList();
+        services.forEach(ServiceProcess::kill);
+        resumeLogReplication();
+        cluster.awaitSchemaAgreement();
+        cluster.getCli()
+                .configFile()
+                .putValues(Map.of(
+                        "repository.uri", FIXTURE.createDirectory().toUri().toString()));
+        cluster.getAgents()
+                .forEach(agent -> agent.putConfig(
+                        "agent.state_directory", FIXTURE.createDirectory().toString()));
+        cluster.start();
+
+        JsonNode backup = runBackup("foreign");
+
+        assertThat(backup.path("status").asText()).as("%s", backup).isIn("restorable", "incomplete");
+        assertThat(backup.path("reason_code").asText()).as("%s", backup).isIn("", "null", "restore_unfinished");
+        assertThat(backup.path("status").asText())
+                .as("status of the backup to another repository")
+                .isEqualTo("incomplete");
+    }
+
+    private static List<String> listTablesWithTriggers(String keyspace) {
+        return cluster.executeOnNode(
+                        2,
+                        ConsistencyLevel.ONE,
+                        "SELECT table_name FROM system_schema.triggers WHERE keyspace_name = ?",
+                        keyspace)
+                .map(row -> row.getString(0))
+                .all();
     }
 
     /** The manager sends this request directly before the drop of {@code keyspace.items}, where no fault can suspend it. */

@@ -43,7 +43,6 @@ final class RestoreGrants {
     private final SchemaClient schema;
     private final GrantClient client;
     private final Grants.Builder unretractedGrants = Grants.newBuilder();
-    private boolean hasWrittenFirstGrants;
     private Grants unwrittenGrants = Grants.getDefaultInstance();
 
     RestoreGrants(RestorePlan plan, TargetNodes nodes, SchemaClient schema) {
@@ -66,7 +65,7 @@ final class RestoreGrants {
         return encodeGuard(addSavedResources(guard.build()));
     }
 
-    /** Precedes the creation of the schema, because Cassandra ignores a {@code REVOKE} of a permission that is not written yet. */
+    /** Waits for system_auth. Precedes the creation of the schema, because Cassandra ignores a {@code REVOKE} of a permission that is not written yet. */
     void writeFirstGrants(RestoreEntry restore) throws InterruptedException {
         GrantGuard guard = ResumptionCodec.decodeGrants(restore).getGuard();
         if (guard.getResourcesCount() == 0) {
@@ -80,22 +79,36 @@ final class RestoreGrants {
             client.writeGrants(Grants.newBuilder().setGuard(replacementGuard).build());
         }
         List<Grants.Grant> grants = selectGrants(Set.of(State.ABSENT, State.PENDING_VIEW, State.PRESENT));
-        hasWrittenFirstGrants = grants.isEmpty()
-                || client.tryWriteGrants(
-                        Grants.newBuilder().setGuard(guard).addAllGrants(grants).build());
+        if (!grants.isEmpty()) {
+            client.writeGrants(
+                    Grants.newBuilder().setGuard(guard).addAllGrants(grants).build());
+        }
     }
 
     /** Retracts the grants on the names that clients have taken meanwhile, and returns what the log must record next. */
     ByteString confirmFirstGrants(RestoreEntry restore) throws InterruptedException {
         Grants recorded = ResumptionCodec.decodeGrants(restore);
         retractGrants(recorded.getGuard(), Set.of(State.OF_CLIENT));
-        return hasWrittenFirstGrants
+        return recorded.getGuard().getResourcesCount() > 0
                 ? ResumptionCodec.encodeMessage(
                         recorded.toBuilder().setWrittenBeforeCreation(true).build())
                 : ByteString.EMPTY;
     }
 
-    /** Like {@link #planGuard}, if system_auth was unavailable at first, so that a late drop has met no guard. */
+    /**
+     * Removes the guard if every member has applied the drops, so that a client's drop revokes the grants without the
+     * plugin too. The log must have left the phase of the drops, because a removed guard cannot be written again.
+     */
+    void removeGuardAfterDrops(RestoreEntry restore) throws InterruptedException {
+        Grants recorded = ResumptionCodec.decodeGrants(restore);
+        if (recorded.getWrittenBeforeCreation()
+                && nodes.getAwaitedNodes().containsAll(nodes.getMembers())
+                && schema.awaitAgreement().containsAll(nodes.getMembers())) {
+            var unused = client.tryRemoveGuard(recorded.getGuard());
+        }
+    }
+
+    /** Like {@link #planGuard}, if an older manager has created the schema without the saved grants. */
     ByteString planFinalGuard(RestoreEntry restore) throws InterruptedException {
         Grants recorded = ResumptionCodec.decodeGrants(restore);
         return plan.getSavedGrants().getGrantsCount() == 0 || recorded.getWrittenBeforeCreation()

@@ -104,6 +104,7 @@ final class RestoreProcedure {
                 schema.remarkFailedTables();
             }
             data.skipImports(schema.getFailedTables().listTables());
+            grants.removeGuardAfterDrops(log.getEntry());
             fillReachableReplicas();
             views.getFailedTables().forEach(table -> schema.getFailedTables().addTable(table, views.createFailure()));
             RestoreRecords.recordTables(
@@ -168,6 +169,8 @@ final class RestoreProcedure {
     private void createTables() throws InterruptedException {
         views.prepareDrops(TablePlans.filterByAction(plan, TablePlan.Action.REPLACE));
         grants.writeFirstGrants(log.getEntry());
+        schema.setRevokesGrantsOnDrop(
+                ResumptionCodec.decodeGrants(log.getEntry()).hasGuard());
         schema.createTables(dropGuard::confirmDrops, data::permitImport);
     }
 

@@ -10,10 +10,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import org.apache.cassandra.auth.AuthKeyspace;
+import org.apache.cassandra.db.Clustering;
 import org.apache.cassandra.db.SinglePartitionReadCommand;
 import org.apache.cassandra.db.marshal.UTF8Type;
 import org.apache.cassandra.db.partitions.ImmutableBTreePartition;
@@ -27,20 +30,21 @@ import org.apache.cassandra.gms.FailureDetector;
 import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.schema.KeyspaceMetadata;
 import org.apache.cassandra.schema.SchemaConstants;
+import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.utils.FBUtilities;
 
 /**
- * The permissions that a {@code REVOKE} has taken from one role. It leaves a cell tombstone, whereas a drop deletes the
+ * The permissions that {@code DROP ROLE} or {@code REVOKE} has taken from one role. The latter leaves a cell tombstone, whereas a drop deletes the
  * row. CQL shows neither, so this reads the replicas directly.
  */
 final class RevokedPermissions {
     private final Map<String, Set<String>> permissionsByResource = new HashMap<>();
     private final long roleDropMicros;
 
-    /** Fails with {@code UNAVAILABLE} unless a quorum of the replicas of {@code role} answers. */
-    RevokedPermissions(String role) {
-        try (UnfilteredRowIterator partition = UnfilteredRowIterators.merge(readQuorum(role))) {
+    /** Reads the rows of {@code grants}. Fails with {@code UNAVAILABLE} unless a quorum of the replicas of {@code role} answers. */
+    RevokedPermissions(String role, List<Grants.Grant> grants) {
+        try (UnfilteredRowIterator partition = UnfilteredRowIterators.merge(readQuorum(role, grants))) {
             roleDropMicros = partition.partitionLevelDeletion().markedForDeleteAt();
             partition.forEachRemaining(item -> {
                 if (item.isRow()) {
@@ -52,9 +56,10 @@ final class RevokedPermissions {
 
     /** {@code DROP ROLE} deletes the partition, and so revokes all of an earlier {@code grant}. */
     Set<String> getPermissions(Grants.Grant grant) {
-        return grant.getTimestampMicros() <= roleDropMicros
-                ? Set.copyOf(grant.getPermissionsList())
-                : permissionsByResource.getOrDefault(grant.getResource(), Set.of());
+        if (grant.getTimestampMicros() <= roleDropMicros) {
+            return Set.copyOf(grant.getPermissionsList());
+        }
+        return grant.getUnlessRevoked() ? permissionsByResource.getOrDefault(grant.getResource(), Set.of()) : Set.of();
     }
 
     private void addTombstones(Row row) {
@@ -68,13 +73,18 @@ final class RevokedPermissions {
         }
     }
 
-    private static List<UnfilteredRowIterator> readQuorum(String role) {
+    private static List<UnfilteredRowIterator> readQuorum(String role, List<Grants.Grant> grants) {
         ClusterMetadata metadata = ClusterMetadata.current();
         KeyspaceMetadata keyspace = metadata.schema.getKeyspaceMetadata(SchemaConstants.AUTH_KEYSPACE_NAME);
-        SinglePartitionReadCommand command = SinglePartitionReadCommand.fullPartitionRead(
-                keyspace.tables.get(AuthKeyspace.ROLE_PERMISSIONS).orElseThrow(),
+        TableMetadata table = keyspace.tables.get(AuthKeyspace.ROLE_PERMISSIONS).orElseThrow();
+        // Each dropped table leaves a tombstone, so the whole partition can exceed tombstone_failure_threshold.
+        NavigableSet<Clustering<?>> resources = new TreeSet<>(table.comparator);
+        grants.forEach(grant -> resources.add(table.comparator.make(grant.getResource())));
+        SinglePartitionReadCommand command = SinglePartitionReadCommand.create(
+                table,
                 FBUtilities.nowInSeconds(),
-                UTF8Type.instance.decompose(role));
+                table.partitioner.decorateKey(UTF8Type.instance.decompose(role)),
+                resources);
         Set<InetAddressAndPort> replicas = metadata.placement(keyspace.params.replication)
                 .reads
                 .forToken(command.partitionKey().getToken())

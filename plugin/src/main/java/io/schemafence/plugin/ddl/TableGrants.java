@@ -1,5 +1,7 @@
 package io.schemafence.plugin.ddl;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
 import io.schemafence.protocol.schema.Grants;
 import io.schemafence.protocol.schema.ReadGrantsRequest;
@@ -70,12 +72,11 @@ final class TableGrants {
                 .forEach(grant ->
                         retractGrant(grant, grants.getRetracted().getGuard().getTimestampMicros()));
         GrantGuards.writeGuard(grants.getGuard());
+        ListMultimap<String, Grants.Grant> grantsByRole =
+                Multimaps.index(grants.getGrantsList(), Grants.Grant::getRole);
         // With the guard, these reads need every replica that the writes need, so an outage leaves no grant written.
-        Set<String> existingRoles = grants.getGrantsList().stream()
-                .map(Grants.Grant::getRole)
-                .distinct()
-                .filter(TableGrants::hasRole)
-                .collect(Collectors.toSet());
+        Set<String> existingRoles =
+                grantsByRole.keySet().stream().filter(TableGrants::hasRole).collect(Collectors.toSet());
         long timestampMicros = grants.hasGuard() ? grants.getGuard().getTimestampMicros() : ClientState.getTimestamp();
         Map<String, RevokedPermissions> revocationsByRole = new HashMap<>();
         for (Grants.Grant grant : grants.getGrantsList()) {
@@ -83,11 +84,9 @@ final class TableGrants {
                 continue;
             }
             Set<String> permissions = new HashSet<>(grant.getPermissionsList());
-            if (grant.getUnlessRevoked()) {
-                permissions.removeAll(revocationsByRole
-                        .computeIfAbsent(grant.getRole(), RevokedPermissions::new)
-                        .getPermissions(grant));
-            }
+            permissions.removeAll(revocationsByRole
+                    .computeIfAbsent(grant.getRole(), role -> new RevokedPermissions(role, grantsByRole.get(role)))
+                    .getPermissions(grant));
             if (permissions.isEmpty()) {
                 continue;
             }

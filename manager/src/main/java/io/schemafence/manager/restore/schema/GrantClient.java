@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /** Reads and writes the target's grants and their guards. */
 public final class GrantClient {
     private static final Logger LOGGER = LoggerFactory.getLogger(GrantClient.class);
-    /** system_auth often has one replica, whose outage must not hold up a restore. */
+    /** For the writes that a fill record can repeat. system_auth often has one replica. */
     private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
 
     private final TargetNodes nodes;
@@ -67,7 +67,8 @@ public final class GrantClient {
 
     /** Waits until system_auth is available. */
     public void writeGrants(Grants grants) throws InterruptedException {
-        if (!grants.equals(Grants.getDefaultInstance())) {
+        // The first attempts log why the restore waits.
+        if (!grants.equals(Grants.getDefaultInstance()) && !tryWriteGrants(grants)) {
             LoopFutures.awaitResult(nodes.getLoop(), nodes.retryCall(() -> sendWrite(grants)));
         }
     }

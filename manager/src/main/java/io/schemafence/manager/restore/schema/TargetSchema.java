@@ -1,5 +1,6 @@
 package io.schemafence.manager.restore.schema;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.manager.eventloop.EventLoop;
@@ -20,6 +21,7 @@ import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.schema.ReserveTableCapacityRequest;
 import io.schemafence.protocol.schema.SchemaChange;
 import io.schemafence.protocol.schema.SchemaDescription;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -43,6 +45,8 @@ public final class TargetSchema {
 
     private static final int SHARED_CLUSTER_BATCH_SIZE = 100;
     private static final int MAX_DROP_ATTEMPT_COUNT = 30;
+    private static final Duration REVOCATION_BASE_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration REVOCATION_TIMEOUT_PER_TABLE = Duration.ofSeconds(1);
 
     /** Runs directly before each drop of a restore that takes a safety backup. */
     @FunctionalInterface
@@ -60,6 +64,7 @@ public final class TargetSchema {
     private final List<TablePlan> userTables;
     private final FailedTables failedTables;
     private boolean usesBulkEntries;
+    private boolean revokesGrantsOnDrop;
     private @Nullable Epoch blockEpoch;
 
     /** Creates the steps. {@code ownershipCheck} runs before each change, and throws if this manager must not make it. */
@@ -102,6 +107,11 @@ public final class TargetSchema {
     /** Makes the target reject the drop of a table that was altered after {@code epoch}, as by the removal of its write block. */
     public void guardDrops(Epoch epoch) {
         blockEpoch = epoch;
+    }
+
+    /** Sets whether the target has authorization, so that each node reads system_auth for each table or view that is dropped. */
+    public void setRevokesGrantsOnDrop(boolean revokesGrantsOnDrop) {
+        this.revokesGrantsOnDrop = revokesGrantsOnDrop;
     }
 
     /** Returns a reason for which the target would now reject a drop that is guarded by {@code epoch}. */
@@ -366,6 +376,23 @@ public final class TargetSchema {
                 return;
             }
         }
+        if (revokesGrantsOnDrop && !batches.isEmpty()) {
+            awaitRevocations(Iterables.getLast(batches));
+        }
+    }
+
+    /**
+     * Lets the nodes apply the drops of {@code batch} before the next log entry exists. That entry can block the threads
+     * that a node's reads of system_auth need, so that each read times out. The wait is bounded, because the tables are
+     * absent meanwhile. See journal/replace-stalls-metadata-log.md.
+     */
+    private void awaitRevocations(List<TablePlan> batch) throws InterruptedException {
+        CompletableFuture<?> agreement = schema.awaitEpoch(schema.readLatestEpoch());
+        CompletableFuture<?> timeout = LoopFutures.createTimer(
+                loop,
+                REVOCATION_BASE_TIMEOUT.plus(REVOCATION_TIMEOUT_PER_TABLE.multipliedBy(
+                        GrantClient.listResources(batch).size())));
+        loop.runUntil(() -> agreement.isDone() || timeout.isDone());
     }
 
     /** Repeats {@code dropCheck} whenever the target finds it too old. Returns the cause if no further table may be dropped. */
