@@ -235,6 +235,32 @@ class GrantLifecycleIT {
     }
 
     @Test
+    void restoreWithoutRolesUndoesTheDropButNotAnEarlierRevocation() {
+        String backupId = createAndBackUpTable("plain", "GRANT MODIFY ON plain.items TO plain");
+        executeStatements("REVOKE MODIFY ON plain.items FROM plain", "DROP TABLE plain.items");
+
+        cluster.runJson("restore", backupId);
+
+        assertThat(listPermissions("plain")).containsExactly("SELECT <table plain.items>");
+    }
+
+    @Test
+    void revocationInANewerBackupWinsOverARestoredGrant() {
+        String olderBackupId = createAndBackUpTable("newer", "GRANT MODIFY ON newer.items TO newer");
+        executeStatements("REVOKE MODIFY ON newer.items FROM newer");
+        String newerBackupId = Restores.backUpKeyspace(cluster, "system_auth");
+        // A new cluster has no tombstones. The node applies the type only after the listeners of the drop.
+        executeStatements(
+                "DROP TABLE newer.items", "CREATE TYPE newer.unused (x int)", "TRUNCATE system_auth.role_permissions");
+        cluster.runJson("restore", olderBackupId, "--roles");
+        assertThat(listPermissions("newer")).hasSize(2);
+
+        cluster.runJson("restore", newerBackupId, "--include", "system_auth.*", "--roles");
+
+        assertThat(listPermissions("newer")).containsExactly("SELECT <table newer.items>");
+    }
+
+    @Test
     @ExpectedFailure("permissions after REVOKE, GRANT and DROP")
     void restoreOfRolesKeepsARevocationThatAnotherGrantFollowed() {
         String backupId = createAndBackUpTable("regranted");
@@ -331,8 +357,12 @@ class GrantLifecycleIT {
                 "CREATE FUNCTION vectors.f(a vector<point, 2>) CALLED ON NULL INPUT RETURNS int LANGUAGE java AS 'return 1;'",
                 "GRANT EXECUTE ON FUNCTION vectors.f(vector<point, 2>) TO vectors");
         List<String> expected = listPermissions("vectors");
-        executeStatements(
-                "REVOKE EXECUTE ON FUNCTION vectors.f(vector<point, 2>) FROM vectors", "DROP KEYSPACE vectors");
+        // A REVOKE would keep the grant from returning.
+        session.execute("SELECT resource FROM system_auth.role_permissions WHERE role = 'vectors'")
+                .forEach(row -> session.execute(
+                        "DELETE FROM system_auth.role_permissions WHERE role = 'vectors' AND resource = ?",
+                        row.getString(0)));
+        executeStatements("DROP KEYSPACE vectors");
         Polling.waitUntil(
                 "the drop has revoked the grants",
                 () -> listPermissions("vectors").isEmpty());

@@ -1,5 +1,6 @@
 package io.schemafence.plugin.ddl;
 
+import com.google.common.collect.Maps;
 import io.schemafence.plugin.node.PluginThreads;
 import io.schemafence.plugin.replica.PeerRoleReader;
 import io.schemafence.protocol.plugin.CallStatus;
@@ -7,7 +8,6 @@ import io.schemafence.protocol.plugin.PluginException;
 import io.schemafence.protocol.schema.Grants;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -39,7 +39,8 @@ import org.apache.cassandra.utils.FBUtilities;
  * row. CQL shows neither, so this reads the replicas directly.
  */
 final class RevokedPermissions {
-    private final Map<String, Set<String>> permissionsByResource = new HashMap<>();
+    private final Map<String, Map<String, Long>> revocationMicrosByResource = new HashMap<>();
+    private final Map<String, Long> deletionMicrosByResource = new HashMap<>();
     private final long roleDropMicros;
 
     /** Reads the rows of {@code grants}. Fails with {@code UNAVAILABLE} unless a quorum of the replicas of {@code role} answers. */
@@ -59,18 +60,32 @@ final class RevokedPermissions {
         if (grant.getTimestampMicros() <= roleDropMicros) {
             return Set.copyOf(grant.getPermissionsList());
         }
-        return grant.getUnlessRevoked() ? permissionsByResource.getOrDefault(grant.getResource(), Set.of()) : Set.of();
+        return grant.getUnlessRevoked()
+                ? Maps.filterValues(
+                                revocationMicrosByResource.getOrDefault(grant.getResource(), Map.of()),
+                                micros -> micros >= grant.getTimestampMicros())
+                        .keySet()
+                : Set.of();
+    }
+
+    /** Returns whether a tombstone could hide a write of {@code grant} with its saved timestamp. */
+    boolean isShadowed(Grants.Grant grant) {
+        // A plan of an older version has the timestamp 0.
+        return grant.getTimestampMicros() <= deletionMicrosByResource.getOrDefault(grant.getResource(), 0L);
     }
 
     private void addTombstones(Row row) {
+        String resource = UTF8Type.instance.compose(row.clustering().bufferAt(0));
+        long deletionMicros = Math.max(0, row.deletion().time().markedForDeleteAt());
         for (Cell<?> cell : row.cells()) {
             if (cell.isTombstone()) {
-                permissionsByResource
-                        .computeIfAbsent(
-                                UTF8Type.instance.compose(row.clustering().bufferAt(0)), resource -> new HashSet<>())
-                        .add(UTF8Type.instance.compose(cell.path().get(0)));
+                deletionMicros = Math.max(deletionMicros, cell.timestamp());
+                revocationMicrosByResource
+                        .computeIfAbsent(resource, key -> new HashMap<>())
+                        .put(UTF8Type.instance.compose(cell.path().get(0)), cell.timestamp());
             }
         }
+        deletionMicrosByResource.put(resource, deletionMicros);
     }
 
     private static List<UnfilteredRowIterator> readQuorum(String role, List<Grants.Grant> grants) {

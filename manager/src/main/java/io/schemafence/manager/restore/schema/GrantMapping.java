@@ -6,7 +6,6 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import io.schemafence.manager.restore.plan.SchemaIndex;
 import io.schemafence.manager.restore.plan.TableName;
-import io.schemafence.manager.restore.plan.TablePlans;
 import io.schemafence.protocol.format.KeyspaceDefinition;
 import io.schemafence.protocol.format.RestorePlan;
 import io.schemafence.protocol.format.TablePlan;
@@ -30,7 +29,6 @@ public final class GrantMapping {
     private final Map<String, KeyspaceDefinition> keyspacesBySource = new HashMap<>();
     private final Set<String> unfinishedResources = new HashSet<>();
     private final SchemaIndex current;
-    private final boolean restoresRoles;
     private final Set<String> sourceKeyspaces = new TreeSet<>();
 
     /**
@@ -44,7 +42,6 @@ public final class GrantMapping {
             SchemaIndex current,
             Predicate<TablePlan> wasReplacedBefore) {
         this.current = current;
-        restoresRoles = !TablePlans.filterByAction(plan, TablePlan.Action.MERGE).isEmpty();
         for (TablePlan table : plan.getTablesList()) {
             boolean isUnfinished = !table.getPreviousRestoreId().isEmpty();
             // A table that an unfinished restore has created lacks the grants of roles that did not exist yet.
@@ -104,7 +101,7 @@ public final class GrantMapping {
                         .ifPresent(resource -> mapped.addGrants(grant.toBuilder()
                                 .setResource(resource)
                                 .setUnlessRevoked(unfinishedResources.contains(resource)
-                                        || (restoresRoles && resource.equals(grant.getResource()))))));
+                                        || resource.equals(grant.getResource())))));
         return mapped.build();
     }
 

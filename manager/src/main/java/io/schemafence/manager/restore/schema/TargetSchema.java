@@ -1,6 +1,5 @@
 package io.schemafence.manager.restore.schema;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.manager.eventloop.EventLoop;
@@ -377,7 +376,7 @@ public final class TargetSchema {
             }
         }
         if (revokesGrantsOnDrop && !batches.isEmpty()) {
-            awaitRevocations(Iterables.getLast(batches));
+            awaitRevocations(batches.get(batches.size() - 1));
         }
     }
 
