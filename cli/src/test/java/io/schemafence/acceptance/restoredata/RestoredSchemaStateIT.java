@@ -177,6 +177,36 @@ class RestoredSchemaStateIT {
     }
 
     @Test
+    void tableWhoseIndexHasTombstonesIsNotFilled() {
+        cluster.executeDdl(
+                TableRows.createKeyspace("unindexed", 1),
+                "CREATE TABLE unindexed.items (k int PRIMARY KEY, v int)",
+                "CREATE INDEX ON unindexed.items (v) USING 'legacy_local_table'");
+        cluster.executeCql("INSERT INTO unindexed.items (k, v) VALUES (0, 1)");
+        String backupId = backUpKeyspace(cluster, "unindexed");
+        cluster.getNode(1).flushTables("unindexed");
+        deleteAndPurgeItems("unindexed");
+
+        assertThat(cluster.runCli("restore", backupId).stderr()).contains("unindexed.items holds data", "--replace");
+    }
+
+    @Test
+    void incrementAfterAFillIgnoresTheDeletedCounter() {
+        String increment = "UPDATE counted.items SET v = v + 1000 WHERE k = 0";
+        cluster.executeDdl(
+                TableRows.createKeyspace("counted", 1), "CREATE TABLE counted.items (k int PRIMARY KEY, v counter)");
+        cluster.executeCql(increment);
+        String backupId = backUpKeyspace(cluster, "counted");
+        deleteAndPurgeItems("counted");
+        cluster.runJson("restore", backupId);
+
+        cluster.executeCql(increment);
+
+        assertThat(cluster.executeCql("SELECT v FROM counted.items").one().getLong(0))
+                .isEqualTo(2000);
+    }
+
+    @Test
     @Order(Order.DEFAULT + 1)
     void tableWithPaxosStateIsNotFilled() {
         String backupId = createAndBackUpItems(cluster, "conditional", 1);
@@ -217,7 +247,7 @@ class RestoredSchemaStateIT {
             return cluster.getNode(1)
                     .runNodetool("tablestats", keyspace + ".items")
                     .stdout()
-                    .contains("\tSSTable count: 0");
+                    .matches("(?s).*\tTable: items\\R\\s*SSTable count: 0\\R.*");
         });
     }
 

@@ -286,7 +286,7 @@ final class RestorePreparation {
             } else if (paxosIds.contains(table.getTarget().getId()) && !request.hasOption(RestoreOption.SCHEMA_ONLY)) {
                 findings.addProblem(
                         "Table " + name
-                                + " has had lightweight transactions, which Cassandra can apply again to the restored rows; use --replace or --rename");
+                                + " has had Accord or lightweight transactions, which Cassandra can apply again to the restored rows; use --replace or --rename");
             }
         }
     }

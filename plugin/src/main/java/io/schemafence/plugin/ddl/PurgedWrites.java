@@ -3,17 +3,22 @@ package io.schemafence.plugin.ddl;
 import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.PluginException;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.SystemKeyspace;
 import org.apache.cassandra.db.commitlog.CommitLog;
 import org.apache.cassandra.db.commitlog.CommitLogPosition;
 import org.apache.cassandra.io.util.File;
+import org.apache.cassandra.schema.TableId;
+import org.apache.cassandra.schema.TableMetadata;
+import org.apache.cassandra.service.CacheService;
 import org.apache.cassandra.utils.SyncUtil;
 
 /**
- * Keeps a crash from bringing back the deletions that have emptied a table. Cassandra replays each write that neither an
- * SSTable's commit log intervals nor a truncation record covers, and a purge removes those SSTables.
+ * Keeps the former writes of an emptied table from changing its restored rows. After a crash, Cassandra replays each write
+ * that neither an SSTable's commit log intervals nor a truncation record covers, and a purge removes those SSTables.
  */
 final class PurgedWrites {
     private PurgedWrites() {}
@@ -35,6 +40,27 @@ final class PurgedWrites {
                     "Cannot recycle the commit log up to segment " + segmentId
                             + ", which may hold deletions of the existing tables");
         }
+    }
+
+    /** A deletion leaves the node's shard in the counter cache, and the next increment would add it to the restored value. */
+    static void discardCachedCounters(List<ColumnFamilyStore> emptyStores) {
+        emptyStores.stream()
+                .map(ColumnFamilyStore::metadata)
+                .filter(TableMetadata::isCounter)
+                .forEach(CacheService.instance::invalidateCounterCacheForCf);
+    }
+
+    /**
+     * Returns the Accord tables that were truncated, or flushed since the node's start. Accord replays its journal from the last
+     * drain, whatever the truncation record says, and its segments cannot be discarded.
+     */
+    static Set<TableId> listReplayableAccordTables(List<ColumnFamilyStore> stores) {
+        return stores.stream()
+                .filter(store -> store.metadata().requiresAccordSupport())
+                .filter(store -> store.metric.memtableSwitchCount.getCount() > 0
+                        || SystemKeyspace.getTruncatedPosition(store.metadata.id) != null)
+                .map(store -> store.metadata.id)
+                .collect(Collectors.toSet());
     }
 
     /** Returns -1 unless {@code store} was flushed after both the node's start and its last truncation. */

@@ -1,6 +1,7 @@
 package io.schemafence.plugin.ddl;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.schemafence.plugin.metadata.LogCatchUp;
@@ -60,13 +61,16 @@ final class TableInspector {
                     && stores.stream().allMatch(TableInspector::isEveryIndexKnownToBeBuilt));
         }
         if (request.getDiscardPurgedWrites()) {
-            PurgedWrites.discardSegments(stores.stream()
+            List<ColumnFamilyStore> emptyStores = stores.stream()
                     .filter(store -> !holdsData(store))
                     .flatMap(TableInspector::streamWithViews)
-                    .toList());
+                    .toList();
+            PurgedWrites.discardSegments(emptyStores);
+            PurgedWrites.discardCachedCounters(emptyStores);
         }
-        Set<org.apache.cassandra.schema.TableId> paxosTableIds =
-                request.getReadPaxosTableIds() ? PaxosProposals.listTablesWithState() : Set.of();
+        Set<org.apache.cassandra.schema.TableId> paxosTableIds = request.getReadPaxosTableIds()
+                ? Sets.union(PaxosProposals.listTablesWithState(), PurgedWrites.listReplayableAccordTables(stores))
+                : Set.of();
         boolean hasLaggingPeer = false;
         for (ByteString hostId : request.getPeerHostIdsList()) {
             hasLaggingPeer = hasLaggingPeer || isLagging(hostId, Epoch.create(request.getMinimumEpoch()));
@@ -124,9 +128,9 @@ final class TableInspector {
         return inspection.build();
     }
 
-    /** A view's tombstones can outlast those of its table, and would hide the restored rows. */
+    /** The tombstones of a view or a legacy index can outlast those of its table, and would hide the restored rows. */
     private static boolean holdsData(ColumnFamilyStore table) {
-        return streamWithViews(table)
+        return Stream.concat(streamWithViews(table), table.indexManager.getAllIndexColumnFamilyStores().stream())
                 .map(store -> store.getTracker().getView())
                 .anyMatch(data ->
                         !data.liveSSTables().isEmpty() || !Iterables.all(data.getAllMemtables(), Memtable::isClean));
