@@ -13,3 +13,7 @@ because that reason can hide the mark. The rule applies to new expiries only, so
 **Failed attempt.** The first version kept it with `window: 0` too, which must expire every unheld point. `PointSimulationTest` found that.
 
 **Test.** `PointSeriesTest.sourceOfAFailedRestoreStaysUntilABackupHasNoUnfinishedTable`.
+
+**Still open.** An independent tester of stores and retention renamed a keyspace into one that every schedule excludes. The next scheduled backup had no unfinished table,
+so the source point expired with the window. The catalog does not record a restore's targets. Waiting for a backup of all tables was considered, and not built:
+a cluster whose schedules exclude anything would keep that point's series for ever. `PointSeriesTest.sourceOfAFailedRestoreStaysWhileNoScheduleSelectsItsTarget` is expected to fail.

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.process.Polling;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -43,6 +44,28 @@ class DatacenterGapIT {
 
         checks.runNodetool(2, "repair", "--full", "repaired");
         GapChecks.assertQuorum(checks.backUpWithoutAgent(1, table));
+    }
+
+    @Test
+    void rebuildAfterASecondIncreaseClosesNoGap() {
+        SequenceTable recorded = new SequenceTable(cluster, "recorded", 1);
+        SequenceTable consecutive = new SequenceTable(cluster, "consecutive", 1);
+        String firstIncrease = " WITH replication = {'class': 'NetworkTopologyStrategy', 'datacenter1': 2}";
+        recorded.appendRows(ROW_COUNT, 8);
+        consecutive.appendRows(ROW_COUNT, 8);
+        cluster.executeDdl("ALTER KEYSPACE recorded" + firstIncrease);
+        checks.assertSavedWithGap(2, "replication_changed", recorded);
+        cluster.executeDdl("ALTER KEYSPACE consecutive" + firstIncrease);
+        for (String keyspace : List.of("consecutive", "recorded")) {
+            replicateToAllNodes(keyspace);
+            // Node 3 has no row of the keyspace.
+            checks.runNodetool(2, "rebuild", "-ks", keyspace, "datacenter2");
+        }
+
+        JsonNode backup = checks.backUpWithoutAgent(1, recorded, consecutive);
+
+        checks.assertUncounted(backup, 2, "replication_changed");
+        assertThat(checks.getKeyspaces(backup, 2, "replication_changed")).contains("recorded", "consecutive");
     }
 
     @Test

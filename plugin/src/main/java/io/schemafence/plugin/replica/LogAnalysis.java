@@ -5,6 +5,7 @@ import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import io.schemafence.plugin.node.PluginThreads;
 import io.schemafence.protocol.format.DataGap;
 import io.schemafence.protocol.format.TokenRanges;
@@ -51,6 +52,7 @@ final class LogAnalysis {
             Set.of(DataGap.Cause.REPLACED_NODE, DataGap.Cause.NODE_REMOVED, DataGap.Cause.JOINED_WITHOUT_STREAMING);
 
     private final List<RingEvent> localEvents = new ArrayList<>();
+    private final Set<String> changedKeyspaces = new HashSet<>();
     private final LogSummary.Builder summary;
     private final ClusterMetadata metadata;
     private final StreamSources sources;
@@ -165,6 +167,15 @@ final class LogAnalysis {
             }
         }
         return gaps;
+    }
+
+    /** Returns the tables whose replication has changed. A rebuild closes no earlier gap of theirs, since it may copy from a new, empty replica. */
+    List<TableId> listTablesWithChangedReplication() {
+        return changedKeyspaces.stream()
+                .flatMap(keyspace -> metadata.schema.maybeGetKeyspaceMetadata(keyspace).stream())
+                .flatMap(keyspace -> Streams.stream(keyspace.tablesAndViews()))
+                .map(table -> table.id)
+                .toList();
     }
 
     /** Includes the keyspaces whose gaps are in ranges that the node has passed on since. */
@@ -286,6 +297,11 @@ final class LogAnalysis {
                     summary.getEventsList().stream()
                             .anyMatch(event -> event.getCause() == DataGap.Cause.REPLICATION_CHANGED
                                     && event.getKeyspacesList().contains(keyspace)));
+            changedKeyspaces.add(keyspace);
+            localEvents.replaceAll(event ->
+                    event.getRebuildSuffices() && event.getKeyspacesList().contains(keyspace)
+                            ? event.toBuilder().clearRebuildSuffices().build()
+                            : event);
             localEvents.addAll(change.listLocalEvents());
             summary.addAllEvents(change.listInheritableEvents());
         }

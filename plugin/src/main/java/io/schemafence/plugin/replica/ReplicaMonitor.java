@@ -220,6 +220,9 @@ public final class ReplicaMonitor implements AutoCloseable {
         }
         Map<TableId, TableGap> gaps = analysis.findGaps(MetadataLogReader::readApplyMillis);
         ledger.markKeyspaces(analysis.listKeyspacesWithEvents());
+        for (TableId id : analysis.listTablesWithChangedReplication()) {
+            ledger.findGap(id).ifPresent(gap -> ledger.replaceGap(id, gap, gap.requireRepair()));
+        }
         if (!gaps.isEmpty()
                 || !ledger.hasCheckedSources()
                 || analysis.dependsOnGossip()

@@ -74,6 +74,11 @@ record TableGap(
                 dataLost || newer.dataLost);
     }
 
+    /** Returns this gap as one that no rebuild closes. */
+    TableGap requireRepair() {
+        return new TableGap(cause, ranges, repairedDataRanges, false, eventMillis, dataLost);
+    }
+
     /** Returns whether {@link #closeRanges} would change this gap. */
     boolean isReducedBy(RangeSet<Long> copiedRanges, boolean includesRepairedData) {
         return copiedRanges.asRanges().stream()

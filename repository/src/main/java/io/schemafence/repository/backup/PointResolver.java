@@ -40,39 +40,43 @@ public final class PointResolver {
         if (!isPointName(name)) {
             return Optional.empty();
         }
-        BackupEntry point = name.equals(LATEST_POINT)
-                ? readNewestPoint(store, state)
-                : new RecoveryPoints(store).readPoint(state, BackupId.parse(name));
-        BackupEntry current = DamageScanner.addRecordedDamage(store, state, point);
-        return Optional.of(
-                name.equals(LATEST_POINT)
-                        ? skipDamagedPoints(store, state, current, TableSet.of(selection))
-                        : new ResolvedBackup(
-                                current,
-                                BackupResolver.describeUnrestored(new BackupHistory(state), point).stream()
-                                        .toList()));
+        if (name.equals(LATEST_POINT)) {
+            return Optional.of(skipDamagedPoints(store, state, TableSet.of(selection)));
+        }
+        BackupEntry point = new RecoveryPoints(store).readPoint(state, BackupId.parse(name));
+        return Optional.of(new ResolvedBackup(
+                DamageScanner.addRecordedDamage(store, state, point),
+                BackupResolver.describeUnrestored(new BackupHistory(state), point).stream()
+                        .toList()));
     }
 
-    private static ResolvedBackup skipDamagedPoints(
-            ObjectStore store, CatalogState state, BackupEntry newest, TableSet tables) {
+    private static ResolvedBackup skipDamagedPoints(ObjectStore store, CatalogState state, TableSet tables) {
+        RecoveryPoints points = new RecoveryPoints(store);
+        List<BackupId> examinedIds = new ArrayList<>();
+        BackupEntry newest = DamageScanner.addRecordedDamage(store, state, readNewestPoint(points, state, examinedIds));
         BackupEntry point = Optional.ofNullable(newest.damage())
                 .filter(damage -> damage.mayAffect(tables))
                 .flatMap(damage -> DamageScanner.findNewestUndamagedPoint(store, state, tables))
                 .orElse(newest);
         checkRestoredCluster(state, point);
         List<String> warnings = new ArrayList<>(describeNewerBackup(state, point, tables));
-        if (!point.id().equals(newest.id())) {
-            warnings.add(LATEST_POINT + " is " + point.id() + ". The newer recovery points, up to " + newest.id()
+        if (!point.id().equals(examinedIds.get(0))) {
+            warnings.add(LATEST_POINT + " is " + point.id() + ". The newer recovery points, up to " + examinedIds.get(0)
                     + ", are damaged");
         }
         return new ResolvedBackup(point, warnings);
     }
 
-    private static BackupEntry readNewestPoint(ObjectStore store, CatalogState state) {
-        return new RecoveryPoints(store)
-                .findNewestPoint(state)
-                .orElseThrow(
-                        () -> new CatalogRefusalException(Refusal.NOT_FOUND, "The repository holds no recovery point"));
+    /** Returns the newest point whose entry is readable, and adds the ID of each point up to it to {@code examinedIds}. */
+    private static BackupEntry readNewestPoint(RecoveryPoints points, CatalogState state, List<BackupId> examinedIds) {
+        for (BackupId id : points.listNewestFirst(state)) {
+            examinedIds.add(id);
+            Optional<BackupEntry> point = points.findReadablePoint(state, id);
+            if (point.isPresent()) {
+                return point.get();
+            }
+        }
+        throw new CatalogRefusalException(Refusal.NOT_FOUND, "The repository holds no recovery point");
     }
 
     private static void checkRestoredCluster(CatalogState state, BackupEntry point) {

@@ -239,7 +239,7 @@ public final class Catalog {
         CatalogEvent event = encoded.record().event();
         if (event instanceof BackupEvents.BackupStarted) {
             // The records of repeated failures would leave no piece for an expiry.
-            reserve.refillAfterUse();
+            reserve.refillAfterUse(reader.getCachedState());
         }
         boolean hasPrimary = (event instanceof BackupEvents.BackupStarted
                         || event instanceof SessionEvents.SessionOpened

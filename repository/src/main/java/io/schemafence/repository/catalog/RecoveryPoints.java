@@ -72,9 +72,14 @@ public final class RecoveryPoints {
 
     /** Reads the points whose entries are readable, lazily. */
     public Iterable<BackupEntry> readNewestFirst(CatalogState state) {
-        return FluentIterable.from(Lists.reverse(state.pointSeries()))
-                .transformAndConcat(series -> Lists.reverse(listPoints(series)))
+        return FluentIterable.from(listNewestFirst(state))
                 .transformAndConcat(id -> findReadablePoint(state, id).stream().toList());
+    }
+
+    /** Lists the points of one series at a time, lazily. */
+    public Iterable<BackupId> listNewestFirst(CatalogState state) {
+        return FluentIterable.from(Lists.reverse(state.pointSeries()))
+                .transformAndConcat(series -> Lists.reverse(listPoints(series)));
     }
 
     /** Returns empty unless {@code id} names a retained point whose entry is readable. */

@@ -42,9 +42,16 @@ public final class SpaceReserve {
         }
     }
 
-    /** Fills the reserve if this instance has deleted a piece, and throws {@link StoreException} if that does not fit. */
-    void refillAfterUse() {
-        if (hasReleasedPiece) {
+    /**
+     * Fills the reserve if this instance has deleted a piece, and throws {@link StoreException} if that does not fit. It stays
+     * exhausted while a backup of {@code state} lacks its root manifest, since only then do readers look for such backups.
+     */
+    void refillAfterUse(CatalogState state) {
+        if (hasReleasedPiece
+                && (!isExhausted()
+                        || StoredRoots.listRoots(store)
+                                .findBackupsWithoutRoot(state)
+                                .isEmpty())) {
             fillReserve();
             hasReleasedPiece = false;
         }

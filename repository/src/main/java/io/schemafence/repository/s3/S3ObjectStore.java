@@ -43,6 +43,7 @@ import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
@@ -151,6 +152,7 @@ public final class S3ObjectStore implements ObjectStore {
             try (ResponseInputStream<GetObjectResponse> input =
                     client.getObject(request -> request.bucket(bucket).key(resolveKey(key)))) {
                 byte[] bytes = input.readAllBytes();
+                checkETag(input.response().eTag());
                 if (bytes.length == 0 && input.response().contentLength() == null) {
                     throw new IOException("The response has neither a body nor a Content-Length");
                 }
@@ -159,6 +161,13 @@ public final class S3ObjectStore implements ObjectStore {
                 return Optional.empty();
             }
         });
+    }
+
+    /** A proxy's own page can have status 200, and would pass for a corrupt object. */
+    private static void checkETag(@Nullable String eTag) throws IOException {
+        if (eTag == null) {
+            throw new IOException("The response has no ETag, so it does not describe an object");
+        }
     }
 
     @Override
@@ -171,9 +180,10 @@ public final class S3ObjectStore implements ObjectStore {
     public OptionalLong findSize(String key) {
         return execute("read the size of", key, () -> {
             try {
-                return OptionalLong.of(
-                        client.headObject(request -> request.bucket(bucket).key(resolveKey(key)))
-                                .contentLength());
+                HeadObjectResponse response =
+                        client.headObject(request -> request.bucket(bucket).key(resolveKey(key)));
+                checkETag(response.eTag());
+                return OptionalLong.of(response.contentLength());
             } catch (NoSuchKeyException e) {
                 return OptionalLong.empty();
             }

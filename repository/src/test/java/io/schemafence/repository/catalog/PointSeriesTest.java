@@ -2,6 +2,7 @@ package io.schemafence.repository.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
@@ -58,6 +59,24 @@ class PointSeriesTest {
 
         fixture.takeBackup(TableSelection.ALL);
         assertThat(fixture.getCatalog().read().listExpirableSeries()).hasSize(1);
+    }
+
+    /** journal/failed-restore-loses-source-point.md */
+    @Test
+    @ExpectedFailure("expirable series although no backup has examined the target")
+    void sourceOfAFailedRestoreStaysWhileNoScheduleSelectsItsTarget() {
+        failRestoreOfPoint();
+        BackupEvents.BackupStarted start = fixture.createStart(
+                new TableSelection(List.of(), List.of("scratch.*")),
+                CatalogFixture.CLUSTER,
+                new ScheduleSlot("hourly", Instant.EPOCH));
+        fixture.append(start);
+        CatalogState state =
+                fixture.append(CatalogFixture.createCommit(start.id(), BackupStatus.RESTORABLE, List.of()));
+
+        assertThat(state.listExpirableSeries())
+                .as("expirable series although no backup has examined the target")
+                .isEmpty();
     }
 
     @Test

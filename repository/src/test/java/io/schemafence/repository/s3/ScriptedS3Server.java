@@ -79,9 +79,7 @@ final class ScriptedS3Server implements AutoCloseable {
                 exchange.getRequestURI().getPath(),
                 exchange.getRequestHeaders(),
                 new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8)));
-        if (exchange.getRequestMethod().equals("PUT")) {
-            exchange.getResponseHeaders().set("ETag", "scripted");
-        }
+        exchange.getResponseHeaders().set("ETag", "scripted");
         Objects.requireNonNullElse(responses.poll(), createError(400, "UnexpectedRequest"))
                 .handle(exchange);
     }
