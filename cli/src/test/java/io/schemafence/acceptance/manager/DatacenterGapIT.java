@@ -5,20 +5,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.process.Polling;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Repairs and rebuilds in a cluster whose nodes 1 and 2 are in one datacenter, and node 3 in another. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class DatacenterGapIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
 
     private static final int ROW_COUNT = 100;
+    private static final String ALL_NODES_REPLICATION = " WITH replication = {'class': 'NetworkTopologyStrategy', 'datacenter1': 2, 'datacenter2': 1}";
 
     private static TestCluster cluster;
     private static GapChecks checks;
@@ -96,9 +103,31 @@ class DatacenterGapIT {
         table.assertRestoresRows(cluster, backup, ROW_COUNT);
     }
 
+    @Test
+    @Order(Order.DEFAULT + 1)
+    void removalOfADatacenterLeavesNoQuorumOfEarlierWrites() {
+        cluster.executeDdl("CREATE KEYSPACE shrunk" + ALL_NODES_REPLICATION, "CREATE TABLE shrunk.items (k int PRIMARY KEY)");
+        CassandraNode removed = cluster.getNode(3);
+        String hostId = removed.getHostId();
+        cluster.getAgent(3).kill();
+        removed.stop();
+        Polling.waitUntil(
+                "node 3 is marked down",
+                () -> cluster.getRunningNodes().stream()
+                        .noneMatch(peer -> peer.getLiveAddresses().contains(removed.getAddress())));
+        checks.runNodetool(1, "removenode", "--force", hostId);
+        cluster.awaitSchemaAgreement();
+        Supplier<JsonNode> backUp = () -> checks.callWithoutAgent(
+                1, () -> cluster.runCli("backup", "--json", "--include", "shrunk.*").parseJson());
+
+        checks.assertUncounted(backUp.get(), 2, "replication_changed");
+
+        checks.runNodetool(2, "repair", "--full", "shrunk");
+        GapChecks.assertQuorum(backUp.get());
+    }
+
     private static void replicateToAllNodes(String keyspace) {
-        cluster.executeDdl("ALTER KEYSPACE " + keyspace
-                + " WITH replication = {'class': 'NetworkTopologyStrategy', 'datacenter1': 2, 'datacenter2': 1}");
+        cluster.executeDdl("ALTER KEYSPACE " + keyspace + ALL_NODES_REPLICATION);
     }
 
     private static void limitStreams(String megabitsPerSecond) {
