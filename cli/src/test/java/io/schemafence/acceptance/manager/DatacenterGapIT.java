@@ -25,7 +25,8 @@ class DatacenterGapIT {
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
 
     private static final int ROW_COUNT = 100;
-    private static final String ALL_NODES_REPLICATION = " WITH replication = {'class': 'NetworkTopologyStrategy', 'datacenter1': 2, 'datacenter2': 1}";
+    private static final String ALL_NODES_REPLICATION =
+            " WITH replication = {'class': 'NetworkTopologyStrategy', 'datacenter1': 2, 'datacenter2': 1}";
 
     private static TestCluster cluster;
     private static GapChecks checks;
@@ -106,7 +107,8 @@ class DatacenterGapIT {
     @Test
     @Order(Order.DEFAULT + 1)
     void removalOfADatacenterLeavesNoQuorumOfEarlierWrites() {
-        cluster.executeDdl("CREATE KEYSPACE shrunk" + ALL_NODES_REPLICATION, "CREATE TABLE shrunk.items (k int PRIMARY KEY)");
+        cluster.executeDdl(
+                "CREATE KEYSPACE shrunk" + ALL_NODES_REPLICATION, "CREATE TABLE shrunk.items (k int PRIMARY KEY)");
         CassandraNode removed = cluster.getNode(3);
         String hostId = removed.getHostId();
         cluster.getAgent(3).kill();
@@ -118,7 +120,9 @@ class DatacenterGapIT {
         checks.runNodetool(1, "removenode", "--force", hostId);
         cluster.awaitSchemaAgreement();
         Supplier<JsonNode> backUp = () -> checks.callWithoutAgent(
-                1, () -> cluster.runCli("backup", "--json", "--include", "shrunk.*").parseJson());
+                1,
+                () -> cluster.runCli("backup", "--json", "--include", "shrunk.*")
+                        .parseJson());
 
         checks.assertUncounted(backUp.get(), 2, "replication_changed");
 

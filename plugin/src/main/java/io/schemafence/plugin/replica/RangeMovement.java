@@ -75,6 +75,14 @@ final class RangeMovement {
             log.getEventsList().forEach(earlier -> events.add(inheritEvent(earlier, fromAnyReplica)));
             reads.removals.keySet().forEach(source -> events.addAll(inheritFromSource(source, log, sources)));
         }
+        // The remaining replicas may have missed writes whose quorum included the removed one. Unlike NODE_REMOVED,
+        // this
+        // cause does not count as a loss of the node's unreplicated keyspaces.
+        events.add(createEvent(
+                RingEvent.newBuilder()
+                        .setCause(DataGap.Cause.REPLICATION_CHANGED)
+                        .build(),
+                removedRanges.difference(addedRanges)));
         events.removeIf(event -> event.getRangesCount() == 0 || event.getKeyspacesCount() == 0);
         return events;
     }
