@@ -56,7 +56,7 @@ import java.util.stream.Stream;
  * directory without that file is incomplete. A data-only backup has one schema.cql in each node's directory instead.
  */
 public final class BackupDownloader {
-    private static final int MANIFEST_THREAD_COUNT = 8;
+    static final int MANIFEST_THREAD_COUNT = 8;
 
     private final Repository repository;
     private final ObjectStore store;
@@ -78,14 +78,16 @@ public final class BackupDownloader {
                 store, repository.getCatalog().read(), request.backupId().value());
         RootManifest root = RootManifests.read(store, backup.requireResult().rootManifest());
         List<SavedNode> nodes = selectNodes(root, request.node());
+        FilterResolver filters = new FilterResolver(resources, root, request.outputDirectory());
         ClusterSchema provenSchema = root.hasSchema()
-                ? selectTables(
+                ? filters.resolveFilters(selectTables(
                         new SchemaStore(store).readKeyspaces(root.getSchema(), request.selection()::mayMatchKeyspace),
                         root,
-                        request.selection())
+                        request.selection()))
                 : null;
-        Function<SavedNode, ClusterSchema> schemas = node ->
-                provenSchema != null ? provenSchema : selectTables(readNodeSchema(node), root, request.selection());
+        Function<SavedNode, ClusterSchema> schemas = node -> provenSchema != null
+                ? provenSchema
+                : filters.resolveFilters(selectTables(readNodeSchema(node), root, request.selection()));
 
         Set<String> tableNames = new HashSet<>();
         nodes.forEach(node -> schemas.apply(node)

@@ -13,6 +13,7 @@ import io.schemafence.protocol.agent.StagingPlan;
 import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.RestoreSpaceGuard;
 import io.schemafence.protocol.plugin.StagingTarget;
@@ -75,6 +76,11 @@ record NodePlan(SourceNodes sources, List<PlannedTable> tables, StagingTarget ta
 
     StagingDirectories getDirectories() {
         return StagingDirectories.forTarget(target);
+    }
+
+    /** The path has the name of no restore, so {@link NodeStaging} deletes it if the agent stops meanwhile. */
+    Path generateTemporaryPath() {
+        return getDirectories().getDirectories(RestoreId.generate()).get(0);
     }
 
     /** Returns how many bytes fit before the first disk is full, given that each gets the rows of its own tokens. */

@@ -12,6 +12,7 @@ import io.schemafence.protocol.agent.NodeRestoreProgress;
 import io.schemafence.protocol.agent.ReadSavedGrantsRequest;
 import io.schemafence.protocol.agent.RestoreEstimate;
 import io.schemafence.protocol.agent.StagingPlan;
+import io.schemafence.protocol.format.KeyStrings;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.schema.Grants;
 
@@ -31,6 +32,11 @@ public final class NodeRestoreService extends NodeRestoreGrpc.NodeRestoreImplBas
     @Override
     public void readSavedGrants(ReadSavedGrantsRequest request, StreamObserver<Grants> observer) {
         CallErrors.answerCall(observer, () -> staging.readSavedGrants(request));
+    }
+
+    @Override
+    public void readKeyStrings(StagingPlan plan, StreamObserver<KeyStrings> observer) {
+        CallErrors.answerCall(observer, () -> staging.readKeyStrings(plan));
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.schemafence.agent.restore.worker.WorkerCommand;
 import io.schemafence.protocol.agent.ReadSavedGrantsRequest;
 import io.schemafence.protocol.agent.RestoreEstimate;
 import io.schemafence.protocol.agent.StagingPlan;
+import io.schemafence.protocol.format.KeyStrings;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.plugin.PluginClient;
 import io.schemafence.protocol.plugin.PluginException;
@@ -117,6 +118,13 @@ public final class NodeStaging implements Closeable {
             return new SavedGrantReader(plan).readGrants(resources, request.getKeyspacesList());
         } catch (RuntimeException e) {
             throw SavedGrantReader.classifyFailure(e);
+        }
+    }
+
+    KeyStrings readKeyStrings(StagingPlan request) throws IOException, InterruptedException {
+        try (NodePlan plan = resolvePlan(request)) {
+            return KeyStringReader.readKeyStrings(
+                    resources, plan.sources(), plan.tables().get(0), plan.generateTemporaryPath());
         }
     }
 

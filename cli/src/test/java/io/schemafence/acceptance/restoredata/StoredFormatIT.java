@@ -8,6 +8,7 @@ import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.acceptance.continuous.ContinuousBackups;
 import io.schemafence.repository.encryption.Keysets;
+import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Restores the committed repositories, which every later version must read. Never change them. For a new format, run
  * {@code StoredFormatIT#writeFixture} with {@code -Dschemafence.fixture=NAME}, and add the name below.
  *
- * <p>Commit 883ab03 wrote {@code format-2-released}, and b8f35dc wrote {@code format-3-point-log}. From the former on,
+ * <p>Commit 883ab03 wrote {@code format-2-released}, and b8f35dc wrote {@code format-3-point-log} and {@code format-2-view-filters}. From the former on,
  * {@code catalog/reserve}, 1 MiB of random bytes, is omitted.
  */
 class StoredFormatIT {
@@ -34,6 +35,8 @@ class StoredFormatIT {
     private static final Path FIXTURES = Path.of("src/test/fixtures").toAbsolutePath();
     private static final String FIXTURE_PROPERTY = "schemafence.fixture";
     private static final String KEY_FILE_NAME = "test-keys.json";
+
+    private static final String VIEW_FILTERS_BACKUP_ID = "20270109T210235Z-88b548";
 
     /** Ends the name of a fixture whose second backup has bases and log. */
     private static final String LOG_SUFFIX = "-log";
@@ -92,6 +95,43 @@ class StoredFormatIT {
                 assertThat(readJson(target, "SELECT JSON id, note FROM fixture.point"))
                         .containsExactlyInAnyOrder("{'id': 1, 'note': 'in base'}", "{'id': 4, 'note': 'in point'}");
             }
+        }
+    }
+
+    /**
+     * Version 0.2.0 saved the filters {@code status IN ('new', 'paid')} of by_status and {@code status IN ('new'', ''paid')} of
+     * one_string alike. by_region has two strings with =, and by_day has a range of dates.
+     */
+    @Test
+    void restoresUnescapedViewFiltersThatHaveOneMeaning() throws IOException {
+        Path fixture = FIXTURE.createDirectory();
+        TableFiles.copyFiles(FIXTURES.resolve("format-2-view-filters"), fixture);
+        try (TestCluster target = startCluster(fixture, 1, false)) {
+            CommandResult refusal = target.runCli("restore", "latest", "--read-only");
+            assertThat(refusal.exitCode()).isNotZero();
+            assertThat(refusal.stderr()).contains("View fixture.one_string").doesNotContain("View fixture.by_");
+
+            target.runJson("restore", "latest", "--read-only", "--exclude", "fixture.one_string");
+            assertThat(readIds(target, "by_status")).containsExactlyInAnyOrder(1, 2);
+            assertThat(readIds(target, "by_region")).containsExactly(1);
+            assertThat(readIds(target, "by_day")).containsExactlyInAnyOrder(2, 3);
+
+            Path download = FIXTURE.createDirectory();
+            target.runJson(
+                    "download",
+                    VIEW_FILTERS_BACKUP_ID,
+                    "--output-directory",
+                    download.toString(),
+                    "--exclude",
+                    "fixture.one_string");
+            assertThat(download.resolve("views.cql")).content().contains("status IN ('new', 'paid')");
+
+            target.executeCql("TRUNCATE fixture.orders");
+            target.executeDdl(
+                    "CREATE MATERIALIZED VIEW fixture.one_string AS SELECT * FROM fixture.orders WHERE id IS NOT NULL AND region IS NOT NULL"
+                            + " AND status IN ('new'', ''paid') AND day IS NOT NULL PRIMARY KEY (status, id, region, day)");
+            target.runJson("restore", "latest", "--read-only");
+            assertThat(readIds(target, "one_string")).containsExactly(4);
         }
     }
 
@@ -181,6 +221,12 @@ class StoredFormatIT {
                         fixture.resolve(KEY_FILE_NAME).toString());
             }
         });
+    }
+
+    private static List<Integer> readIds(TestCluster cluster, String view) {
+        return cluster.executeCql("SELECT id FROM fixture." + view)
+                .map(row -> row.getInt(0))
+                .all();
     }
 
     private static List<String> readJson(TestCluster cluster, String query) {

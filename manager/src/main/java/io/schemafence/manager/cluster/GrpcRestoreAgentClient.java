@@ -23,6 +23,7 @@ import io.schemafence.protocol.fill.StreamRangesResponse;
 import io.schemafence.protocol.fill.UnfinishedRestores;
 import io.schemafence.protocol.fill.WriteViewRowsRequest;
 import io.schemafence.protocol.fill.WriteViewRowsResponse;
+import io.schemafence.protocol.format.KeyStrings;
 import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
 import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
 import io.schemafence.protocol.schema.DescribeSchemaRequest;
@@ -64,6 +65,11 @@ public final class GrpcRestoreAgentClient implements RestoreAgentClient {
     @Override
     public CompletableFuture<Grants> readSavedGrants(String endpoint, ReadSavedGrantsRequest request) {
         return agents.callAgent(endpoint, NodeRestoreGrpc.getReadSavedGrantsMethod(), request, CALL_TIMEOUT);
+    }
+
+    @Override
+    public CompletableFuture<KeyStrings> readKeyStrings(String endpoint, StagingPlan request) {
+        return agents.callAgent(endpoint, NodeRestoreGrpc.getReadKeyStringsMethod(), request, LONG_CALL_TIMEOUT);
     }
 
     @Override

@@ -20,6 +20,7 @@ import io.schemafence.protocol.fill.StreamRangesResponse;
 import io.schemafence.protocol.fill.UnfinishedRestores;
 import io.schemafence.protocol.fill.WriteViewRowsRequest;
 import io.schemafence.protocol.fill.WriteViewRowsResponse;
+import io.schemafence.protocol.format.KeyStrings;
 import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
 import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
 import io.schemafence.protocol.schema.DescribeSchemaRequest;
@@ -40,6 +41,8 @@ public interface RestoreAgentClient {
     CompletableFuture<RestoreEstimate> estimateRestore(String endpoint, StagingPlan request);
 
     CompletableFuture<Grants> readSavedGrants(String endpoint, ReadSavedGrantsRequest request);
+
+    CompletableFuture<KeyStrings> readKeyStrings(String endpoint, StagingPlan request);
 
     CompletableFuture<Empty> stageTables(String endpoint, StagingPlan request);
 

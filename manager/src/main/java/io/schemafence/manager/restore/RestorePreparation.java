@@ -99,7 +99,7 @@ final class RestorePreparation {
     Result prepareRestore(List<RestoreEntry> otherRestores, boolean dryRun) throws InterruptedException {
         checkAgentVersions();
         ClusterView view = nodes.getView();
-        RestoreSource source = readSource();
+        RestoreSource source = new SavedViewFilters(nodes, schema, findings).resolveFilters(id, readSource(), request);
         SourceSelection selection = new SourceSelection(source, request, findings);
         SchemaDescription description = schema.describeSchema(selection.getTargetKeyspaceNames());
         RestoreTarget target = new RestoreTarget(

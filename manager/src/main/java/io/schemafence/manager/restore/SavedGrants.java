@@ -78,14 +78,20 @@ final class SavedGrants {
             RestoreId id, RestoreSource source, TableDefinition table, List<String> keyspaces) {
         return ReadSavedGrantsRequest.newBuilder()
                 .addAllKeyspaces(keyspaces)
-                .setPlan(StagingPlan.newBuilder()
-                        .setRestoreId(id.value())
-                        .setRootManifest(source.rootReference())
-                        .addAssignedRanges(
-                                AssignedRanges.newBuilder().addAllRanges(TokenRanges.toRanges(TokenRanges.WHOLE_RING)))
-                        .addKeyspaces(KeyspaceStagingPlan.newBuilder()
-                                .setSourceKeyspace(SystemKeyspaces.AUTH)
-                                .addTableDefinitions(table.toByteString())))
+                .setPlan(planWholeTable(id, source, table))
+                .build();
+    }
+
+    /** Returns the plan with which one agent stages all rows of the saved {@code table}. */
+    static StagingPlan planWholeTable(RestoreId id, RestoreSource source, TableDefinition table) {
+        return StagingPlan.newBuilder()
+                .setRestoreId(id.value())
+                .setRootManifest(source.rootReference())
+                .addAssignedRanges(
+                        AssignedRanges.newBuilder().addAllRanges(TokenRanges.toRanges(TokenRanges.WHOLE_RING)))
+                .addKeyspaces(KeyspaceStagingPlan.newBuilder()
+                        .setSourceKeyspace(table.getKeyspace())
+                        .addTableDefinitions(table.toByteString()))
                 .build();
     }
 

@@ -35,6 +35,7 @@ public final class WorkerMain {
             methods.register(WorkerMethods.PING, request -> request);
             methods.register(WorkerMethods.BUILD_SSTABLES, SstableBuilder::buildSstables);
             methods.register(WorkerMethods.DECODE_GRANTS, GrantDecoder::decodeGrants);
+            methods.register(WorkerMethods.DECODE_KEY_STRINGS, KeyStringDecoder::decodeKeyStrings);
             methods.register(WorkerMethods.COUNT_EXPIRED_CELLS, ExpiredCellCounter::countCells);
             try (PluginServer server =
                     PluginServer.start(Path.of(arguments[0]), methods, Executors.defaultThreadFactory(), LOG::error)) {

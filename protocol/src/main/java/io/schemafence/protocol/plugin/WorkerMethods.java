@@ -1,6 +1,7 @@
 package io.schemafence.protocol.plugin;
 
 import com.google.protobuf.Empty;
+import io.schemafence.protocol.format.KeyStrings;
 import io.schemafence.protocol.schema.Grants;
 
 /** The calls of the SSTable worker, which speaks the plugin's protocol. */
@@ -19,6 +20,9 @@ public final class WorkerMethods {
 
     public static final PluginMethod<DecodeGrantsRequest, Grants> DECODE_GRANTS =
             new PluginMethod<>("DecodeGrants", DecodeGrantsRequest.parser(), Grants.parser());
+
+    public static final PluginMethod<DecodeKeyStringsRequest, KeyStrings> DECODE_KEY_STRINGS =
+            new PluginMethod<>("DecodeKeyStrings", DecodeKeyStringsRequest.parser(), KeyStrings.parser());
 
     private WorkerMethods() {}
 }

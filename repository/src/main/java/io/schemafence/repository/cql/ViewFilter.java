@@ -1,8 +1,13 @@
 package io.schemafence.repository.cql;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import io.schemafence.protocol.format.ClusterSchema;
+import io.schemafence.protocol.format.ColumnDefinition;
 import io.schemafence.protocol.format.DataType;
+import io.schemafence.protocol.format.KeyStrings;
 import io.schemafence.protocol.format.TableDefinition;
 import java.util.List;
 import java.util.Optional;
@@ -10,7 +15,6 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -32,25 +36,45 @@ public final class ViewFilter {
     public static Optional<String> findAmbiguity(ClusterSchema schema, TableDefinition view) {
         Optional<String> cause = !view.hasView() || view.getView().getWhereClauseEscaped()
                 ? Optional.of(view.getView().getFilterAmbiguity()).filter(text -> !text.isEmpty())
-                : findAmbiguityOfUnescapedText(schema, view);
+                : findAmbiguityOfUnescapedText(schema, view, KeyStrings.getDefaultInstance());
         return cause.map(text ->
                 "the filter " + renderFilter(view) + " may select other rows than the view had, because " + text);
     }
 
-    private static Optional<String> findAmbiguityOfUnescapedText(ClusterSchema schema, TableDefinition view) {
-        String filter = view.getView().getWhereClause();
-        List<MatchResult> strings = matchTokens(view)
-                .results()
-                .filter(match -> match.group(2) != null)
-                .toList();
-        if (IntStream.range(1, strings.size())
-                .anyMatch(index -> !hasRequiredRelation(
-                        view,
-                        filter.substring(
-                                strings.get(index - 1).end(), strings.get(index).start())))) {
+    /** Returns whether {@link #resolveFilter} can gain from the saved rows of {@code view}. */
+    public static boolean needsKeyStrings(TableDefinition view) {
+        return view.hasView()
+                && !view.getView().getWhereClauseEscaped()
+                && !hasProvenStrings(view, KeyStrings.getDefaultInstance());
+    }
+
+    /** Returns the unescaped {@code view} with an escaped filter if {@code keyStrings} leave one meaning, and otherwise unchanged. */
+    public static TableDefinition resolveFilter(ClusterSchema schema, TableDefinition view, KeyStrings keyStrings) {
+        if (findAmbiguityOfUnescapedText(schema, view, keyStrings).isPresent()) {
+            return view;
+        }
+        TableDefinition.Builder resolved = view.toBuilder();
+        resolved.getViewBuilder().setWhereClause(renderFilter(view)).setWhereClauseEscaped(true);
+        return resolved.build();
+    }
+
+    /** Returns whether {@code live} is the view that was saved as the unescaped {@code saved}, and has the filter that a restore would give it. */
+    public static boolean isConfirmedBy(TableDefinition saved, TableDefinition live) {
+        return !saved.getView().getWhereClauseEscaped()
+                && live.getId().equals(saved.getId())
+                && live.getView().getWhereClauseEscaped()
+                && live.getView().getFilterAmbiguity().isEmpty()
+                && live.getView().getWhereClause().equals(renderFilter(saved));
+    }
+
+    private static Optional<String> findAmbiguityOfUnescapedText(
+            ClusterSchema schema, TableDefinition view, KeyStrings keyStrings) {
+        if (!hasProvenStrings(view, keyStrings)) {
             return Optional.of("an earlier version saved it without escapes, so two of its strings may be one");
         }
-        if (matchTokens(view).results().anyMatch(match -> match.group(1) != null)) {
+        if (matchTokens(view)
+                .results()
+                .anyMatch(match -> match.group(1) != null && hasOtherFields(view, match.group(1)))) {
             return Optional.of("an earlier version did not save whether its fields were renamed");
         }
         String withoutStrings = matchTokens(view).replaceAll(match -> match.group(2) == null ? "$0" : "''");
@@ -61,17 +85,19 @@ public final class ViewFilter {
                 .map(call -> "an earlier version did not save whether function " + call.group(2) + " was replaced");
     }
 
-    /** A filter restricts every key column, so {@code text} is not inside a string if it has the only mention of one. */
-    private static boolean hasRequiredRelation(TableDefinition view, String text) {
-        return view.getColumnsList().stream()
-                .filter(TableStatements::isKey)
-                .map(column -> CqlText.quoteIdentifier(column.getName()))
-                .filter(name -> text.contains(" AND " + name + " "))
-                .anyMatch(name -> Pattern.compile("(?<!\\w)" + Pattern.quote(name) + "(?!\\w)")
-                                .matcher(view.getView().getWhereClause())
-                                .results()
-                                .count()
-                        == 1);
+    private static boolean hasProvenStrings(TableDefinition view, KeyStrings keyStrings) {
+        List<MatchResult> strings = matchTokens(view)
+                .results()
+                .filter(match -> match.group(2) != null)
+                .toList();
+        return new StringBoundaries(view, strings, keyStrings).areProven();
+    }
+
+    /** Only another field of the same type can have had {@code fieldName}. */
+    private static boolean hasOtherFields(TableDefinition view, String fieldName) {
+        return streamTypes(view)
+                .anyMatch(type -> type.getFieldNamesCount() > 1
+                        && type.getFieldNamesList().contains(fieldName));
     }
 
     private static boolean isUserFunction(ClusterSchema schema, TableDefinition view, MatchResult call) {
@@ -91,8 +117,8 @@ public final class ViewFilter {
     }
 
     private static Matcher matchTokens(TableDefinition view) {
-        String fieldNames = view.getColumnsList().stream()
-                .flatMap(column -> streamFieldNames(column.getType()))
+        String fieldNames = streamTypes(view)
+                .flatMap(type -> type.getFieldNamesList().stream())
                 .map(name -> "|" + Pattern.quote(name))
                 .collect(Collectors.joining());
         return Pattern.compile(
@@ -109,9 +135,9 @@ public final class ViewFilter {
         return match.group(2) != null ? CqlText.quoteText(match.group(2)) : Strings.nullToEmpty(match.group(3));
     }
 
-    private static Stream<String> streamFieldNames(DataType type) {
-        return Stream.concat(
-                type.getFieldNamesList().stream(),
-                type.getParametersList().stream().flatMap(ViewFilter::streamFieldNames));
+    /** Returns the types of the columns of {@code view}, and all types that they contain. */
+    private static Stream<DataType> streamTypes(TableDefinition view) {
+        return Streams.stream(Traverser.forTree(DataType::getParametersList)
+                .depthFirstPreOrder(Lists.transform(view.getColumnsList(), ColumnDefinition::getType)));
     }
 }

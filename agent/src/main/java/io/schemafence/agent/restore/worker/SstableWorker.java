@@ -6,9 +6,11 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
+import io.schemafence.protocol.format.KeyStrings;
 import io.schemafence.protocol.plugin.BuildResult;
 import io.schemafence.protocol.plugin.BuildSstableRequest;
 import io.schemafence.protocol.plugin.DecodeGrantsRequest;
+import io.schemafence.protocol.plugin.DecodeKeyStringsRequest;
 import io.schemafence.protocol.plugin.ExpiredCells;
 import io.schemafence.protocol.plugin.ExpiredCellsRequest;
 import io.schemafence.protocol.plugin.PluginException;
@@ -96,6 +98,10 @@ public final class SstableWorker implements Closeable {
 
     public Grants decodeGrants(DecodeGrantsRequest request) throws IOException {
         return callMethod(WorkerMethods.DECODE_GRANTS, request, CALL_TIMEOUT);
+    }
+
+    public KeyStrings decodeKeyStrings(DecodeKeyStringsRequest request) throws IOException {
+        return callMethod(WorkerMethods.DECODE_KEY_STRINGS, request, CALL_TIMEOUT);
     }
 
     public ExpiredCells countExpiredCells(ExpiredCellsRequest request) throws IOException {

@@ -69,7 +69,7 @@ public final class RestorePlanner {
                                         .findKeyspace(keyspace.getName())
                                         .orElse(KeyspaceDefinition.getDefaultInstance()))));
         resolvers.values().forEach(resolver -> checkMembers(resolver.resolveKeyspace()));
-        List<SelectedTable> tables = skipUndroppedTables(source, selection.getTables(), plan);
+        List<SelectedTable> tables = skipUndroppedTables(source, checkViewFilters(source, selection.getTables()), plan);
         BackupChecks checks = new BackupChecks(source, request, findings);
         tables.forEach(table -> plan.addTables(resolveTypes(
                 planTable(table)
@@ -93,6 +93,16 @@ public final class RestorePlanner {
                             + " uses Accord, which needs equal replicas; restore it without --own-files"));
         }
         return plan.build();
+    }
+
+    private List<SelectedTable> checkViewFilters(RestoreSource source, List<SelectedTable> tables) {
+        ViewFilterChecks checks = new ViewFilterChecks(source.schema(), targetSchema, findings);
+        return tables.stream()
+                .map(table -> checks.checkViews(
+                        table,
+                        request.hasOption(RestoreOption.REPLACE)
+                                && !(source.isSafetyBackup() && isUndroppedAndUnnamed(table))))
+                .toList();
     }
 
     /** An undo must not revert a table that was never replaced, because clients have written to it since the safety backup. */

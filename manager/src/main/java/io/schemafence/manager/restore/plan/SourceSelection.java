@@ -1,7 +1,6 @@
 package io.schemafence.manager.restore.plan;
 
 import com.google.protobuf.ByteString;
-import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.KeyspaceDefinition;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.StandaloneTable;
@@ -13,7 +12,6 @@ import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.protocol.selection.TableSet;
 import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.cql.SystemKeyspaces;
-import io.schemafence.repository.cql.ViewFilter;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -66,7 +64,6 @@ public final class SourceSelection {
         List<StandaloneTable> candidates = listCandidates(source);
         candidates.forEach(this::considerTable);
         reportSkippedTables(source);
-        checkViewFilters(source.schema());
         checkEveryArgumentIsUsed(source, candidates);
     }
 
@@ -205,18 +202,6 @@ public final class SourceSelection {
             views.add(target.build());
         }
         return views;
-    }
-
-    private void checkViewFilters(ClusterSchema savedSchema) {
-        Set<ByteString> viewIds = tables.stream()
-                .flatMap(table -> table.views().stream())
-                .map(TableDefinition::getId)
-                .collect(Collectors.toSet());
-        savedSchema.getTablesList().stream()
-                .filter(view -> viewIds.contains(view.getId()))
-                .forEach(view -> ViewFilter.findAmbiguity(savedSchema, view)
-                        .ifPresent(ambiguity -> findings.addProblem("View " + TableName.of(view) + ": " + ambiguity
-                                + "; --exclude the view, and create it after the restore")));
     }
 
     private String renameKeyspace(String name) {

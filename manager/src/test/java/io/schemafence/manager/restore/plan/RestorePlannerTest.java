@@ -40,6 +40,7 @@ class RestorePlannerTest {
             .addNodes(SavedNode.newBuilder().setNode(createNode(1, "a", 10)).setCassandraVersion("6.0-alpha2"))
             .addNodes(SavedNode.newBuilder().setNode(createNode(2, "b", 20)).setCassandraVersion("6.0-alpha2"));
     private List<RingNode> targetNodes = List.of(createNode(1, "y", 20), createNode(2, "x", 10));
+    private ClusterSchema savedSchema = createSchema(ITEMS, ORDERS);
     private boolean isSafetyBackup;
     private Findings findings = new Findings();
 
@@ -68,6 +69,33 @@ class RestorePlannerTest {
         assertThat(findings.getProblems()).singleElement().asString().contains("shop.items: is not whole");
         planRestore(createRequest(List.of("shop.orders"), Map.of()));
         assertThat(findings.getProblems()).isEmpty();
+    }
+
+    @Test
+    void ambiguousFilterIsNotNeededForAViewThatTheTargetKeeps() {
+        savedSchema = createSchema(ORDERS, createView(3, "c IN ('a', 'b')", false));
+        TableDefinition otherView = createView(4, "c = 'c'", true);
+
+        RestorePlan plan = planRestore(createRequest(List.of(), Map.of()), ORDERS, otherView);
+        assertThat(findings.getProblems()).isEmpty();
+        assertThat(plan.getTables(0).getViewsList()).isEmpty();
+        planRestore(createRequest(List.of(), Map.of()), ORDERS);
+        assertThat(findings.getProblems()).singleElement().asString().contains("two of its strings");
+    }
+
+    @Test
+    void replacedViewConfirmsOnlyItsOwnSavedFilter() {
+        savedSchema = createSchema(ORDERS, createView(3, "c IN ('a', 'b')", false));
+        RestoreRequest request = createRequest(List.of(), Map.of(), RestoreOption.REPLACE);
+
+        RestorePlan plan = planRestore(request, ORDERS, createView(3, "c IN ('a', 'b')", true));
+        assertThat(findings.getProblems()).isEmpty();
+        assertThat(plan.getTables(0).getViewsList()).hasSize(1);
+        for (TableDefinition live :
+                List.of(createView(4, "c IN ('a', 'b')", true), createView(3, "c IN ('a'', ''b')", true))) {
+            planRestore(request, ORDERS, live);
+            assertThat(findings.getProblems()).singleElement().asString().contains("two of its strings");
+        }
     }
 
     @Test
@@ -206,7 +234,7 @@ class RestorePlannerTest {
                 BACKUP_ID,
                 BlobReference.getDefaultInstance(),
                 root.build(),
-                createSchema(ITEMS, ORDERS),
+                savedSchema,
                 new BackupDamage(),
                 isSafetyBackup);
         RestoreTarget target = new RestoreTarget(
@@ -237,6 +265,16 @@ class RestorePlannerTest {
                 .setName(name)
                 .setId(new TableId(new UUID(0, id)).toBytes())
                 .build();
+    }
+
+    private static TableDefinition createView(int id, String filter, boolean isEscaped) {
+        TableDefinition.Builder view = createTable("open_orders", id).toBuilder();
+        view.getViewBuilder()
+                .setBaseTableId(ORDERS.getId())
+                .setBaseTableName(ORDERS.getName())
+                .setWhereClause(filter)
+                .setWhereClauseEscaped(isEscaped);
+        return view.build();
     }
 
     private static RingNode createNode(int id, String rack, long token) {
