@@ -166,7 +166,7 @@ class AlteredSchemaIT {
         executeStatements(
                 "INSERT INTO KS.items (k, c) VALUES (1, 3)", "CREATE OR REPLACE " + function + "'return a + 2;'");
 
-        assertViewIsRefused("function " + keyspace + ".increment");
+        assertViewIsRefused("function " + keyspace + ".increment or one of its types has changed");
     }
 
     @Test
@@ -200,7 +200,7 @@ class AlteredSchemaIT {
         executeStatements("INSERT INTO KS.items (k, c) VALUES (1, {a: 2, b: 1})");
         Splitter.on(';').split(alterations).forEach(text -> executeStatements("ALTER TYPE KS.pair " + text));
 
-        assertViewIsRefused("field a was renamed");
+        assertViewIsRefused("field a was renamed, and another field may have had that name");
     }
 
     @Test
@@ -287,7 +287,9 @@ class AlteredSchemaIT {
         assertViewIsRefused("Cassandra rejects");
     }
 
+    /** The refusal must change nothing, and the restore without the view must return exactly the table's rows. */
     private void assertViewIsRefused(String expectedCause) {
+        List<String> expectedRows = KeyspaceContents.readRows(cluster, keyspace, "items");
         JsonNode backup = cluster.runCli("backup", "--json").parseJson();
 
         assertThat(backup.path("status").asText()).isEqualTo("incomplete");
@@ -296,8 +298,10 @@ class AlteredSchemaIT {
         String backupId = backup.path("id").asText();
         dropKeyspace();
         assertRefused(cluster.runCli("restore", backupId), keyspace + ".items_view", "--exclude");
+        assertThat(cluster.executeCql("SELECT * FROM system_schema.keyspaces WHERE keyspace_name = ?", keyspace))
+                .isEmpty();
         cluster.runJson("restore", backupId, "--exclude", keyspace + ".items_view");
-        assertThat(readContents(cluster, keyspace).rows()).hasSize(2);
+        assertThat(readContents(cluster, keyspace).rows()).hasSize(2).containsExactlyInAnyOrderElementsOf(expectedRows);
     }
 
     @Test

@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.apache.cassandra.cql3.QueryProcessor;
 import org.apache.cassandra.cql3.UntypedResultSet;
 import org.apache.cassandra.db.ConsistencyLevel;
@@ -33,8 +32,12 @@ public final class MetadataLogReader {
 
     /** Returns consecutive entries from {@code firstEpoch}, and none after {@code maxEpoch}. The result is empty if neither copy has {@code firstEpoch}, as after a recovery of the CMS. */
     public static List<LogEntry> readPage(long firstEpoch, long maxEpoch) {
+        return readPage(List.of(LOCAL_TABLE, CMS_TABLE), firstEpoch, maxEpoch);
+    }
+
+    private static List<LogEntry> readPage(List<String> tables, long firstEpoch, long maxEpoch) {
         long lastEpoch = Math.min(maxEpoch, firstEpoch + PAGE_ENTRY_COUNT - 1);
-        for (String table : List.of(LOCAL_TABLE, CMS_TABLE)) {
+        for (String table : tables) {
             List<LogEntry> headers = selectEntries(table, "epoch, kind", firstEpoch, lastEpoch);
             long count = headers.stream()
                     .takeWhile(entry -> !SNAPSHOT_KINDS.contains(entry.kind()))
@@ -50,13 +53,27 @@ public final class MetadataLogReader {
 
     /** Returns the end, within one page, of the run of epochs that neither copy has and that {@code firstEpoch} starts. */
     public static long findLastAbsentEpoch(long firstEpoch, long maxEpoch) {
+        return findLastAbsentEpoch(List.of(LOCAL_TABLE, CMS_TABLE), firstEpoch, maxEpoch);
+    }
+
+    private static long findLastAbsentEpoch(List<String> tables, long firstEpoch, long maxEpoch) {
         long lastEpoch = Math.min(maxEpoch, firstEpoch + PAGE_ENTRY_COUNT - 1);
-        return Stream.of(LOCAL_TABLE, CMS_TABLE)
+        return tables.stream()
                 .flatMap(table -> selectRows(table, "epoch", firstEpoch, lastEpoch).keySet().stream())
                 .filter(epoch -> epoch > firstEpoch)
                 .mapToLong(epoch -> epoch - 1)
                 .min()
                 .orElse(lastEpoch);
+    }
+
+    /** Like {@link #readPage(long, long)}, for the node's own copy alone. */
+    public static List<LogEntry> readLocalPage(long firstEpoch, long maxEpoch) {
+        return readPage(List.of(LOCAL_TABLE), firstEpoch, maxEpoch);
+    }
+
+    /** Like {@link #findLastAbsentEpoch(long, long)}, for the node's own copy alone. */
+    public static long findLastLocallyAbsentEpoch(long firstEpoch, long maxEpoch) {
+        return findLastAbsentEpoch(List.of(LOCAL_TABLE), firstEpoch, maxEpoch);
     }
 
     /**

@@ -16,6 +16,8 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
+import java.util.function.LongBinaryOperator;
 import java.util.regex.Pattern;
 import org.apache.cassandra.audit.AuditLogContext;
 import org.apache.cassandra.cql3.CQLStatement;
@@ -24,6 +26,7 @@ import org.apache.cassandra.cql3.functions.FunctionName;
 import org.apache.cassandra.exceptions.RequestExecutionException;
 import org.apache.cassandra.schema.ViewMetadata;
 import org.apache.cassandra.tcm.ClusterMetadata;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,21 +54,49 @@ final class FilterHistoryReader {
 
     private long lastEpoch;
 
+    private final LogSource source;
+
+    /** It answers while {@link #source} fails. It is separate, so that this reader later reads the gaps of its source. */
+    private final @Nullable FilterHistoryReader fallback;
+
+    /** Both functions take the first and the maximum epoch, as those of {@link MetadataLogReader} do. */
+    record LogSource(BiFunction<Long, Long, List<LogEntry>> pages, LongBinaryOperator lastAbsentEpochs) {}
+
+    FilterHistoryReader() {
+        this(
+                new LogSource(MetadataLogReader::readPage, MetadataLogReader::findLastAbsentEpoch),
+                new FilterHistoryReader(
+                        new LogSource(MetadataLogReader::readLocalPage, MetadataLogReader::findLastLocallyAbsentEpoch),
+                        null));
+    }
+
+    FilterHistoryReader(LogSource source, @Nullable FilterHistoryReader fallback) {
+        this.source = source;
+        this.fallback = fallback;
+    }
+
     /** Returns the history of {@code view}, which belongs to the schema of {@code epoch}. */
-    synchronized FilterHistory readHistory(ViewMetadata view, long epoch) {
+    FilterHistory readHistory(ViewMetadata view, long epoch) {
+        // Cassandra evaluates a function in the node's current schema, which can be newer.
+        return readHistory(
+                view.keyspace(),
+                view.name(),
+                epoch,
+                Math.max(epoch, ClusterMetadata.current().epoch.getEpoch()));
+    }
+
+    synchronized FilterHistory readHistory(String keyspace, String viewName, long epoch, long maxEpoch) {
         try {
-            // Cassandra evaluates a function in the node's current schema, which can be newer.
-            readEntries(Math.max(epoch, ClusterMetadata.current().epoch.getEpoch()));
+            readEntries(maxEpoch);
         } catch (RequestExecutionException e) {
             LOGGER.warn("Cannot read the metadata log after epoch {}: {}", lastEpoch, e.toString());
-            return FilterHistory.UNKNOWN;
+            return fallback == null ? FilterHistory.UNKNOWN : fallback.readHistory(keyspace, viewName, epoch, maxEpoch);
         }
         long creationEpoch = Math.max(
-                findLastEpoch(creationEpochs.get(view.keyspace() + "." + view.name()), epoch),
-                findLastEpoch(bulkEpochs, epoch));
+                findLastEpoch(creationEpochs.get(keyspace + "." + viewName), epoch), findLastEpoch(bulkEpochs, epoch));
         return new FilterHistory(
                 creationEpoch > findLastEpoch(unknownEpochs, lastEpoch),
-                renamesByKeyspace.get(view.keyspace()).stream()
+                renamesByKeyspace.get(keyspace).stream()
                         .filter(change -> change.epoch() > creationEpoch && change.epoch() <= epoch)
                         .toList(),
                 Set.copyOf(Maps.filterValues(functionEpochs, changeEpoch -> changeEpoch > creationEpoch)
@@ -78,9 +109,9 @@ final class FilterHistoryReader {
 
     private void readEntries(long maxEpoch) {
         while (lastEpoch < maxEpoch) {
-            List<LogEntry> page = MetadataLogReader.readPage(lastEpoch + 1, maxEpoch);
+            List<LogEntry> page = source.pages().apply(lastEpoch + 1, maxEpoch);
             if (page.isEmpty()) {
-                lastEpoch = MetadataLogReader.findLastAbsentEpoch(lastEpoch + 1, maxEpoch);
+                lastEpoch = source.lastAbsentEpochs().applyAsLong(lastEpoch + 1, maxEpoch);
                 unknownEpochs.add(lastEpoch);
             }
             page.forEach(this::recordEntry);
