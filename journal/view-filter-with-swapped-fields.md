@@ -18,6 +18,9 @@ the source's view can have rows of both meanings.
 first schema capture. That was not measured on a long log. Such a view from Cassandra 5 makes backups `incomplete` until it is created again.
 
 **Test.** `AlteredSchemaIT.viewWhoseFilterFieldsSwappedNamesIsRefused`. It replaces an expected failure that accepted only the same rows.
+It requires the `incomplete` backup, the cause, a refusal that changes nothing, and exactly the table's rows without the view.
 
-**A needless refusal, still open.** An independent tester saw it in one of two runs. A node that has joined from a metadata snapshot reads the earlier entries from the CMS.
-While that is down, the history is unknown, even if the local log reaches back to the view's creation. A restore of that `data_only` backup then refuses the view.
+**A needless refusal.** An independent tester saw it in one of two runs. A node that has joined from a metadata snapshot reads the earlier entries from the CMS.
+While that was down, the history was unknown, even if the local log reached back to the view's creation, so the view was refused from the `data_only` backup.
+A second reader now answers from the local log alone while the first fails. Skipping the gap in the first was rejected, because it would never read those entries.
+A view that was created before the gap's end stays refused from such a backup, since no live node is known to have its history. The test is `FilterHistoryReaderTest`.
