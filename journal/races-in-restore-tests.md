@@ -13,4 +13,4 @@ or a process stalls for 3 s. None has failed CI, and none was reproduced: the ca
 **Wrong guesses.** That `status` names an unfinished table only after the restore's release: the end suffices. That a completed restore appends
 a release between two audits: its end record includes the release. That `InstallIT` and `TopologyRestoreIT` can lose a slow node: with two replicas, coverage needs each.
 
-**Not settled.** A merge of the log could make a backup of `BackupDuringRestoreIT` need a blocked pack.
+[A later review](remaining-races-in-tests.md) found more.

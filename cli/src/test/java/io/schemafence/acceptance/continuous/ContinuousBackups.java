@@ -14,6 +14,7 @@ import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.cli.config.Configuration;
+import io.schemafence.manager.continuous.LogRequests;
 import io.schemafence.protocol.agent.NodeBackupGrpc;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.DataEntry;
@@ -21,6 +22,7 @@ import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.SavedNode;
 import io.schemafence.protocol.format.SegmentReference;
 import io.schemafence.protocol.format.TableBase;
+import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.log.ConfigureLogRequest;
 import io.schemafence.protocol.log.FallbackCause;
@@ -74,6 +76,34 @@ public final class ContinuousBackups {
 
     /** Returns the agent's status at this moment. The manager's copy can be seconds old. */
     public static LogStatus readLogStatus(TestCluster cluster, ServiceProcess agent) {
+        return configureLog(
+                cluster,
+                agent,
+                ConfigureLogRequest.newBuilder().setCatalogPosition(-1).build());
+    }
+
+    /** Sends the catalog's settings, such as the rate limit, to the running agents. The manager does so only after a command has returned. */
+    public static void configureAgents(TestCluster cluster) {
+        try (Repository repository = openRepository(cluster)) {
+            LogRequests requests = new LogRequests(
+                    repository.getCatalog().read(), root -> RootManifests.read(repository.getStore(), root));
+            if (requests.isLogEnabled()) {
+                streamAgentsOfRunningNodes(cluster)
+                        .forEach(agent ->
+                                configureLog(cluster, agent, requests.createRequest(getHostId(cluster, agent))));
+            }
+        }
+    }
+
+    private static HostId getHostId(TestCluster cluster, ServiceProcess agent) {
+        return HostId.parse(cluster.getNodes().stream()
+                .filter(node -> node.getAddress().equals(agent.getAddress()))
+                .collect(MoreCollectors.onlyElement())
+                .getHostId());
+    }
+
+    @CanIgnoreReturnValue
+    private static LogStatus configureLog(TestCluster cluster, ServiceProcess agent, ConfigureLogRequest request) {
         Path directory = cluster.getTlsDirectory();
         try (MutualTls tls = MutualTls.load(new TlsFiles(
                 directory.resolve("manager.pem"), directory.resolve("manager-key.pem"), directory.resolve("ca.pem")))) {
@@ -84,14 +114,19 @@ public final class ContinuousBackups {
             try {
                 return NodeBackupGrpc.newBlockingStub(channel)
                         .withDeadlineAfter(BASE_TIMEOUT)
-                        .configureLog(ConfigureLogRequest.newBuilder()
-                                .setCatalogPosition(-1)
-                                .build())
+                        .configureLog(request)
                         .getStatus();
             } finally {
                 channel.shutdownNow();
             }
         }
+    }
+
+    /** The pause prevents new points until {@code schedule resume}, and the restart of manager 1 ends a running one. */
+    public static void stopPoints(TestCluster cluster) {
+        cluster.runJson("schedule", "pause");
+        cluster.getManager(1).stop();
+        cluster.getManager(1).start();
     }
 
     /** Waits until each running node with a running agent has a valid base of every eligible table. */

@@ -149,7 +149,7 @@ class LostObjectIT {
         cluster.executeCql("TRUNCATE shop.orders");
         ContinuousBackups.awaitBases(cluster);
         writeRowAndAwaitPoint(6);
-        stopPoints();
+        ContinuousBackups.stopPoints(cluster);
         store.delete(packKeys);
 
         CommandResult result = command.equals("restore")
@@ -171,16 +171,9 @@ class LostObjectIT {
         Set<String> earlierKeys = listLogPackKeys();
         String pointId = writeRowAndAwaitPoint(key);
         cluster.runJson("hold", pointId);
-        stopPoints();
+        ContinuousBackups.stopPoints(cluster);
         store.delete(Sets.difference(listLogPackKeys(), earlierKeys));
         return pointId;
-    }
-
-    /** The pause prevents new points, and the restart ends a running one. */
-    private static void stopPoints() {
-        cluster.runJson("schedule", "pause");
-        cluster.getManager(1).stop();
-        cluster.getManager(1).start();
     }
 
     @CanIgnoreReturnValue

@@ -51,7 +51,9 @@ class WebPageIT {
                 0,
                 new InetSocketAddress(
                         store.getEndpoint().getHost(), store.getEndpoint().getPort())));
-        cluster = FIXTURE.createCluster(settings -> store.configureCluster(settings, "web"));
+        // By default, a continuous backup omits a blocked node after 2 s, and can end before the page refreshes.
+        cluster = FIXTURE.createCluster(
+                settings -> store.configureCluster(settings, "web").putConfig("backup.unreachable_node_timeout", "1h"));
         cluster.getAgent(3)
                 .putConfig(
                         "repository.s3.endpoint", uploadProxy.getHttpEndpoint().toString());

@@ -113,9 +113,12 @@ class BackupDuringRestoreIT {
                 "--replace",
                 "--skip-safety-backup",
                 "--yes");
-        assertThat(cluster.executeCql("DESCRIBE TABLE unrecorded.copy").map(row -> row.getString("create_statement")))
-                .noneMatch(statement -> statement.contains("incomplete"));
-        cluster.runJson("backup", "--include", "unrecorded.copy");
+        assertTableIsFinished("unrecorded.copy");
+
+        // A read-only restore cannot replace a table of the owner.
+        cluster.executeDdl("DROP TABLE unrecorded.copy");
+        cluster.runJson("restore", backupId, "--rename", "unrecorded.items=unrecorded.copy", "--read-only");
+        assertTableIsFinished("unrecorded.copy");
     }
 
     @Test
@@ -172,6 +175,12 @@ class BackupDuringRestoreIT {
         String backupId = createAndBackUpItems(cluster, keyspace, 2);
         cluster.runJson("backup", "--include", "system_auth.*");
         return backupId;
+    }
+
+    private static void assertTableIsFinished(String table) {
+        assertThat(cluster.executeCql("DESCRIBE TABLE " + table).map(row -> row.getString("create_statement")))
+                .noneMatch(statement -> statement.contains("incomplete"));
+        cluster.runJson("backup", "--include", table);
     }
 
     private static void assertTableIsReportedAsUnfinished(String keyspace) {

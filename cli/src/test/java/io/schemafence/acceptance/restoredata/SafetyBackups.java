@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.acceptance.continuous.ContinuousBackups;
 import io.schemafence.testkit.process.Polling;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +18,7 @@ final class SafetyBackups {
     static void throttleUploads(TestCluster cluster, String keyspace) {
         // The limit comes first, because a log would store the rows at once.
         cluster.runJson("rate-limit", "50KiB/s");
+        ContinuousBackups.configureAgents(cluster);
         TableRows.insertBlobs(cluster, keyspace + ".items", 0, 200, 100_000);
     }
 

@@ -39,8 +39,10 @@ class UnreadableReplicaIT {
 
     @BeforeAll
     static void startCluster() {
+        // Each backup must save three nodes, but a corrupt replica rules out --require-all-replicas.
         cluster = FIXTURE.startCluster(settings -> settings.nodeCount(3)
                 .cmsCount(1)
+                .putConfig("backup.unreachable_node_timeout", "2m")
                 .configureNodes(TableRows::extendTimeouts)
                 .configureNodes(NodeSettings.Builder::skipSchemaFlushes));
         cluster.executeDdl(TableRows.createKeyspace("shop", 3));
@@ -143,7 +145,7 @@ class UnreadableReplicaIT {
     void aNodeWhoseOwnFilesAreLostReadsTheOtherReplicas() throws IOException {
         List<String> expected = createTable("own");
         // A recovery point would record the lost packs, and the restore would be refused before it reads them.
-        cluster.runJson("schedule", "pause");
+        ContinuousBackups.stopPoints(cluster);
         try {
             String backupId = backUpTable("own");
             for (Path object : listObjects(backupId, 3, "own", "pack")) {
