@@ -2,6 +2,7 @@ package io.schemafence.manager.status;
 
 import io.schemafence.manager.cluster.ClusterUnavailableException;
 import io.schemafence.manager.continuous.ContinuousStatus;
+import io.schemafence.manager.continuous.LogPolicies;
 import io.schemafence.manager.coverage.GapAlerts;
 import io.schemafence.manager.operation.ManagerLiveness;
 import io.schemafence.manager.restore.RestoreHealth;
@@ -338,6 +339,9 @@ final class StatusProblems {
         checkLostPoints(state);
         if (state.schedulePaused() && !schedules.isEmpty()) {
             addProblem("schedule_paused", "Scheduled backups are paused", "Run `schemafence schedule resume`");
+        } else if (state.schedulePaused()
+                && LogPolicies.findPointPolicy(state.managerPolicies()).isPresent()) {
+            addProblem("schedule_paused", "Recovery points are paused", "Run `schemafence schedule resume`");
         } else {
             schedules.forEach(schedule -> checkSchedule(schedule, state, deadline));
         }

@@ -2,7 +2,6 @@ package io.schemafence.manager.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.manager.continuous.ContinuousStatus;
 import io.schemafence.manager.status.SystemStatus.Problem;
 import io.schemafence.protocol.fill.RestoreProtocol;
@@ -57,7 +56,6 @@ class StatusProblemsTest {
     private final SessionId seriesId = SessionId.generate(NOW.minusSeconds(3_600), random);
 
     @Test
-    @ExpectedFailure("problems while recovery points are paused")
     void pauseOfRecoveryPointsIsReportedWithoutASchedule() {
         LogPolicy log = new LogPolicy(LogPolicy.DEFAULT_BASE_AGE, List.of(), LogPolicy.DEFAULT_WINDOW);
         ManagerPolicy policy = new ManagerPolicy(true, null, List.of(), log);
