@@ -69,10 +69,13 @@ final class RepairCommand extends Subcommand {
     }
 
     private String renderReport(JsonNode report) {
+        String faultlessText = report.path("lost_positions").isEmpty()
+                ? "no record is lost"
+                : "only the audit log lacks records; a checkpoint has their effect";
         TextTable table = new TextTable()
                 .addRow(
                         "Catalog",
-                        report.hasNonNull("fault") ? report.path("fault").asText() : "no record is lost");
+                        report.hasNonNull("fault") ? report.path("fault").asText() : faultlessText);
         report.path("rewritten_keys").forEach(key -> table.addRow(dryRun ? "Would rewrite" : "Rewritten", key));
         report.path("lost_positions").forEach(position -> table.addRow("Lost record", position));
         report.path("damaged_backups").forEach(id -> table.addRow("Damaged backup", id));

@@ -10,7 +10,6 @@ import io.schemafence.repository.store.ObjectWrites;
 import io.schemafence.repository.store.StoreException;
 import io.schemafence.repository.store.StoreTasks;
 import java.time.Clock;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,9 +44,10 @@ public final class CatalogRepair {
         return Optional.ofNullable(new CatalogLoader(store).loadCatalog(true).fault());
     }
 
-    /** Returns the objects of the record at {@code position} that must be written again from its intact object. */
-    public Map<String, byte[]> findRecordRepairs(long position) {
-        return log.findRepairs(position).orElse(Map.of());
+    /** Returns the objects of the record at {@code position} that must be written again from its intact object, or empty if it has none. */
+    public Optional<Map<String, byte[]>> findRecordRepairs(long position) {
+        // The second lookup repeats a corrupt read, which alone is no loss.
+        return log.findRepairs(position).or(() -> log.findIntactRecord(position).map(record -> Map.of()));
     }
 
     /** Returns whether {@code key} names the second object of a record. */
@@ -121,9 +121,8 @@ public final class CatalogRepair {
     private CatalogCodec.EncodedRecord relinkRecord(CatalogState state, long position) {
         Optional<CatalogRecord> record = log.findIntactRecord(position).map(RecordLog.StoredRecord::record);
         return CatalogCodec.encodeRecord(
-                record.map(CatalogRecord::header).orElse(new RecordHeader(position, Instant.EPOCH, "unknown")),
-                record.map(present -> salvageEvent(state, present.event()))
-                        .orElse(new RepairEvents.RecordLost("The record was missing or corrupt")),
+                record.map(CatalogRecord::header).orElse(RepairEvents.RecordLost.createHeader(position)),
+                record.map(present -> salvageEvent(state, present.event())).orElse(RepairEvents.RecordLost.MISSING),
                 state.log().sha256(),
                 record.map(CatalogRecord::location).orElse(null),
                 Math.max(

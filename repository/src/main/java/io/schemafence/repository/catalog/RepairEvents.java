@@ -1,6 +1,7 @@
 package io.schemafence.repository.catalog;
 
 import io.schemafence.protocol.id.WriterId;
+import java.time.Instant;
 import java.util.List;
 
 /** The events that {@code repository repair} writes. */
@@ -21,5 +22,12 @@ public final class RepairEvents {
     public record WritersDiscarded(List<WriterId> ids) implements CatalogEvent {}
 
     /** Fills the position of a record that is lost or cannot be applied. It changes no state. */
-    public record RecordLost(String detail) implements CatalogEvent {}
+    public record RecordLost(String detail) implements CatalogEvent {
+        public static final RecordLost MISSING = new RecordLost("The record was missing or corrupt");
+
+        /** Returns the header of the unreadable record at {@code position}. */
+        public static RecordHeader createHeader(long position) {
+            return new RecordHeader(position, Instant.EPOCH, "unknown");
+        }
+    }
 }

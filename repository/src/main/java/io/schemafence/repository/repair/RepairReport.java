@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fault what had stopped the writers, or null
  * @param rewrittenKeys the metadata objects that were written again from their intact copies
- * @param lostPositions the positions inside the log whose records could not be kept
+ * @param lostPositions the positions inside the log whose records could not be kept, or are lost before a checkpoint, which is no fault
  * @param damagedBackups the listed backups that lack an object
  * @param damagedPoints the recovery points that lack an object
  * @param unlistedWriters the backups and sessions that have objects but no record

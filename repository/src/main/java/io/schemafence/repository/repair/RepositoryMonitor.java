@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Predicate;
@@ -122,7 +123,8 @@ public final class RepositoryMonitor {
     }
 
     private Set<String> findDamagedRecordKeys(long position) {
-        Set<String> keys = catalogRepair.findRecordRepairs(position).keySet();
+        Set<String> keys =
+                catalogRepair.findRecordRepairs(position).orElse(Map.of()).keySet();
         return keys.isEmpty() || isStoredTwice(position) ? keys : Set.of();
     }
 }

@@ -50,7 +50,8 @@ public final class RepositoryRepair {
         Catalog catalog = catalogRepair.getCatalog();
         catalog.confirmState();
         Optional<String> fault = catalogRepair.findFault();
-        List<Long> lostPositions = fault.isPresent() && !dryRun ? catalogRepair.relinkRecords() : List.of();
+        Set<Long> lostPositions =
+                new ConcurrentSkipListSet<>(fault.isPresent() && !dryRun ? catalogRepair.relinkRecords() : List.of());
         Set<String> rewrittenKeys = new ConcurrentSkipListSet<>();
         BiConsumer<String, byte[]> rewriter = (key, content) -> {
             if (!dryRun) {
@@ -64,7 +65,9 @@ public final class RepositoryRepair {
             StoreTasks.runConcurrently(
                     executor,
                     positions,
-                    position -> catalogRepair.findRecordRepairs(position).forEach(rewriter));
+                    position -> catalogRepair
+                            .findRecordRepairs(position)
+                            .ifPresentOrElse(repairs -> repairs.forEach(rewriter), () -> lostPositions.add(position)));
         }
         ManifestRepair manifests = new ManifestRepair(store, executor, rewriter);
         RecoveryPoints storedPoints = new RecoveryPoints(store);
@@ -92,7 +95,7 @@ public final class RepositoryRepair {
                 dryRun,
                 fault.orElse(null),
                 List.copyOf(rewrittenKeys),
-                lostPositions,
+                List.copyOf(lostPositions),
                 damaged.stream().filter(current.backups()::containsKey).toList(),
                 damagedPoints.stream().map(BackupEntry::id).toList(),
                 listUnlistedWriters(dryRun && fault.isPresent()));

@@ -4,7 +4,6 @@ import static io.schemafence.repository.catalog.CatalogFixture.openCatalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.SessionId;
 import io.schemafence.protocol.selection.TableSelection;
@@ -79,7 +78,6 @@ class RepositoryRepairTest {
     }
 
     @Test
-    @ExpectedFailure("lost positions before the newest checkpoint")
     void lostRecordBeforeTheNewestCheckpointIsReported() {
         IntStream.range(0, 7).forEach(index -> history.takeBackup());
         store.delete(List.of(getRecordKey("records", 5), getRecordKey("mirrors", 5)));
