@@ -1,11 +1,14 @@
-# If every schedule has `include`, monitoring finds no backup
+# If every schedule has `include`, monitoring found no backup
 
 **Found by** an independent tester of retention. `SchemafenceBackupTooOld` always had its condition, and the timer's `verify latest`
 failed with `not_found`, so nothing was verified. `status` had no problem.
 
-**Cause.** The metric and `verify` use `BackupHistory.findNewestOfCluster`, which passes over a backup with `include`.
+**Cause.** The metric and `verify` used `BackupHistory.findNewestOfCluster`, which passes over a backup with `include`.
+After one manual backup of all tables, the timer verified only that one.
 
-**Still open.** No fix was tried. Counting any such backup would let one schedule hide the failures of another,
-so the metric and `verify` need the newest backup of each schedule.
+**Fix.** If every schedule has `include`, `MonitoredBackups` selects the newest backup of each. The age metrics report the oldest of them, and `verify latest` checks all.
+Counting the newest of any schedule was rejected: one schedule would hide the failures of another. Elsewhere `latest` keeps its meaning, because it must name one backup.
 
-**Test.** `BackupResolverTest.backupOfTheOnlyScheduleCanBeVerifiedAsLatest`, expected to fail.
+**Cost.** The alert's threshold must allow for the least frequent schedule.
+
+**Tests.** `MonitoredBackupsTest` and `TableStatusIT.metricAndVerificationCoverEachIncludeSchedule`.

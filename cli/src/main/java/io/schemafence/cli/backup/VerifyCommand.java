@@ -12,6 +12,8 @@ import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.repository.Repository;
 import io.schemafence.repository.backup.BackupResolver;
+import io.schemafence.repository.backup.BackupViews;
+import io.schemafence.repository.backup.MonitoredBackups;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.CatalogState;
@@ -19,6 +21,7 @@ import io.schemafence.repository.catalog.Reason;
 import io.schemafence.repository.verify.BackupVerifier;
 import io.schemafence.repository.verify.VerifyOptions;
 import io.schemafence.repository.verify.VerifyReport;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -65,36 +68,57 @@ final class VerifyCommand extends Subcommand {
         }
         try (Repository repository = openRepository()) {
             CatalogState state = repository.getCatalog().read();
-            BackupEntry entry = BackupResolver.resolveNewest(repository.getStore(), state, backup);
-            BackupVerifier verifier = new BackupVerifier(repository.getStore(), repository.getCatalog());
-            VerifyReport report = record || repository.getCatalog().isOriginal(state)
-                    ? verifier.verifyBackup("user:" + System.getProperty("user.name"), entry, options)
-                    : checkCopy(verifier, entry, options);
-            // A check that does not read everything can miss damage that an earlier one has recorded.
-            BackupEntry verified = BackupResolver.resolveNewest(
-                    repository.getStore(),
-                    repository.getCatalog().getCachedState(),
-                    report.id().value());
-            BackupStatus status = verified.getStatus();
-            boolean intact = report.intact() && (status != BackupStatus.DAMAGED || report.catalogError() != null);
-            getOutput()
-                    .printResult(
-                            ((ObjectNode) ApiJson.toTree(report))
-                                    .put("intact", intact)
-                                    .put("status", status.toString())
-                                    .put(
-                                            "reason",
-                                            verified.findReason()
-                                                    .map(Reason::message)
-                                                    .orElse(null)),
-                            json -> renderReport(json, options));
-            if (report.intact() && !intact) {
-                getOutput()
-                        .printMessage(
-                                "An earlier verification found damage. Only 'verify --read-data' of the whole backup can clear it.");
-            }
-            return intact ? ExitCode.SUCCESS : ExitCode.FAILURE;
+            List<JsonNode> results = selectBackups(repository, state).stream()
+                    .map(entry -> verifyBackup(repository, state, entry, options))
+                    .toList();
+            // The output is one document, so a damaged backup takes precedence over a newer one.
+            JsonNode printed = results.stream()
+                    .filter(result -> !isIntact(result))
+                    .findFirst()
+                    .orElse(results.get(0));
+            getOutput().printResult(printed, json -> renderReport(json, options));
+            results.stream()
+                    .filter(result -> !result.equals(printed))
+                    .forEach(result -> getOutput()
+                            .printMessage("Backup " + result.path("id").asText() + " of another schedule is "
+                                    + (isIntact(result) ? "intact." : "damaged.")));
+            return isIntact(printed) ? ExitCode.SUCCESS : ExitCode.FAILURE;
         }
+    }
+
+    private List<BackupEntry> selectBackups(Repository repository, CatalogState state) {
+        List<BackupEntry> monitored =
+                backup.equals(BackupViews.LATEST) ? new MonitoredBackups(state).listUsable() : List.of();
+        return monitored.isEmpty()
+                ? List.of(BackupResolver.resolveNewest(repository.getStore(), state, backup))
+                : monitored;
+    }
+
+    private JsonNode verifyBackup(Repository repository, CatalogState state, BackupEntry entry, VerifyOptions options) {
+        BackupVerifier verifier = new BackupVerifier(repository.getStore(), repository.getCatalog());
+        VerifyReport report = record || repository.getCatalog().isOriginal(state)
+                ? verifier.verifyBackup("user:" + System.getProperty("user.name"), entry, options)
+                : checkCopy(verifier, entry, options);
+        // A check that does not read everything can miss damage that an earlier one has recorded.
+        BackupEntry verified = BackupResolver.resolveNewest(
+                repository.getStore(),
+                repository.getCatalog().getCachedState(),
+                report.id().value());
+        BackupStatus status = verified.getStatus();
+        boolean intact = report.intact() && (status != BackupStatus.DAMAGED || report.catalogError() != null);
+        if (report.intact() && !intact) {
+            getOutput()
+                    .printMessage(
+                            "An earlier verification found damage. Only 'verify --read-data' of the whole backup can clear it.");
+        }
+        return ((ObjectNode) ApiJson.toTree(report))
+                .put("intact", intact)
+                .put("status", status.toString())
+                .put("reason", verified.findReason().map(Reason::message).orElse(null));
+    }
+
+    private static boolean isIntact(JsonNode result) {
+        return result.path("intact").asBoolean();
     }
 
     private static VerifyReport checkCopy(BackupVerifier verifier, BackupEntry entry, VerifyOptions options) {
@@ -109,7 +133,7 @@ final class VerifyCommand extends Subcommand {
     private static String renderReport(JsonNode report, VerifyOptions options) {
         TextTable table = new TextTable()
                 .addRow("Backup", report.path("id"))
-                .addRow("Result", report.path("intact").asBoolean() ? "intact" : "damaged")
+                .addRow("Result", isIntact(report) ? "intact" : "damaged")
                 .addRow("Status", report.path("status"))
                 .addRowIfPresent("Reason", report.path("reason"))
                 .addRow("Nodes", report.path("node_count"))

@@ -102,7 +102,7 @@ record ClusterOperator(TestCluster cluster) {
         Matcher series = Pattern.compile("(?m)^schemafence_" + seriesPattern + " (\\S+)$")
                 .matcher(metrics);
         assertThat(series.find()).as("%s in %s", seriesPattern, metrics).isTrue();
-        return Double.parseDouble(series.group(1));
+        return Double.parseDouble(series.group(1).replace("Inf", "Infinity"));
     }
 
     void restartManager(int number, Map<String, Object> config) {

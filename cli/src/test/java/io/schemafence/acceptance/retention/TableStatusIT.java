@@ -145,6 +145,31 @@ class TableStatusIT {
         assertThat(operator.readProblems("table_not_restorable")).contains("shop.orders", "no_matching_tables");
     }
 
+    /** journal/include-schedules-have-no-latest.md */
+    @Test
+    void metricAndVerificationCoverEachIncludeSchedule() {
+        List<String> tables = List.of("items", "orders");
+        operator.restartManager(
+                1,
+                Map.of(
+                        "schedules",
+                        tables.stream()
+                                .map(table ->
+                                        Map.of("name", table, "cron", "0 0 1 1 *", "include", List.of("shop." + table)))
+                                .toList()));
+        cluster.runJson("schedule", "resume");
+        waitUntil(
+                "each schedule has a restorable backup",
+                () -> Double.isFinite(operator.readMetric("restorable_backup_age_seconds")));
+        operator.pauseSchedules();
+
+        CommandResult verification = cluster.runCli("verify", "latest").requireSuccess();
+
+        assertThat(tables)
+                .allSatisfy(table -> assertThat(verification.stdout() + verification.stderr())
+                        .containsAnyOf(listBackupsOfSchedule(table).toArray(String[]::new)));
+    }
+
     @Test
     void timeThatDaylightSavingSkipsIsScheduled() {
         ZoneId zone = ZoneId.of("Europe/Berlin");

@@ -14,9 +14,9 @@ import io.schemafence.manager.continuous.ContinuousStatus;
 import io.schemafence.manager.continuous.LogPolicies;
 import io.schemafence.manager.status.SystemStatus;
 import io.schemafence.protocol.id.BackupId;
+import io.schemafence.repository.backup.MonitoredBackups;
 import io.schemafence.repository.backup.RecoveryWindow;
 import io.schemafence.repository.catalog.BackupEntry;
-import io.schemafence.repository.catalog.BackupHistory;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.RestoreEntry;
@@ -111,15 +111,15 @@ public final class ManagerMetrics {
     }
 
     private void updateBackupGauges(CatalogState state) {
-        BackupHistory history = new BackupHistory(state);
+        MonitoredBackups monitored = new MonitoredBackups(state);
         setGauge(
                 "restorable_backup_age_seconds",
                 "Age of the snapshots of the newest restorable backup of the cluster",
-                computeBackupAge(history.findNewestOfCluster(BackupEntry::isRestorable)));
+                computeBackupAge(monitored.findOldest(BackupEntry::isRestorable)));
         setGauge(
                 "usable_backup_age_seconds",
                 "Age of the snapshots of the newest backup of the cluster, for tables without table_backup_age_seconds",
-                computeBackupAge(history.findNewestOfCluster(BackupEntry::hasRestorableTables)));
+                computeBackupAge(monitored.findOldest(BackupEntry::hasRestorableTables)));
         List<BackupStatus> statuses =
                 state.listBackups().stream().map(BackupEntry::getStatus).toList();
         setGauges(

@@ -2,9 +2,7 @@ package io.schemafence.repository.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.selection.TableSelection;
@@ -90,17 +88,6 @@ class BackupResolverTest {
 
         assertThatThrownBy(() -> BackupResolver.checkReleaseOfLatest(history.getState(), newer))
                 .hasMessageContainingAll(newer + ", which is not held", "Held: " + whole);
-    }
-
-    @Test
-    @ExpectedFailure("refusal of the backup to verify")
-    void backupOfTheOnlyScheduleCanBeVerifiedAsLatest() {
-        HistoryFixture partial = new HistoryFixture();
-        partial.addScheduled("orders", ORDERS);
-
-        assertThat(catchThrowable(() -> BackupResolver.resolveNewest(partial.getState(), "latest")))
-                .as("refusal of the backup to verify")
-                .isNull();
     }
 
     private void assertPassesOver(ResolvedBackup resolved, BackupId newer) {
