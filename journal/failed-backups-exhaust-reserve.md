@@ -9,3 +9,8 @@
 **Cost.** After a full store, backups resume only once the reserve fits too. Each manager process can still take a piece for its backups.
 
 **Test.** `SpaceReserveTest.repeatedBackupsInAFullStoreTakeOnePiece`.
+
+**Still open.** Each `expire` can take a piece, whose remainder the log then fills, so `cleanup` may be unable to close the session.
+`SpaceReserveTest.repeatedExpiriesLeaveAPieceForCleanup` is expected to fail. Keeping the last piece from expiries was considered, and not built. It does not suffice, because
+`cleanup` writes several records and the log can fill the space between them. It would also refuse the only expiry that frees a failed upload, and `Cleanup.deleteBeforeExpiry`
+runs only once no piece is left. A fix has to stop the agents' uploads before a piece is deleted.

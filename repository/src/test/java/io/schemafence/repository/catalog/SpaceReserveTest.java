@@ -2,7 +2,10 @@ package io.schemafence.repository.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.schemafence.junit.ExpectedFailure;
+import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.SessionId;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.store.ForwardingObjectStore;
@@ -12,8 +15,10 @@ import io.schemafence.repository.store.StoreErrorKind;
 import io.schemafence.repository.store.StoreException;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SpaceReserveTest {
@@ -63,6 +68,47 @@ class SpaceReserveTest {
         hasSpace.set(true);
         startBackup.run();
         assertThat(fixture.getStore().list("catalog/reserve/")).hasSize(5);
+    }
+
+    /** journal/failed-backups-exhaust-reserve.md. The log takes what is left of a piece after each record. */
+    @Test
+    @ExpectedFailure("failure of the record with which cleanup frees the log")
+    void repeatedExpiriesLeaveAPieceForCleanup() {
+        CatalogFixture fixture = new CatalogFixture();
+        List<BackupId> ids = Stream.generate(() -> fixture.takeBackup(TableSelection.ALL))
+                .limit(5)
+                .toList();
+        SessionId sessionId = SessionId.generate(Instant.EPOCH, new Random(1));
+        fixture.append(new SessionEvents.SessionOpened(sessionId, Pins.NONE));
+        new SpaceReserve(fixture.getStore()).fillReserve();
+        AtomicBoolean hasSpace = new AtomicBoolean();
+        Catalog catalog = CatalogFixture.openCatalog(new ForwardingObjectStore(fixture.getStore()) {
+            @Override
+            public boolean createIfAbsent(String key, byte[] content) {
+                if (!hasSpace.get() && fixture.getStore().find(key).isEmpty()) {
+                    throw new StoreException(StoreErrorKind.FULL, "No space left on device");
+                }
+                return super.createIfAbsent(key, content);
+            }
+
+            @Override
+            public void delete(Collection<String> keys) {
+                hasSpace.set(true);
+                super.delete(keys);
+            }
+        });
+        for (BackupId id : ids) {
+            Throwable failure =
+                    catchThrowable(() -> catalog.append("tester", new RetentionEvents.BackupsExpired(List.of(id))));
+            assertThat(failure == null || failure instanceof StoreException)
+                    .as("%s", failure)
+                    .isTrue();
+            hasSpace.set(false);
+        }
+
+        assertThat(catchThrowable(() -> catalog.append("tester", new SessionEvents.SessionClosed(sessionId))))
+                .as("failure of the record with which cleanup frees the log")
+                .isNull();
     }
 
     @Test
