@@ -2,6 +2,7 @@ package io.schemafence.acceptance.restoredata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
@@ -140,10 +141,9 @@ class RestoreCommandsIT {
         }
 
         assertThat(response.body()).contains("store_error", restoreId + " within 15 s");
-        Polling.waitUntil(
-                "the store has recorded the cancellation",
-                () -> client.sendRequest("POST", path + "/cancel", "").statusCode() != 503);
-        assertThat(client.sendGet(path).body()).contains(restoreId, "\"cancelled\"");
+        JsonNode restore = Restores.awaitRestore(
+                cluster, restoreId, "has ended without a second request", shown -> shown.hasNonNull("finished_at"));
+        assertThat(restore.path("reason_code").asText()).as("%s", restore).isEqualTo("cancelled");
     }
 
     private static Path downloadKeyspace(String keyspace) {
