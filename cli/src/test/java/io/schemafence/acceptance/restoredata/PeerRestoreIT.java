@@ -9,20 +9,28 @@ import io.schemafence.acceptance.TestCluster;
 import io.schemafence.acceptance.operations.RestClient;
 import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.manager.api.ApiJson;
+import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.testkit.cluster.NodeSettings;
 import io.schemafence.testkit.process.Polling;
 import io.schemafence.testkit.process.Unchecked;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Asks the second manager about the restores of the first. Each test has its own keyspace. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class PeerRestoreIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
@@ -42,12 +50,7 @@ class PeerRestoreIT {
         String body = createBody(id, backupId, "blocked", "read_only");
         try (Closeable outage = Restores.blockDownloads(FIXTURE, cluster)) {
             callApi(1, "POST", "restores", body);
-            Polling.waitUntil(
-                    "the restore is importing",
-                    () -> callApi(1, "GET", "restores/" + id, "")
-                            .path("phase")
-                            .asText()
-                            .equals("importing"));
+            awaitImport(id);
 
             assertStatus(callApi(2, "GET", "restores/" + id, ""), "running");
             assertStatus(callApi(2, "POST", "restores", body), "running");
@@ -113,6 +116,80 @@ class PeerRestoreIT {
         assertThat(callApi(2, "POST", "restores", body).path("status").asText())
                 .as("the answer to the repeated start")
                 .isEqualTo("completed");
+    }
+
+    /** journal/reused-id-returns-earlier-result.md */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoreIdWithAnotherRequestIsRefused(boolean readOnly) {
+        String keyspace = "reused_" + readOnly;
+        String[] options = readOnly ? new String[] {"read_only"} : new String[0];
+        RestoreId id = RestoreId.generate();
+        String body = createBody(id, Restores.createAndBackUpItems(cluster, keyspace, 1), keyspace, options);
+        callApi(1, "POST", "restores", body);
+        Restores.assertCompleted(Restores.awaitEnd(cluster, id.value()));
+
+        for (int managerNumber : List.of(1, 2)) {
+            assertReasonCode(
+                    callApi(managerNumber, "POST", "restores", body.replace("_copy", "_other")), "duplicate_id");
+            assertStatus(callApi(managerNumber, "POST", "restores", body), "completed");
+        }
+    }
+
+    /** journal/reused-id-returns-earlier-result.md */
+    @Test
+    void backupIdWithAnotherRequestIsRefused() {
+        Restores.createItems(cluster, "selected", 1);
+        String id = BackupId.generate().value();
+        String body = "{\"id\": \"" + id + "\", \"includes\": [\"selected.*\"]}";
+        callApi(1, "POST", "backups", body);
+        Polling.waitUntil(
+                "the backup has ended",
+                () -> callApi(1, "GET", "backups/" + id, "").hasNonNull("finished_at"));
+
+        assertReasonCode(callApi(2, "POST", "backups", body.replace("selected.*", "system_auth.*")), "duplicate_id");
+        assertReasonCode(
+                callApi(2, "POST", "backups", body.replace("}", ", \"require_all_replicas\": true}")), "duplicate_id");
+        assertStatus(callApi(2, "POST", "backups", body), "restorable");
+    }
+
+    /** journal/cancel-during-unmount.md. Runs last, because the directory stays unmounted. */
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void readOnlyRestoreIsShownAndCancelledWhileTheDirectoryIsUnmounted() throws IOException {
+        String backupId = Restores.createAndBackUpItems(cluster, "unmounted", 1);
+        RestoreId id = RestoreId.generate();
+        Restores.blockDownloads(FIXTURE, cluster);
+        callApi(1, "POST", "restores", createBody(id, backupId, "unmounted", "read_only"));
+        awaitImport(id);
+
+        Files.move(cluster.getRepositoryDirectory(), FIXTURE.createDirectory().resolve("unmounted"));
+        Files.createDirectories(cluster.getRepositoryDirectory());
+
+        JsonNode shown = callApi(1, "GET", "restores/" + id, "");
+        assertReasonCode(callApi(1, "POST", "restores/" + id + "/cancel", ""), "cancelled");
+        assertStatus(shown, "running");
+        // A process that has never seen the repository must not take the mount point for an empty one.
+        cluster.getManager(1).kill();
+        cluster.getManager(2).kill();
+        cluster.getManager(1).start();
+        for (String path : List.of("restores/" + id, "backups/" + backupId)) {
+            assertReasonCode(callApi(1, "GET", path, ""), "store_error");
+            assertReasonCode(callApi(1, "POST", path + "/cancel", ""), "store_error");
+        }
+    }
+
+    private static void awaitImport(RestoreId id) {
+        Polling.waitUntil(
+                "the restore is importing",
+                () -> callApi(1, "GET", "restores/" + id, "")
+                        .path("phase")
+                        .asText()
+                        .equals("importing"));
+    }
+
+    private static void assertReasonCode(JsonNode response, String expectedCode) {
+        assertThat(response.path("reason_code").asText()).as("%s", response).isEqualTo(expectedCode);
     }
 
     private static String createBody(RestoreId id, String backupId, String keyspace, String... options) {

@@ -95,10 +95,7 @@ public final class ApiServer implements AutoCloseable {
     List<Route> createRoutes() {
         return Stream.of(
                         new BackupRoutes(manager, peers).getRoutes(),
-                        new RestoreRoutes(manager.getRestoreService(), peers)
-                                .getRoutes().stream()
-                                        .map(route -> route.requireMount(manager.getRepository()))
-                                        .toList(),
+                        new RestoreRoutes(manager, peers).getRoutes(),
                         new ControlRoutes(manager).getRoutes(),
                         new StatusRoutes(manager, settings, peers).getRoutes(),
                         List.of(

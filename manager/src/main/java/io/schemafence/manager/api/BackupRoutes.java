@@ -54,7 +54,10 @@ final class BackupRoutes {
     /** The start of a backup checks the mount with its first write. */
     List<Route> getRoutes() {
         return Stream.concat(
-                        Stream.of(Route.of(HandlerType.POST, "/backups", this::startBackup, "wait_ms")),
+                        Stream.of(
+                                Route.of(HandlerType.POST, "/backups", this::startBackup, "wait_ms"),
+                                Route.of(HandlerType.GET, "/backups/{id}", this::showBackup, "wait_ms", "local")
+                                        .requireMountForRefusal(repository)),
                         listStoredBackupRoutes().stream().map(route -> route.requireMount(repository)))
                 .toList();
     }
@@ -67,7 +70,6 @@ final class BackupRoutes {
                         "/recovery-window",
                         request ->
                                 RecoveryWindow.readListingWithDamage(repository.getStore(), repository.getCatalog())),
-                Route.of(HandlerType.GET, "/backups/{id}", this::showBackup, "wait_ms", "local"),
                 Route.of(HandlerType.POST, "/backups/{id}/cancel", this::cancelBackup),
                 Route.of(HandlerType.PUT, "/backups/{id}/hold", request -> setHold(request, true)),
                 Route.of(HandlerType.DELETE, "/backups/{id}/hold", request -> setHold(request, false)),
@@ -127,7 +129,10 @@ final class BackupRoutes {
         }
         Duration waitTimeout = request.getWaitTimeout();
         BackupId id = body.id() == null ? BackupId.generate() : BackupId.parse(body.id());
-        backups.startBackup(new BackupRequest(request.actor(), selection, body.requireAllReplicas(), id, null));
+        BackupRequest start = new BackupRequest(request.actor(), selection, body.requireAllReplicas(), id, null);
+        backups.startBackup(start);
+        start.checkSatisfiedBy(
+                repository.getCatalog().getCachedState().getBackup(id).parameters());
         request.context().status(HttpStatus.ACCEPTED);
         return backups.awaitBackup(id, waitTimeout);
     }

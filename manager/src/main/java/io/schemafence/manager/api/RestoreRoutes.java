@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.javalin.http.HandlerType;
 import io.javalin.http.HttpStatus;
+import io.schemafence.manager.Manager;
 import io.schemafence.manager.restore.RestoreService;
 import io.schemafence.manager.restore.plan.RestoreOption;
 import io.schemafence.manager.restore.plan.RestoreRequest;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.input.InvalidInputException;
+import io.schemafence.repository.Repository;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.Refusal;
 import java.io.IOException;
@@ -27,10 +29,12 @@ import org.slf4j.LoggerFactory;
 final class RestoreRoutes {
     private final RestoreService restores;
     private final ProgressSource peers;
+    private final Repository repository;
 
-    RestoreRoutes(RestoreService restores, ProgressSource peers) {
+    RestoreRoutes(Manager manager, ProgressSource peers) {
         this.peers = peers;
-        this.restores = restores;
+        this.restores = manager.getRestoreService();
+        this.repository = manager.getRepository();
     }
 
     record StartBody(
@@ -62,10 +66,14 @@ final class RestoreRoutes {
 
     List<Route> getRoutes() {
         return List.of(
-                Route.of(HandlerType.GET, "/restores", request -> restores.listRestores()),
-                Route.of(HandlerType.POST, "/restores", this::startRestore, "wait_ms"),
-                Route.of(HandlerType.GET, "/restores/{id}", this::showRestore, "wait_ms", "local"),
-                Route.of(HandlerType.POST, "/restores/{id}/cancel", this::cancelRestore));
+                Route.of(HandlerType.GET, "/restores", request -> restores.listRestores())
+                        .requireMount(repository),
+                Route.of(HandlerType.POST, "/restores", this::startRestore, "wait_ms")
+                        .requireMount(repository),
+                Route.of(HandlerType.GET, "/restores/{id}", this::showRestore, "wait_ms", "local")
+                        .requireMountForRefusal(repository),
+                Route.of(HandlerType.POST, "/restores/{id}/cancel", this::cancelRestore)
+                        .requireMountForRefusal(repository));
     }
 
     private Object startRestore(ApiRequest request) throws IOException, InterruptedException {
@@ -76,9 +84,17 @@ final class RestoreRoutes {
         Duration waitTimeout = request.getWaitTimeout();
         RestoreId id = body.id() == null ? RestoreId.generate() : RestoreId.parse(body.id());
         String token = Authorizer.findToken(request.context()).orElseThrow();
-        restores.startRestore(id, body.toRequest(), request.actor(), () -> existsOnPeer(id, token));
+        RestoreRequest start = body.toRequest();
+        restores.startRestore(id, start, request.actor(), () -> existsOnPeer(id, token));
+        JsonNode restore = ApiJson.toTree(awaitOnAnyManager(id, waitTimeout, token));
+        JsonNode recordedSha256 = restore.path("request_sha256");
+        if (recordedSha256.isTextual() && !recordedSha256.asText().equals(start.computeSha256())) {
+            throw new CatalogRefusalException(
+                    Refusal.DUPLICATE_ID,
+                    "Restore " + id + " already exists, and was started with another request. Choose a new id");
+        }
         request.context().status(HttpStatus.ACCEPTED);
-        return awaitOnAnyManager(id, waitTimeout, token);
+        return restore;
     }
 
     /** A manager that does not answer must not keep the others from restoring. */

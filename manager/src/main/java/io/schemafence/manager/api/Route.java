@@ -3,6 +3,7 @@ package io.schemafence.manager.api;
 import io.javalin.http.HandlerType;
 import io.schemafence.manager.token.Role;
 import io.schemafence.repository.Repository;
+import io.schemafence.repository.catalog.CatalogRefusalException;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -28,6 +29,18 @@ record Route(HandlerType method, String path, List<String> parameters, RouteHand
         return new Route(method, path, parameters, request -> {
             repository.checkMounted();
             return handler.handleRequest(request);
+        });
+    }
+
+    /** Like {@link #requireMount}, but checks only after a refusal, so that a running operation is served without the store. */
+    Route requireMountForRefusal(Repository repository) {
+        return new Route(method, path, parameters, request -> {
+            try {
+                return handler.handleRequest(request);
+            } catch (CatalogRefusalException e) {
+                repository.checkMounted();
+                throw e;
+            }
         });
     }
 

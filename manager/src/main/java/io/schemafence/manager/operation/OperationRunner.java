@@ -113,7 +113,7 @@ public final class OperationRunner implements AutoCloseable {
     public CatalogState awaitEnd(OperationId id, Duration timeout) throws InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         CatalogState state = catalog.getCachedState();
-        if (state.findLease(id).isEmpty()) {
+        if (state.findLease(id).isEmpty() && !runsWithoutLease(id)) {
             state = catalog.read();
         }
         while ((state.findLease(id).isPresent() || runsWithoutLease(id)) && deadlineNanos - System.nanoTime() > 0) {

@@ -34,7 +34,7 @@ public record PreparedRestore(
         List<String> warnings) {
     private static final int MAX_WARNING_COUNT = 40;
 
-    RestoreEvents.RestoreStarted createStart(String managerId) {
+    RestoreEvents.RestoreStarted createStart(String managerId, String requestSha256) {
         List<String> replaced = TablePlans.filterByAction(plan, TablePlan.Action.REPLACE).stream()
                 .map(table -> TableName.of(table.getTarget()).toString())
                 .toList();
@@ -58,7 +58,8 @@ public record PreparedRestore(
                 cluster,
                 managerId,
                 ResumptionCodec.encodeMessage(plan),
-                new RestoreScope(plan.getTablesCount(), totalBytes, replaced.size(), replaced, loadsAllTables),
+                new RestoreScope(
+                        plan.getTablesCount(), totalBytes, replaced.size(), replaced, loadsAllTables, requestSha256),
                 RestoreProgress.createInitial(nodes, recordedWarnings));
     }
 }

@@ -63,8 +63,8 @@ public final class RestoreLifecycle implements PendingNodeFiller.Restores {
     }
 
     /** Records the start of a restore, and returns the log for {@link #runRestore}. */
-    public RestoreLog startRestore(PreparedRestore prepared, String actor) {
-        RestoreEvents.RestoreStarted start = prepared.createStart(managerId);
+    public RestoreLog startRestore(PreparedRestore prepared, String requestSha256, String actor) {
+        RestoreEvents.RestoreStarted start = prepared.createStart(managerId, requestSha256);
         if (!prepared.readOnly()) {
             return new CatalogRestoreLog(
                     catalog,

@@ -87,7 +87,7 @@ public final class RestoreService {
                 throw new RestoreRefusedException(result.preview().problems());
             }
             if (!result.restore().readOnly() || !existsOnPeer.getAsBoolean()) {
-                startPrepared(result.restore(), actor);
+                startPrepared(result.restore(), request, actor);
             }
         } catch (RestoreRefusedException | CatalogRefusalException e) {
             // The checks also fail on the tables of this same restore, if another manager has started it.
@@ -195,10 +195,10 @@ public final class RestoreService {
                 filler.describeErrors());
     }
 
-    private void startPrepared(PreparedRestore restore, String actor) {
+    private void startPrepared(PreparedRestore restore, RestoreRequest request, String actor) {
         RestoreLog log;
         try {
-            log = lifecycle.startRestore(restore, actor);
+            log = lifecycle.startRestore(restore, request.computeSha256(), actor);
         } catch (CatalogFaultException e) {
             throw e.addRemedy("Until then, a restore needs --read-only");
         }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A restore as users see it.
  *
+ * @param requestSha256 identifies the request that started it; null if an earlier version did
  * @param phase the step that is running, or in which the restore ended
  * @param totalBytes the estimated size of the restored data, summed over the target nodes
  * @param restoredBytes the size of the data that the nodes have imported
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 public record RestoreView(
         RestoreId id,
         BackupId backupId,
+        @Nullable String requestSha256,
         Status status,
         RestorePhase phase,
         Instant startedAt,
@@ -74,6 +76,7 @@ public record RestoreView(
         return new RestoreView(
                 entry.id(),
                 entry.backupId(),
+                entry.scope().requestSha256(),
                 entry.isRunning() ? Status.RUNNING : endStatus,
                 progress.phase(),
                 entry.start().time(),

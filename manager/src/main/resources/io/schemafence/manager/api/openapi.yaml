@@ -35,7 +35,7 @@ paths:
                 id:
                   type: string
                   pattern: "^[0-9]{8}T[0-9]{6}Z-[0-9a-f]{6}$"
-                  description: Makes the request safe to repeat, on any manager
+                  description: Makes the request safe to repeat, on any manager. Another request with a used ID gets duplicate_id
                 includes: {$ref: "#/components/schemas/Strings"}
                 excludes: {$ref: "#/components/schemas/Strings"}
                 require_all_replicas: {type: boolean}
@@ -129,7 +129,7 @@ paths:
                 id:
                   type: string
                   pattern: "^restore-[0-9]{8}T[0-9]{6}Z-[0-9a-f]{6}$"
-                  description: Makes the request safe to repeat, on any manager
+                  description: Makes the request safe to repeat, on any manager. Another request with a used ID gets duplicate_id
                 backup: {type: string, description: "The ID of a backup or a recovery point, latest or latest-point"}
                 includes: {$ref: "#/components/schemas/Strings"}
                 excludes: {$ref: "#/components/schemas/Strings"}
@@ -496,6 +496,7 @@ components:
       properties:
         id: {type: string}
         backup_id: {type: string}
+        request_sha256: {type: [string, "null"], description: Tells a repeated start from another request with the same ID}
         status: {type: string, enum: [running, completed, failed]}
         phase: {type: string}
         started_at: {type: string, format: date-time}

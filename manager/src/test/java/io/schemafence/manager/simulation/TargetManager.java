@@ -69,7 +69,7 @@ final class TargetManager {
 
     void startRestore(PreparedRestore restore) {
         catalog.read();
-        RestoreLog log = lifecycle.startRestore(restore, "operator");
+        RestoreLog log = lifecycle.startRestore(restore, "request", "operator");
         startRun(() -> lifecycle.runRestore(log));
     }
 

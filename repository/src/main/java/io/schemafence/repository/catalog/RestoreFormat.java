@@ -61,13 +61,15 @@ final class RestoreFormat {
                     .put("total_bytes", LONG, scope.totalBytes())
                     .put("replaced_table_count", INTEGER, scope.replacedTableCount())
                     .put("replaced_tables", listOf(TEXT), scope.replacedTables())
-                    .put("loads_all_tables", StoredType.BOOLEAN, scope.loadsAllTables() ? true : null),
+                    .put("loads_all_tables", StoredType.BOOLEAN, scope.loadsAllTables() ? true : null)
+                    .put("request_sha256", TEXT, scope.requestSha256()),
             fields -> new RestoreScope(
                     fields.get("table_count", INTEGER),
                     fields.get("total_bytes", LONG),
                     fields.get("replaced_table_count", INTEGER),
                     fields.get("replaced_tables", listOf(TEXT)),
-                    fields.getOrDefault("loads_all_tables", StoredType.BOOLEAN, false)));
+                    fields.getOrDefault("loads_all_tables", StoredType.BOOLEAN, false),
+                    fields.getOrNull("request_sha256", TEXT)));
 
     private static final StoredType<RestoreProgress> PROGRESS = StoredType.ofObject(
             (progress, fields) -> fields.put("phase", PHASE, progress.phase())

@@ -1,13 +1,17 @@
 package io.schemafence.manager.restore.plan;
 
+import com.google.common.hash.Hashing;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.backup.BackupViews;
 import io.schemafence.repository.backup.PointResolver;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +79,22 @@ public record RestoreRequest(
 
     public TableSelection toSelection() {
         return new TableSelection(includes, excludes);
+    }
+
+    /** Returns a hash that is equal for equal requests, in every process. The catalog stores it, so its input must not change. */
+    public String computeSha256() {
+        List<Object> fields = Arrays.asList(
+                backup,
+                includes,
+                excludes,
+                new TreeMap<>(renames),
+                new TreeMap<>(datacenters),
+                new TreeMap<>(replication),
+                schemaFrom,
+                options.stream().map(RestoreOption::toString).sorted().toList());
+        return Hashing.sha256()
+                .hashString(fields.toString(), StandardCharsets.UTF_8)
+                .toString();
     }
 
     private static void requireArgument(boolean condition, String message) {
