@@ -9,6 +9,6 @@ After one manual backup of all tables, the timer verified only that one.
 **Fix.** If every schedule has `include`, `MonitoredBackups` selects the newest backup of each. The age metrics report the oldest of them, and `verify latest` checks all.
 Counting the newest of any schedule was rejected: one schedule would hide the failures of another. Elsewhere `latest` keeps its meaning, because it must name one backup.
 
-**Cost.** The alert's threshold must allow for the least frequent schedule.
+**Cost.** The alert's threshold must allow for the least frequent schedule. `status` and the web page still say, correctly, that no backup has the whole cluster.
 
 **Tests.** `MonitoredBackupsTest` and `TableStatusIT.metricAndVerificationCoverEachIncludeSchedule`.
