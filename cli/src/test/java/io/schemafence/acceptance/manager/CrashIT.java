@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.cluster.ClusterSettings;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -92,6 +94,29 @@ class CrashIT {
         checks.assertUncounted(backup, 1, "crashed");
         checks.assertUncounted(backup, 2, "crashed");
         assertThat(cluster.runJson("backup").path("coverage").asText()).isEqualTo("all");
+    }
+
+    @Test
+    @Order(4)
+    void crashAfterTheRepairOfATableWithAViewLosesNoFiles() {
+        SequenceTable table = new SequenceTable(cluster, "viewed", 3);
+        cluster.executeDdl("CREATE MATERIALIZED VIEW viewed.by_payload AS SELECT * FROM viewed.numbers"
+                + " WHERE id IS NOT NULL AND payload IS NOT NULL PRIMARY KEY (payload, id)");
+        CassandraNode node = cluster.getNode(1);
+        node.blockVerbs("MUTATION_REQ");
+        cluster.executeOnNode(2, ConsistencyLevel.ONE, "INSERT INTO viewed.numbers (id, payload) VALUES (1, 0x01)");
+        checks.runNodetool(1, "repair", "--full", "viewed", "numbers");
+        cluster.clearMessageFilters();
+        // The plugin records a memtable as unflushed after a second. The view's gets no record, so there is no
+        // condition to await.
+        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(5));
+
+        node.kill();
+        startNodes();
+
+        JsonNode backup = checks.backUpAllReplicas(table);
+        assertThat(checks.getKeyspaces(backup, 1, "files_lost")).doesNotContain("viewed");
+        assertThat(checks.getKeyspaces(backup, 1, "crashed")).contains("viewed");
     }
 
     private static void startNodes() {

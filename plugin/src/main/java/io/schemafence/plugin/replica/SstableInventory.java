@@ -185,9 +185,11 @@ public final class SstableInventory implements INotificationConsumer, AutoClosea
         table.dirtySinceNanos = OptionalLong.empty();
     }
 
-    /** Accord replays its own journal, and without a flush. */
+    /** Accord replays its own journal, and without a flush. A stream updates views without the commit log, and does not flush them. */
     private synchronized void checkMemtable(WatchedTable table) {
-        if (table.unflushed || table.store.metadata().requiresAccordSupport()) {
+        if (table.unflushed
+                || table.store.metadata().requiresAccordSupport()
+                || table.store.metadata().isView()) {
             return;
         }
         Memtable memtable = table.store.getCurrentMemtable();
