@@ -12,3 +12,6 @@ corrupt. A restore also skips a replica whose segment names an unknown key, if t
 intact backups. So a segment that is overwritten with other bytes and starts with 0x01 is skipped, but not marked.
 
 **Test.** `EncryptionTest.changedKeyIdIsCorruption`. `changedByteIsDetected` no longer accepts a key error.
+
+**Still open.** An independent tester of stores zeroed a key ID and its nonce. `verify --read-data` said `encryption_key_error`, and the backup stayed `restorable`.
+Such a segment cannot be told from one of a newer key without a list of the repository's keys, which the format lacks. `EncryptionTest.zeroedKeyIdAndNonceAreCorruption` is expected to fail.

@@ -2,9 +2,11 @@ package io.schemafence.repository.encryption;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.repository.store.CorruptObjectException;
 import io.schemafence.repository.store.MemoryObjectStore;
 import io.schemafence.repository.store.ObjectStore;
@@ -88,6 +90,20 @@ class EncryptionTest {
             ciphertexts.put("object", changed);
             assertThatThrownBy(() -> store.get("object")).isInstanceOf(CorruptObjectException.class);
         }
+    }
+
+    /** journal/corrupt-key-id.md */
+    @Test
+    @ExpectedFailure("failure of a read of a zeroed key ID and nonce")
+    void zeroedKeyIdAndNonceAreCorruption() {
+        store.put("object", new byte[100]);
+        byte[] changed = ciphertexts.get("object").clone();
+        Arrays.fill(changed, 1, 30, (byte) 0);
+        ciphertexts.put("object", changed);
+
+        assertThat(catchThrowable(() -> store.get("object")))
+                .as("failure of a read of a zeroed key ID and nonce")
+                .isInstanceOf(CorruptObjectException.class);
     }
 
     @Test
