@@ -107,6 +107,34 @@ class DataLossIT {
     }
 
     @Test
+    @Order(Integer.MAX_VALUE - 2)
+    void lossOfASoleReplicaOutlastsTheDropOfItsKeyspace() throws IOException {
+        operator.createTables("dropped", "orders");
+        for (int id = 2; id <= 500; id++) {
+            operator.insertRow("dropped.orders", id);
+        }
+        cluster.getNodes().forEach(node -> node.flushTables("dropped"));
+        awaitInventories("dropped");
+        String lastId = operator.takeBackup();
+        stopAndDeleteSstables(cluster.getNode(2), "dropped");
+        cluster.getNode(2).start();
+        cluster.awaitConnectivity();
+        waitUntil(
+                "status reports the loss",
+                () -> operator.readProblems("data_lost").contains("dropped"));
+
+        cluster.executeDdl("DROP KEYSPACE dropped");
+        operator.takeBackup();
+
+        assertThat(operator.readProblems("data_lost")).contains(lastId + " is held", "dropped");
+        operator.createTables("dropped", "orders");
+        operator.takeBackup();
+        assertThat(cluster.runCli("restore", "latest", "--include", "dropped.*", "--rename", "dropped=empty")
+                        .stderr())
+                .contains("follows a loss of data");
+    }
+
+    @Test
     void lossOfPointsWhileNoManagerRunsIsReported() throws IOException {
         operator.createTables("events", "clicks");
         operator.takeBackup();

@@ -3,8 +3,11 @@ package io.schemafence.manager.backup;
 import io.schemafence.manager.cluster.AgentClient;
 import io.schemafence.manager.cluster.Cluster;
 import io.schemafence.manager.cluster.ClusterOwnership;
+import io.schemafence.manager.coverage.LossBaseline;
+import io.schemafence.manager.coverage.LossCheck;
 import io.schemafence.manager.eventloop.TaskQueue;
 import io.schemafence.repository.catalog.Catalog;
+import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.schema.SchemaStore;
 import io.schemafence.repository.store.ObjectStore;
 import java.util.concurrent.Executor;
@@ -49,5 +52,9 @@ public record BackupDependencies(
                 new SchemaCapturer(agents),
                 new RootManifestCache(store),
                 new ClusterOwnership(cluster, catalog, store));
+    }
+
+    LossCheck createLossCheck(CatalogState state) {
+        return new LossCheck(state, () -> LossBaseline.readBaseline(store, rootManifests::readManifest, state));
     }
 }

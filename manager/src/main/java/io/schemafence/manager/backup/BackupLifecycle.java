@@ -176,7 +176,8 @@ public final class BackupLifecycle {
                 .rootManifests()
                 .writeManifest(BackupId.parse(outcome.manifest().getBackupId()), outcome.manifest());
         outcome.checkMetadataStored(dependencies.store());
-        recorder.appendCommit(outcome.createCommit(catalog.getCachedState(), managerId, rootManifest, sessions));
+        recorder.appendCommit(outcome.createCommit(
+                dependencies.createLossCheck(catalog.getCachedState()), managerId, rootManifest, sessions));
         progress.beginStep("done");
         LOGGER.info(
                 "Backup {} is {} ({})",

@@ -14,7 +14,6 @@ import io.schemafence.repository.backup.BackupViews;
 import io.schemafence.repository.catalog.BackupEvents;
 import io.schemafence.repository.catalog.BackupResult;
 import io.schemafence.repository.catalog.BackupStatus;
-import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.Reason;
 import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.catalog.UnrestorableTables;
@@ -65,7 +64,7 @@ record BackupOutcome(
     }
 
     BackupEvents.BackupCommitted createCommit(
-            CatalogState state, String managerId, BlobReference rootManifest, List<SessionId> sessions) {
+            LossCheck lossCheck, String managerId, BlobReference rootManifest, List<SessionId> sessions) {
         List<SavedNode> nodes = manifest.getNodesList();
         BackupResult result = new BackupResult(
                 rootManifest,
@@ -84,7 +83,7 @@ record BackupOutcome(
                 nodes.stream().mapToLong(SavedNode::getRepackedBytes).sum(),
                 unrestorableTables,
                 lacksRoles(),
-                new LossCheck(state).findLosses(manifest));
+                lossCheck.findLosses(manifest));
         return new BackupEvents.BackupCommitted(
                 BackupId.parse(manifest.getBackupId()),
                 managerId,

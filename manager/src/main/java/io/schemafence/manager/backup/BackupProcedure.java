@@ -192,6 +192,12 @@ final class BackupProcedure {
             Function<List<RoleCopy>, BackupOutcome> decideOutcome = roleCopies -> BackupOutcome.decideOutcome(
                     assembler.assembleManifest(stored, missingReasons, roleCopies), requireAllReplicas, fenced);
             BackupOutcome outcome = decideOutcome.apply(List.of());
+            if (needsLossCheck(outcome)
+                    && nodes.repeatProvisionalSnapshots(
+                            fenced.metadata().response().getPlacementHistory())) {
+                needsMoreNodes = true;
+                return Optional.empty();
+            }
             if (outcome.isFinal(requireAllReplicas) && !stored.isEmpty()) {
                 finalOutcome = Optional.of(completeRoles(outcome, decideOutcome));
             }
@@ -216,6 +222,16 @@ final class BackupProcedure {
             }
             return Optional.of(completeRoles(outcome, decideOutcome));
         }
+    }
+
+    /** An unchecked backup is refused as {@code latest} until the next one. A point soon has a successor. */
+    private boolean needsLossCheck(BackupOutcome outcome) {
+        return !context.id.isPoint()
+                && outcome.manifest().hasSchema()
+                && context.dependencies
+                        .createLossCheck(context.dependencies.catalog().getCachedState())
+                        .findLosses(outcome.manifest())
+                        .unchecked();
     }
 
     /** Returns the selections whose tables are saved. That of a recovery point's series can exceed their union, which globs cannot express. */

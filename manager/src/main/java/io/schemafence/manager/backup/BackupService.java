@@ -134,9 +134,8 @@ public final class BackupService {
                         .toList());
     }
 
-    /** Returns what a backup of the nodes of {@code view} would report, if that may be a loss which {@code state} lacks. */
-    public DataLosses findNewLosses(ClusterView view, CatalogState state) throws InterruptedException {
-        LossCheck check = new LossCheck(state);
+    /** Returns what a backup of the nodes of {@code view} would report, if that may be a loss which is new to {@code check}. */
+    public DataLosses findNewLosses(ClusterView view, LossCheck check) throws InterruptedException {
         if (view.getStates().stream().noneMatch(check::mayHaveNewLoss)) {
             return DataLosses.NONE;
         }
@@ -162,7 +161,7 @@ public final class BackupService {
                             && node.state().getDataGaps().getGapsList().stream()
                                     .noneMatch(gap -> gap.getCause() == DataGap.Cause.UNCHECKED));
             return isChecked
-                    && findNewLosses(view, state).keyspacesByLossId().values().stream()
+                    && findNewLosses(view, dependencies.createLossCheck(state)).keyspacesByLossId().values().stream()
                             .allMatch(List::isEmpty);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

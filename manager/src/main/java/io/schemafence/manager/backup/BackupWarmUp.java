@@ -55,7 +55,7 @@ public final class BackupWarmUp {
                 .append(
                         ACTOR,
                         outcome.createCommit(
-                                started.state(),
+                                dependencies.createLossCheck(started.state()),
                                 ACTOR,
                                 dependencies.rootManifests().writeManifest(context.id, outcome.manifest()),
                                 List.of()));

@@ -110,7 +110,8 @@ public final class PointLifecycle {
                 context.parameters.withSelection(selection),
                 start,
                 createHeader(state),
-                outcome.createCommit(state, managerId, root, List.of()).result(),
+                outcome.createCommit(dependencies.createLossCheck(state), managerId, root, List.of())
+                        .result(),
                 reason,
                 null);
         new RecoveryPoints(dependencies.store()).writePoint(series.id(), point);

@@ -15,6 +15,7 @@ import io.schemafence.protocol.format.TokenRange;
 import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.PlacementHistory;
+import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.protocol.selection.TableSet;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupHistory;
@@ -28,8 +29,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -46,10 +49,12 @@ public final class LossCheck {
 
     private final CatalogState state;
     private final BackupHistory history;
+    private final Supplier<LossBaseline> baselineReader;
 
-    /** Prepares a comparison with the backups of {@code state}. */
-    public LossCheck(CatalogState state) {
+    /** Prepares a comparison with the backups of {@code state}. Calls {@code baselineReader} only if a node may have a new loss. */
+    public LossCheck(CatalogState state, Supplier<LossBaseline> baselineReader) {
         this.state = state;
+        this.baselineReader = baselineReader;
         history = new BackupHistory(state);
     }
 
@@ -58,6 +63,7 @@ public final class LossCheck {
         DataGapReport report = node.getDataGaps();
         return SavedNode.newBuilder()
                 .setLossId(report.getLossId())
+                .setDiskUnchecked(node.hasDataGaps() && report.getEpoch() == 0)
                 .addAllInheritedLossIds(report.getInheritedLossIdsList())
                 .addAllClosedGaps(report.getClosedGapsList())
                 .setRoleLossEpoch(report.getRoleLossEpoch())
@@ -66,12 +72,15 @@ public final class LossCheck {
 
     /** Returns false if the newest backups know all losses of {@code node}. */
     public boolean mayHaveNewLoss(NodeState node) {
-        DataGapReport report = node.getDataGaps();
-        return hasMovedRoles(describeLosses(node).build())
-                || Stream.concat(Stream.of(report.getLossId()), report.getInheritedLossIdsList().stream())
-                        .filter(lossId -> lossId != 0)
-                        .anyMatch(lossId -> history.listLastBeforeLoss(TableSet.ALL_TABLES).stream()
-                                .anyMatch(backup -> !listsId(backup, lossId)));
+        SavedNode described = describeLosses(node).build();
+        return hasMovedRoles(described) || hasNewLossId(described);
+    }
+
+    private boolean hasNewLossId(SavedNode node) {
+        return Stream.concat(Stream.of(node.getLossId()), node.getInheritedLossIdsList().stream())
+                .filter(lossId -> lossId != 0)
+                .anyMatch(lossId -> history.listLastBeforeLoss(TableSet.ALL_TABLES).stream()
+                        .anyMatch(backup -> !listsId(backup, lossId)));
     }
 
     /** Returns the losses that a backup of {@code keyspaces} on {@code nodes} would report. */
@@ -84,7 +93,45 @@ public final class LossCheck {
         return findLosses(root.build());
     }
 
+    /** Includes the selected keyspaces that were dropped since their last backup, which may be the last with their rows. */
     public DataLosses findLosses(RootManifest root) {
+        if (root.getNodesList().stream().noneMatch(node -> node.getDiskUnchecked() || hasNewLossId(node))) {
+            return findLossesInOwnership(root);
+        }
+        LossBaseline baseline = baselineReader.get();
+        TableSet selected = TableSet.of(new TableSelection(root.getIncludesList(), root.getExcludesList()));
+        Predicate<String> isSelected = keyspace -> selected.mayOverlap(TableSet.of(keyspace + ".*"));
+        DataLosses losses = findLossesInOwnership(addDroppedKeyspaces(root, baseline.ownership(), isSelected));
+        // Only points know a keyspace that is newer than the last backup, or the replicas that it had before it was
+        // created again.
+        Map<String, List<String>> keyspacesByLossId = new TreeMap<>(losses.keyspacesByLossId());
+        keyspacesByLossId.replaceAll((lossId, keyspaces) -> Stream.concat(
+                        keyspaces.stream(),
+                        baseline.pointLosses().keyspacesByLossId().getOrDefault(lossId, List.of()).stream()
+                                .filter(isSelected))
+                .distinct()
+                .toList());
+        return new DataLosses(keyspacesByLossId, losses.unchecked(), losses.uncheckedKeyspaces());
+    }
+
+    private static RootManifest addDroppedKeyspaces(
+            RootManifest root, List<KeyspaceOwnership> earlierOwnership, Predicate<String> isSelected) {
+        Set<String> liveKeyspaces = root.getOwnershipList().stream()
+                .flatMap(ownership -> ownership.getKeyspacesList().stream())
+                .collect(Collectors.toSet());
+        RootManifest.Builder extended = root.toBuilder();
+        for (KeyspaceOwnership earlier : earlierOwnership) {
+            List<String> dropped = earlier.getKeyspacesList().stream()
+                    .filter(keyspace -> !liveKeyspaces.contains(keyspace) && isSelected.test(keyspace))
+                    .toList();
+            if (!dropped.isEmpty()) {
+                extended.addOwnership(earlier.toBuilder().clearKeyspaces().addAllKeyspaces(dropped));
+            }
+        }
+        return extended.build();
+    }
+
+    private DataLosses findLossesInOwnership(RootManifest root) {
         Map<String, List<String>> keyspacesByLossId = new TreeMap<>();
         root.getNodesList().stream().filter(this::hasMovedRoles).mapToLong(SavedNode::getRoleLossEpoch).max().stream()
                 .filter(epoch -> hasUnreplicatedRoles(root))
@@ -105,12 +152,18 @@ public final class LossCheck {
                 .filter(node -> !isUnchecked(node))
                 .map(node -> node.getNode().getHostId())
                 .collect(Collectors.toSet());
-        boolean unchecked = !indexKeyspaces(
-                        root, gapsByKeyspace, (ownership, gaps) -> findUndecidedHosts(ownership, gaps, checkedHosts))
-                .isEmpty();
+        Set<String> uncheckedKeyspaces = new TreeSet<>();
+        indexKeyspaces(root, gapsByKeyspace, (ownership, gaps) -> findUndecidedHosts(ownership, gaps, checkedHosts))
+                .values()
+                .forEach(uncheckedKeyspaces::addAll);
+        indexKeyspaces(root, Map.of(), (ownership, gaps) -> findHostsWithoutCheckedDisk(ownership, root))
+                .values()
+                .forEach(uncheckedKeyspaces::addAll);
         for (SavedNode node : nodes) {
             List<String> keyspaces = keyspacesByHost.getOrDefault(node.getNode().getHostId(), List.of());
-            unchecked |= isUnchecked(node) && !keyspaces.isEmpty();
+            if (isUnchecked(node)) {
+                uncheckedKeyspaces.addAll(keyspaces);
+            }
             node.getClosedGapsList().forEach(closed -> keyspacesByLossId.put(formatId(closed.getId()), List.of()));
             if (node.getLossId() != 0) {
                 keyspacesByLossId.put(formatId(node.getLossId()), keyspaces);
@@ -122,7 +175,7 @@ public final class LossCheck {
                     nodes,
                     indexKeyspaces(root, gapsByKeyspace, LossCheck::findUnprotectedReceivers));
         }
-        return new DataLosses(keyspacesByLossId, unchecked);
+        return new DataLosses(keyspacesByLossId, !uncheckedKeyspaces.isEmpty(), List.copyOf(uncheckedKeyspaces));
     }
 
     /** Several nodes can have inherited one ID. */
@@ -259,6 +312,25 @@ public final class LossCheck {
                         .intersection(undecided)
                         .isEmpty())
                 .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns the saved replicas of the ranges in which none of them had checked its disk, as after a restart of all. */
+    private static Set<ByteString> findHostsWithoutCheckedDisk(KeyspaceOwnership ownership, RootManifest root) {
+        Map<Boolean, Set<ByteString>> hostsByUncheckedDisk = root.getNodesList().stream()
+                .collect(Collectors.partitioningBy(
+                        SavedNode::getDiskUnchecked,
+                        Collectors.mapping(node -> node.getNode().getHostId(), Collectors.toSet())));
+        RangeSet<Long> checked = TreeRangeSet.create();
+        ownership.getNodesList().stream()
+                .filter(node ->
+                        hostsByUncheckedDisk.getOrDefault(false, Set.of()).contains(node.getHostId()))
+                .forEach(node -> checked.addAll(TokenRanges.toRangeSet(node.getRangesList())));
+        return ownership.getNodesList().stream()
+                .filter(node ->
+                        hostsByUncheckedDisk.getOrDefault(true, Set.of()).contains(node.getHostId())
+                                && !checked.enclosesAll(TokenRanges.toRangeSet(node.getRangesList())))
+                .map(NodeRanges::getHostId)
                 .collect(Collectors.toSet());
     }
 

@@ -14,6 +14,8 @@ import io.schemafence.manager.cluster.GrpcAgentClient;
 import io.schemafence.manager.continuous.ContinuousStatus;
 import io.schemafence.manager.continuous.LogController;
 import io.schemafence.manager.continuous.LogPolicies;
+import io.schemafence.manager.coverage.LossBaseline;
+import io.schemafence.manager.coverage.LossCheck;
 import io.schemafence.manager.operation.ManagerLiveness;
 import io.schemafence.manager.restore.RestoreHealth;
 import io.schemafence.manager.schedule.RetentionService;
@@ -229,7 +231,15 @@ public final class StatusService {
         DataLosses reported = DataLosses.NONE;
         try {
             if (view.isPresent()) {
-                reported = backups.findNewLosses(view.get(), state);
+                reported = backups.findNewLosses(
+                        view.get(),
+                        new LossCheck(
+                                state,
+                                () -> tryStoreCall(
+                                                storeCalls,
+                                                () -> LossBaseline.readBaseline(
+                                                        repository.getStore(), rootManifests::readManifest, state))
+                                        .orElse(LossBaseline.NONE)));
             }
         } catch (ClusterUnavailableException e) {
             problems.addClusterFailure(e);

@@ -153,6 +153,20 @@ class FaultCostTest {
     }
 
     @Test
+    void gapCheckIsAwaitedIfNoReplicaHasCheckedItsDisk() throws InterruptedException {
+        nodes.forEach(node -> node.checkingGaps = true);
+        environment.scheduler.schedule(12_000, () -> nodes.forEach(node -> node.checkingGaps = false));
+        assertThat(runBackup().requireResult().losses().unchecked()).isFalse();
+        assertThat(getElapsedMillis()).isBetween(12_000L, 15_000L);
+
+        nodes.forEach(node -> node.checkingGaps = true);
+        BackupEntry backup = runBackup();
+
+        assertThat(backup.getStatus()).isEqualTo(BackupStatus.RESTORABLE);
+        assertThat(backup.requireResult().losses().uncheckedKeyspaces()).containsExactly("shop");
+    }
+
+    @Test
     void gapCheckThatNeverEndsGivesAnIncompleteBackup() throws InterruptedException {
         nodes.get(0).running = false;
         nodes.get(1).checkingGaps = true;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.schemafence.junit.ExpectedFailure;
-import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.ClosedGaps;
 import io.schemafence.protocol.format.DataGap;
 import io.schemafence.protocol.format.KeyspaceOwnership;
@@ -15,11 +14,13 @@ import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.catalog.BackupEvents;
 import io.schemafence.repository.catalog.BackupParameters;
 import io.schemafence.repository.catalog.BackupResult;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.Catalog;
+import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.Coverage;
 import io.schemafence.repository.catalog.DataLosses;
@@ -27,10 +28,11 @@ import io.schemafence.repository.catalog.OwnershipEvents;
 import io.schemafence.repository.catalog.Pins;
 import io.schemafence.repository.catalog.UnrestorableTables;
 import io.schemafence.repository.store.MemoryObjectStore;
-import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.repository.store.ObjectStore;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,8 +41,9 @@ class LossCheckTest {
     private static final String MANAGER = "manager";
     private static final ClusterIdentity CLUSTER = ClusterIdentity.ofFingerprints("production", List.of("disk"));
 
-    private final RootManifest.Builder root = RootManifest.newBuilder();
-    private final Catalog catalog = new Catalog(new MemoryObjectStore(), Clock.systemUTC(), Runnable::run);
+    private final RootManifest.Builder root = RootManifest.newBuilder().setFormatVersion(RootManifests.FORMAT_VERSION);
+    private final ObjectStore store = new MemoryObjectStore();
+    private final Catalog catalog = new Catalog(store, Clock.systemUTC(), Runnable::run);
 
     /** Both nodes replicate {@code shared}, and only the first {@code single}. */
     @BeforeEach
@@ -160,6 +163,92 @@ class LossCheckTest {
         assertThat(catalog.read().holds()).containsExactly(last);
     }
 
+    @Test
+    void lossOfASoleReplicaOutlastsTheDropOfItsKeyspace() {
+        BackupId last = commitBackup();
+        addLoss(0);
+        root.removeOwnership(1);
+        commitBackup();
+        commitBackup();
+        assertThat(catalog.read().recovery().lostKeyspaces()).isEqualTo(Map.of(last, List.of("single")));
+    }
+
+    @Test
+    void lossOfAllReplicasOutlastsTheDropOfItsKeyspace() {
+        root.removeOwnership(1);
+        BackupId last = commitBackup();
+        addLoss(0);
+        addLoss(1);
+        repairNodes();
+        root.clearOwnership();
+        commitBackup();
+        assertThat(catalog.read().recovery().lostKeyspaces()).isEqualTo(Map.of(last, List.of("shared")));
+    }
+
+    @Test
+    void lossThatOnlyAPointKnowsOutlastsTheDropOfItsKeyspace() {
+        root.removeOwnership(1);
+        commitBackup();
+        addLoss(0);
+        DataLosses pointLosses = new DataLosses(Map.of("0000000000000001", List.of("newer")), false);
+        LossCheck check = new LossCheck(catalog.read(), () -> new LossBaseline(List.of(), pointLosses));
+
+        assertThat(check.findLosses(root.build())).isEqualTo(pointLosses);
+        assertThat(check.findLosses(root.addExcludes("newer.*").build())
+                        .keyspacesByLossId()
+                        .values())
+                .containsExactly(List.of());
+    }
+
+    @Test
+    void dropOfAKeyspaceWithAnIntactReplicaIsNoLoss() {
+        commitBackup();
+        addLoss(1);
+        root.clearOwnership();
+        commitBackup();
+        assertThat(catalog.read().holds()).isEmpty();
+    }
+
+    @Test
+    void keyspaceThatWasDroppedBeforeTheLastBackupIsNotLost() {
+        commitBackup();
+        root.removeOwnership(1);
+        commitBackup();
+        addLoss(0);
+        commitBackup();
+        assertThat(catalog.read().holds()).isEmpty();
+    }
+
+    @Test
+    void keyspaceOfAFormerOwnerIsNotLost() {
+        commitBackup();
+        catalog.append(MANAGER, new OwnershipEvents.RepositoryAdopted(CLUSTER));
+        root.removeOwnership(1);
+        addLoss(0);
+        assertThat(findLosses().keyspacesByLossId().values()).containsExactly(List.of());
+    }
+
+    @Test
+    void keyspaceIsUncheckedWhileNoReplicaHasCheckedItsDisk() {
+        root.getNodesBuilder(0).setDiskUnchecked(true).addDataGaps(SavedReplica.UNCHECKED);
+        assertThat(findLosses().uncheckedKeyspaces()).containsExactly("single");
+        root.getNodesBuilder(1).setDiskUnchecked(true).addDataGaps(SavedReplica.UNCHECKED);
+        assertThat(findLosses().uncheckedKeyspaces()).containsExactly("shared", "single");
+    }
+
+    @Test
+    @ExpectedFailure("holds after the node's return")
+    void lossOutlastsTheDropOfItsKeyspaceWhileItsNodeIsMissing() {
+        BackupId last = commitBackup();
+        addLoss(0);
+        SavedNode missing = root.getNodes(0);
+        root.removeNodes(0).removeOwnership(1);
+        commitBackup();
+        root.addNodes(missing);
+        commitBackup();
+        assertThat(catalog.read().holds()).as("holds after the node's return").contains(last);
+    }
+
     /** The node reports nothing else if its commit log has lost only the newest writes. */
     @Test
     @ExpectedFailure("holds after the crash")
@@ -181,7 +270,12 @@ class LossCheckTest {
     }
 
     private DataLosses findLosses() {
-        return new LossCheck(catalog.read()).findLosses(root.build());
+        CatalogState state = catalog.read();
+        return new LossCheck(
+                        state,
+                        () -> LossBaseline.readBaseline(
+                                store, reference -> RootManifests.read(store, reference), state))
+                .findLosses(root.build());
     }
 
     private BackupId commitBackup() {
@@ -196,9 +290,7 @@ class LossCheckTest {
                         MANAGER,
                         Pins.NONE));
         BackupResult result = new BackupResult(
-                BlobReference.newBuilder()
-                        .setKey(ObjectKeys.createBackupKey(id, "root"))
-                        .build(),
+                RootManifests.write(store, id, root.build()),
                 BackupStatus.RESTORABLE,
                 epoch,
                 Coverage.ALL,

@@ -286,6 +286,7 @@ final class GapLedger {
             groups.values().forEach(content::addGaps);
             content.setLossId(lossId)
                     .addAllClosedGaps(closedGaps)
+                    .addAllReportedGaps(reportedGaps)
                     .putAllLastGapEpochs(lastGapEpochs)
                     .setHasCheckedSources(hasCheckedSources);
             LedgerFiles.writeMessage(file, content.build());

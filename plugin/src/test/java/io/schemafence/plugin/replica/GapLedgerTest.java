@@ -2,6 +2,7 @@ package io.schemafence.plugin.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.protocol.format.DataGap;
 import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.plugin.GapLedgerFile;
@@ -116,6 +117,41 @@ class GapLedgerTest {
         ledger.saveChanges();
 
         assertThat(GapLedger.open(directory).hasCheckedSources()).isTrue();
+    }
+
+    @Test
+    void reportedGapsAreSavedForADropWhileTheNodeIsDown(@TempDir Path directory) throws IOException {
+        DataGap gap = DataGap.newBuilder()
+                .setCause(DataGap.Cause.FILES_LOST)
+                .addKeyspaces("shop")
+                .build();
+        Path file = Files.write(
+                directory.resolve("data-gaps"),
+                GapLedgerFile.newBuilder().addReportedGaps(gap).build().toByteArray());
+
+        GapLedger.open(directory).recordLosses(Map.of(TABLE, LOSS));
+
+        assertThat(LedgerFiles.readMessage(file, GapLedgerFile.parser())
+                        .orElseThrow()
+                        .getReportedGapsList())
+                .containsExactly(gap);
+    }
+
+    /** The receiver accepts any state that reflects the entry with which the stream began. See journal/gaps-of-stream-sources.md. */
+    @Test
+    @ExpectedFailure("gap of the receiver")
+    void lossAfterTheSourcesLastPublishedStateIsPassedOn(@TempDir Path directory) throws IOException {
+        long prepareEpoch = 20;
+        GapLedger source = GapLedger.open(directory);
+        SourceState stateAtStreamStart = SourceState.newBuilder()
+                .setCheckedEpoch(prepareEpoch + 1)
+                .putAllLastGapEpochs(source.getLastGapEpochs())
+                .build();
+        source.markKeyspaces(List.of("shop"));
+
+        assertThat(StreamSources.hadGapSince(stateAtStreamStart, "shop", prepareEpoch))
+                .as("gap of the receiver")
+                .isTrue();
     }
 
     @Test

@@ -82,11 +82,10 @@ public final class BackupResolver {
             return resolved;
         }
         LossPoints lossPoints = new LossPoints(store, state);
-        List<LossPoints.Loss> losses = lossPoints.listLossesBefore(
-                resolved.backup(),
-                keyspace -> SystemKeyspaces.contains(keyspace)
-                        ? restoresRoles && keyspace.equals(SystemKeyspaces.AUTH)
-                        : TableSet.of(selection).mayOverlap(TableSet.of(keyspace + ".*")));
+        Predicate<String> isRequested = keyspace -> SystemKeyspaces.contains(keyspace)
+                ? restoresRoles && keyspace.equals(SystemKeyspaces.AUTH)
+                : TableSet.of(selection).mayOverlap(TableSet.of(keyspace + ".*"));
+        List<LossPoints.Loss> losses = lossPoints.listLossesBefore(resolved.backup(), isRequested);
         if (!losses.isEmpty()) {
             throw new CatalogRefusalException(
                     Refusal.AMBIGUOUS_LATEST,
@@ -96,15 +95,19 @@ public final class BackupResolver {
                                     .collect(Collectors.joining("; "))
                             + ". Name one by its ID");
         }
-        if (resolved.backup().id().isPoint()
-                && resolved.backup().requireResult().losses().unchecked()) {
+        if (resolved.backup().requireResult().losses().hasUncheckedKeyspace(isRequested)) {
+            Optional<BackupEntry> checked = resolved.backup().id().isPoint()
+                    ? lossPoints.findNewestCheckedPoint(isRequested)
+                    : new BackupHistory(state)
+                            .findNewest(backup -> backup.restoresTables(TableSet.of(selection))
+                                    && !backup.requireResult().losses().hasUncheckedKeyspace(isRequested));
             throw new CatalogRefusalException(
                     Refusal.AMBIGUOUS_LATEST,
                     name + " is " + resolved.backup().id()
                             + ", for which no replica of some range had been checked for a loss of data. "
-                            + lossPoints
-                                    .findNewestCheckedPoint()
-                                    .map(point -> "The last checked point is " + point.id() + ". Name one by its ID")
+                            + checked.map(source ->
+                                            "The last checked " + (source.id().isPoint() ? "point" : "backup") + " is "
+                                                    + source.id() + ". Name one by its ID")
                                     .orElse("Name it or a backup by its ID"));
         }
         return resolved;

@@ -63,10 +63,10 @@ public final class LossPoints {
                 .orElse(loss);
     }
 
-    /** Returns the newest point whose nodes would have reported any loss. */
-    public Optional<BackupEntry> findNewestCheckedPoint() {
+    /** Returns the newest point whose nodes would have reported any loss in the requested keyspaces. */
+    public Optional<BackupEntry> findNewestCheckedPoint(Predicate<String> isRequested) {
         return Streams.stream(points.readNewestFirst(state))
-                .filter(point -> !point.requireResult().losses().unchecked())
+                .filter(point -> !point.requireResult().losses().hasUncheckedKeyspace(isRequested))
                 .findFirst();
     }
 
@@ -76,7 +76,7 @@ public final class LossPoints {
      */
     public List<Loss> listLossesBefore(BackupEntry source, Predicate<String> isRequested) {
         List<Loss> losses = listKnownLossesBefore(source, isRequested);
-        if (!losses.isEmpty() || !source.requireResult().losses().unchecked()) {
+        if (!losses.isEmpty() || !source.requireResult().losses().hasUncheckedKeyspace(isRequested)) {
             return losses;
         }
         return points.findNewestPoint(state).stream()
@@ -127,7 +127,7 @@ public final class LossPoints {
         }
         return Lists.reverse(ids.subList(0, lowIndex)).stream()
                 .flatMap(id -> readIfBeforeLoss(id, backup, keyspaces).stream())
-                .filter(point -> !point.requireResult().losses().unchecked()
+                .filter(point -> !point.requireResult().losses().hasUncheckedKeyspace(keyspaces::contains)
                         && !(keyspaces.contains(SystemKeyspaces.AUTH)
                                 && point.requireResult().rolesIncomplete()))
                 .findFirst();

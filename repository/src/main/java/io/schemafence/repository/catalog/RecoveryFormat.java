@@ -16,9 +16,15 @@ final class RecoveryFormat {
     static final StoredType<DataLosses> LOSSES = StoredType.ofObject(
             (losses, fields) -> fields.put(
                             "keyspaces_by_loss_id", mapOf(TEXT, listOf(TEXT)), losses.keyspacesByLossId())
-                    .put("unchecked", BOOLEAN, losses.unchecked()),
+                    .put("unchecked", BOOLEAN, losses.unchecked())
+                    .put(
+                            "unchecked_keyspaces",
+                            listOf(TEXT),
+                            losses.uncheckedKeyspaces().isEmpty() ? null : losses.uncheckedKeyspaces()),
             fields -> new DataLosses(
-                    fields.get("keyspaces_by_loss_id", mapOf(TEXT, listOf(TEXT))), fields.get("unchecked", BOOLEAN)));
+                    fields.get("keyspaces_by_loss_id", mapOf(TEXT, listOf(TEXT))),
+                    fields.get("unchecked", BOOLEAN),
+                    fields.getOrDefault("unchecked_keyspaces", listOf(TEXT), List.of())));
 
     private static final StoredType<RecoveryState.Adoption> ADOPTION = StoredType.ofObject(
             (adoption, fields) -> fields.put("backup_id", BACKUP_ID, adoption.backupId())

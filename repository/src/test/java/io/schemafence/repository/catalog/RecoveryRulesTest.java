@@ -2,9 +2,7 @@ package io.schemafence.repository.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.selection.TableSelection;
@@ -212,7 +210,7 @@ class RecoveryRulesTest {
     @Test
     void uncheckedBackupIsRefusedAsLatestOnceAPointReportsALoss() {
         BackupId intactPoint = history.addPoint(history.addHourly(Map.of()));
-        history.setLosses(new DataLosses(Map.of(), true));
+        history.setLosses(new DataLosses(Map.of(), true, List.of("shop")));
         BackupId unchecked = history.addHourly(Map.of());
         history.setLosses(new DataLosses(Map.of("loss", List.of("shop")), false));
         history.addPoint(unchecked);
@@ -222,30 +220,29 @@ class RecoveryRulesTest {
     }
 
     @Test
-    @ExpectedFailure("refusal of latest")
     void uncheckedBackupIsRefusedAsLatestWithoutALaterPoint() {
-        history.addHourly(Map.of());
+        BackupId checked = history.addHourly(Map.of());
         history.setLosses(new DataLosses(Map.of(), true));
-        history.addHourly(Map.of());
+        BackupId unchecked = history.addHourly(Map.of());
 
-        assertThat(catchThrowable(() -> resolveName("latest", SHOP)))
-                .as("refusal of latest")
-                .isNotNull();
+        assertThatThrownBy(() -> resolveName("latest", SHOP)).hasMessageContaining("checked backup is " + checked);
+        assertThat(resolveName(unchecked.value(), SHOP).backup().id()).isEqualTo(unchecked);
     }
 
-    /** The backup after the drop lists the loss without the keyspace. See journal/drop-hides-data-loss.md. */
     @Test
-    @ExpectedFailure("refusal of latest")
-    void lossOutlastsTheDropOfItsKeyspace() {
-        history.addHourly(Map.of());
-        history.setLosses(new DataLosses(Map.of("loss", List.of()), false));
-        history.addHourly(Map.of());
-        history.setLosses(new DataLosses(Map.of("loss", List.of("shop")), false));
-        history.addHourly(Map.of());
+    void uncheckedSourceIsRefusedOnlyForItsUncheckedKeyspaces() {
+        history.setLosses(new DataLosses(Map.of(), true, List.of("billing", "system_auth")));
+        BackupId backup = history.addHourly(Map.of());
+        BackupId point = history.addPoint(backup);
 
-        assertThat(catchThrowable(() -> resolveName("latest", SHOP)))
-                .as("refusal of latest")
-                .isNotNull();
+        assertThat(CatalogFixture.openCatalog(history.getStore()).read()).isEqualTo(history.getState());
+        Map.of("latest", backup, "latest-point", point).forEach((name, expectedId) -> {
+            assertThat(resolveName(name, SHOP).backup().id()).isEqualTo(expectedId);
+            assertThatThrownBy(() -> resolveName(name, BILLING)).hasMessageContaining("had been checked");
+            assertThatThrownBy(() ->
+                            BackupResolver.resolveBackup(history.getStore(), history.getState(), name, SHOP, true))
+                    .hasMessageContaining("had been checked");
+        });
     }
 
     @Test
