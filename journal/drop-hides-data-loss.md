@@ -13,6 +13,23 @@ stores that report, since the node can be down at the drop. No point that ends a
 
 **Tests.** `DataLossIT.lossOfAllReplicasOutlastsTheDropOfItsTable`, `RecoveryRulesTest.pointsWithoutKeyspacesAfterARecordedLossDoNotPrecedeIt`.
 
-**Still open.** An independent tester of this fix dropped the keyspace, or its only table. The next backup has no ownership for that keyspace, so it lists the loss ID without it,
-and holds nothing. `RecoveryRules.followsLoss` then takes that backup for one that has checked the keyspace. After the table was created again, `restore latest` had 0 of 1,000 rows.
-No fix was tried. `RecoveryRulesTest.lossOutlastsTheDropOfItsKeyspace` is expected to fail.
+## The drop of the keyspace
+
+**Found by** an independent tester of that fix, who dropped the keyspace, or its only table. After the table was created again, `restore latest` had 0 of 1,000 rows.
+
+**Cause.** The next backup had no ownership for that keyspace, so it listed the loss ID without it, and held nothing. It then passed for one that had checked the keyspace.
+The ledger also read its stored report but never wrote it, so a drop while the node was down recorded no closed gaps.
+
+**Fix.** While a node has a new loss ID or an unchecked disk, `LossCheck` takes the replicas of dropped keyspaces from their last backups (`LossBaseline`), and keeps
+the keyspaces that the newest point reports for that ID. A drop without a new loss changes nothing. The ledger writes its report.
+
+**Rejected.** A fix in `RecoveryRules.followsLoss`: in the catalog, a keyspace that was created again equals one that was first created after the loss, which must raise no alarm.
+So the expected-to-fail test of that class was replaced. Keeping a point's losses for a node that the backup lacks: a slow backup can precede that loss.
+
+**Cost.** Until a backup records the loss, each point and `status` read the last backups' root manifests and the newest point. A keyspace with one replica that was dropped
+shortly before an unrelated loss of its node is named too.
+
+**Tests.** `DataLossIT.lossOfASoleReplicaOutlastsTheDropOfItsKeyspace`, `LossCheckTest`, `GapLedgerTest.reportedGapsAreSavedForADropWhileTheNodeIsDown`.
+
+**Still open.** The first backup after the drop decides. It finds nothing if it lacks the node, or if no point has reported the loss and the node has replaced the one in the last backup.
+`LossCheckTest.lossOutlastsTheDropOfItsKeyspaceWhileItsNodeIsMissing` is expected to fail.

@@ -27,3 +27,9 @@ last seconds of a stream, before gossip has carried it, is still not passed on.
 ## Tests
 
 `InheritedGapIT`, `GapLedgerTest`. The pending fill has no test.
+
+## Still open
+
+The receiver accepts a state from the start of the stream, so it misses a loss that gossip has not carried yet. It would have to wait for one from after the stream.
+A decommissioned source need not publish that, and each timeout costs a repair, so it was not built.
+`GapLedgerTest.lossAfterTheSourcesLastPublishedStateIsPassedOn` is expected to fail.

@@ -11,9 +11,21 @@ Otherwise the table has `files_lost`.
 
 **Cost.** A false `files_lost` after a crash, if the replayed writes, a later flush and an older file are compacted together before the attach.
 
-**Still open.** Nothing shows that a replay lacks only the newest writes, as after a power loss or the loss of one segment. The same holds for a
-table whose unflushed writes were all from the last 2 s, or whose new writes have old timestamps. Taking each crash of a sole replica for a loss would
-cover those. It was not built: every such crash would then hold a backup and refuse `latest` until an operator releases it.
-
 **Tests.** `TableInventoryTest.compactionWithARecordedFilePassesForTheReplayOnlyWithoutLaterWrites`, and `merged_later` in `DiskLossIT`.
-`LossCheckTest.crashOfASoleReplicaHoldsTheLastBackup` is expected to fail.
+
+## Only the newest writes
+
+**Cause.** Nothing in the files shows that a replay lacks only the newest writes. A backup can have them, since the plugin reads the commit log before its sync.
+
+**Fix.** The plugin decides by the kind of crash instead. With `periodic` sync, unsynced writes survive only in the page cache: the commit log must be mapped, and the
+kernel's boot ID unchanged. After any other crash the node renews its loss ID, so a sole replica has `data_lost`.
+
+**Rejected.** Taking each crash for a loss: a killed process with a mapped or synced log loses nothing. Comparing the replay's flush with a recorded position or timestamp:
+Cassandra deletes the replayed segments before the plugin is attached, the flush has the new process's position, and clients choose the timestamps.
+
+**Cost.** After a power loss, or any crash with a direct, compressed or encrypted commit log, the node's keyspaces with one replica have `data_lost` until a `release`, even if they had no recent write.
+
+**Tests.** `CrashMonitorTest.unsyncedWritesOutlastACrashOnlyInTheSamePageCache`, `DataLossIT.powerLossOfASoleReplicaHoldsTheLastBackup`.
+
+**Still open.** After any other crash, a segment with only the newest writes can be deleted or corrupted before the restart. The node's files then equal those of a crash just before
+these writes, so only an alarm after every crash would cover it. `LossCheckTest.crashOfASoleReplicaHoldsTheLastBackup` is expected to fail.

@@ -5,16 +5,18 @@ its files, and a point saves it before it has checked its disk. That point lacks
 
 **Cause.** The point has no loss ID yet. It is marked `unchecked`, which retention honored, and the choice of a source did not.
 
-**Fix.** `restore` and `download` refuse an unchecked `latest-point`, and name the last checked one. They refuse an unchecked `latest` once a
-point reports a loss in the requested keyspaces.
+**First fix.** `restore` and `download` refused an unchecked `latest-point`, and an unchecked `latest` once a point reported a loss. That left three faults:
 
-**Cost.** Until the next point after a sole replica's restart, a restore of a point needs its ID. The mark names no keyspace, so that holds for all tables.
+- An unchecked backup passed for `latest` until then. Refusing each would have lasted until the next backup after an ordinary restart.
+- An independent tester raised the replication of `system_auth` without a repair, dropped a keyspace with a gap, and stopped one of three nodes.
+  The mark named no keyspace, so `latest-point` was refused for an intact one.
+- By reading, a range with several replicas was not marked although none of them had checked its disk.
 
-**Still open.** An unchecked backup passes for `latest` until a later point or backup reports the loss; `status` has `data_lost` meanwhile.
-Refusing each such backup was not built: after an ordinary restart it would last until the next backup. A backup could instead wait for the check, as it does when coverage needs the node.
+**Fix.** The mark names its keyspaces, and includes those ranges. A backup that would get it waits for the check and repeats those nodes' snapshots. Any source that still
+has it is refused for those keyspaces, and the refusal names the last checked one.
 
-**Tests.** `RecoveryRulesTest.uncheckedPointIsRefusedAsLatestPoint` and `uncheckedBackupIsRefusedAsLatestOnceAPointReportsALoss`.
-`uncheckedBackupIsRefusedAsLatestWithoutALaterPoint` is expected to fail.
+**Cost.** A backup after such a restart takes up to 20 s longer. Until the next point, a restore of those keyspaces from a point needs its ID. A sole replica with the plugin of 0.2.0
+is unchecked, so its keyspaces need an ID until a backup follows its upgrade. The mark of an earlier version concerns all keyspaces.
 
-**A needless refusal, still open.** An independent tester raised the replication of `system_auth` without a repair, dropped a keyspace with a gap, and stopped one of three nodes.
-Each point was then unchecked, and `latest-point` was refused for an intact keyspace. The mark would have to name its keyspaces. The fix stays, since the former bug restored too few rows.
+**Tests.** `RecoveryRulesTest.uncheckedPointIsRefusedAsLatestPoint`, `uncheckedBackupIsRefusedAsLatestWithoutALaterPoint` and `uncheckedSourceIsRefusedOnlyForItsUncheckedKeyspaces`;
+`LossCheckTest.keyspaceIsUncheckedWhileNoReplicaHasCheckedItsDisk`; `FaultCostTest.gapCheckIsAwaitedIfNoReplicaHasCheckedItsDisk`.

@@ -1,5 +1,6 @@
 package io.schemafence.acceptance.retention;
 
+import io.schemafence.protocol.plugin.CrashLedgerFile;
 import static io.schemafence.acceptance.retention.ClusterOperator.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -37,7 +38,7 @@ class DataLossIT {
     static void startCluster() {
         cluster = FIXTURE.startCluster(settings -> settings.nodeCount(2)
                 .cmsCount(1)
-                .configureNodes(node -> node.putYaml("transfer_hints_on_decommission", false))
+                .configureNodes(node -> node.putYaml("transfer_hints_on_decommission", false).putYaml("commitlog_sync", "periodic"))
                 .putConfig(ClusterSettings.CONTINUOUS_KEY, true)
                 .putConfig(ClusterSettings.WINDOW_KEY, "60s"));
         operator = new ClusterOperator(cluster);
@@ -79,7 +80,7 @@ class DataLossIT {
     }
 
     @Test
-    @Order(Integer.MAX_VALUE - 1)
+    @Order(Integer.MAX_VALUE - 2)
     void lossOfAllReplicasOutlastsTheDropOfItsTable() throws IOException {
         cluster.executeDdl(
                 "CREATE KEYSPACE recreated WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 2}");
@@ -107,7 +108,7 @@ class DataLossIT {
     }
 
     @Test
-    @Order(Integer.MAX_VALUE - 2)
+    @Order(Integer.MAX_VALUE - 3)
     void lossOfASoleReplicaOutlastsTheDropOfItsKeyspace() throws IOException {
         operator.createTables("dropped", "orders");
         for (int id = 2; id <= 500; id++) {
@@ -174,6 +175,28 @@ class DataLossIT {
         } finally {
             cluster.executeDdl("DROP KEYSPACE billing");
         }
+    }
+
+    /** Another boot ID in the plugin's record stands for a power loss. */
+    @Test
+    @Order(Integer.MAX_VALUE - 1)
+    void powerLossOfASoleReplicaHoldsTheLastBackup() throws IOException {
+        CassandraNode node = cluster.getNode(2);
+        String lastId = operator.takeBackup();
+        node.kill();
+        Path file = node.getDataDirectory().resolve("schemafence-plugin/crashes");
+        CrashLedgerFile record = CrashLedgerFile.parseFrom(Files.readAllBytes(file));
+        assertThat(record.getPageCacheBootId()).isNotEmpty();
+        Files.write(file, record.toBuilder().setPageCacheBootId("earlier").build().toByteArray());
+        node.start();
+        cluster.awaitConnectivity();
+        waitUntil(
+                "status reports the loss",
+                () -> operator.readProblems("data_lost").contains(lastId));
+
+        operator.takeBackup();
+
+        assertThat(operator.readProblems("data_lost")).contains(lastId + " is held");
     }
 
     @Test

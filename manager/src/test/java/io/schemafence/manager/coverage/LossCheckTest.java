@@ -249,7 +249,7 @@ class LossCheckTest {
         assertThat(catalog.read().holds()).as("holds after the node's return").contains(last);
     }
 
-    /** The node reports nothing else if its commit log has lost only the newest writes. */
+    /** The node reports nothing else if a segment with only the newest writes was deleted or corrupted after the crash. */
     @Test
     @ExpectedFailure("holds after the crash")
     void crashOfASoleReplicaHoldsTheLastBackup() {

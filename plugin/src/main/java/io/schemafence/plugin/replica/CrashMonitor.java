@@ -1,5 +1,8 @@
 package io.schemafence.plugin.replica;
 
+import org.apache.cassandra.config.DatabaseDescriptor;
+import org.apache.cassandra.config.Config;
+import java.nio.file.Files;
 import com.google.common.collect.Streams;
 import io.schemafence.plugin.node.DrainHook;
 import io.schemafence.plugin.node.PluginThreads;
@@ -21,8 +24,11 @@ import org.apache.cassandra.utils.FBUtilities;
  * in each {@code commitlog_sync} mode, since nothing shows whether a replay was complete. Thread-safe.
  */
 final class CrashMonitor implements AutoCloseable {
+    private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
+
     private final DrainHook drainHook = new DrainHook(this::recordDrain);
     private final long baseSegmentId = readBaseSegmentId();
+    private final String bootId = readBootId();
     private final Path file;
 
     private CrashMonitor(Path file) {
@@ -36,6 +42,10 @@ final class CrashMonitor implements AutoCloseable {
         if (record.isEmpty() || hasUnrecordedStop(record.get(), monitor.baseSegmentId, streamFlushedSegmentIds())) {
             // No inventory lists the SSTables of a process without the plugin, so repaired ones may be lost too.
             boolean lacksRepairedData = record.isEmpty() || !record.get().getRunning();
+            if (record.isPresent() && mayHaveLostUnsyncedWrites(record.get(), monitor.bootId)) {
+                // A sole replica has no gap, so only its loss ID can show this.
+                ledger.renewLossId();
+            }
             // Cassandra flushes each metadata log entry, so the node knows every table that it has written to.
             ledger.recordCrash(ClusterMetadata.current(), lacksRepairedData);
         }
@@ -55,6 +65,22 @@ final class CrashMonitor implements AutoCloseable {
                 && (saved.getRunning()
                         || saved.getDrainedSegmentId() > baseSegmentId
                         || flushedSegmentIds.anyMatch(id -> id > saved.getDrainedSegmentId() && id < baseSegmentId));
+    }
+
+    /** Returns whether the end of the process of {@code saved} discarded the acknowledged writes that it had not synced. */
+    static boolean mayHaveLostUnsyncedWrites(CrashLedgerFile saved, String bootId) {
+        return saved.getRunning()
+                && saved.getPeriodicSync()
+                && (bootId.isEmpty() || !saved.getPageCacheBootId().equals(bootId));
+    }
+
+    /** Returns an empty string if the kernel publishes none. */
+    private static String readBootId() {
+        try {
+            return Files.readString(BOOT_ID_FILE).strip();
+        } catch (IOException e) {
+            return "";
+        }
     }
 
     /** Each start flushes its gossip generation to system.local, and a compaction keeps its inputs' commit log intervals. */
@@ -85,7 +111,10 @@ final class CrashMonitor implements AutoCloseable {
     }
 
     private synchronized void writeRecord(CrashLedgerFile.Builder record) throws IOException {
-        LedgerFiles.writeMessage(file, record.setBaseSegmentId(baseSegmentId).build());
+        boolean isMapped = DatabaseDescriptor.getCommitLogWriteDiskAccessMode() == Config.DiskAccessMode.mmap;
+        LedgerFiles.writeMessage(file, record.setBaseSegmentId(baseSegmentId)
+                .setPeriodicSync(DatabaseDescriptor.getCommitLogSync() == Config.CommitLogSync.periodic)
+                .setPageCacheBootId(isMapped ? bootId : "").build());
     }
 
     @Override

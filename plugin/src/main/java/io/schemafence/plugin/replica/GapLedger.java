@@ -231,7 +231,7 @@ final class GapLedger {
                 })));
     }
 
-    /** Durably opens a gap in each table. The loss ID stays, since the node may have lost nothing. */
+    /** Durably opens a gap in each table. It does not renew the loss ID, since the node may have lost nothing. */
     synchronized void recordCrash(ClusterMetadata metadata, boolean lacksRepairedData) throws IOException {
         Function<String, ImmutableRangeSet<Long>> ownedRanges = LocalReplica.indexSharedRanges(metadata);
         markTables(metadata, table -> true);
