@@ -1,5 +1,6 @@
 package io.schemafence.manager.restore;
 
+import io.schemafence.repository.catalog.LossPoints;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
@@ -77,7 +78,7 @@ final class RecoveryCheck {
                         .flatMap(adoption -> state.findBackup(adoption.backupId()).stream())
                         .toList();
         Optional<BackupEntry> point = pending.isEmpty()
-                ? points.findNewestPoint(state).filter(this::isOfRestoredCluster)
+                ? new LossPoints(dependencies.store(), state).findRecoverySource().filter(this::isOfRestoredCluster)
                 : pending.stream()
                         .flatMap(adoption -> Stream.ofNullable(adoption.pointId()))
                         .findAny()

@@ -1,5 +1,6 @@
 package io.schemafence.repository.catalog;
 
+import java.util.function.Predicate;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
@@ -147,6 +148,8 @@ public record CatalogState(
     /** Returns the series that may expire. The source of a failed restore may not, so that the restore can be repeated. */
     public List<PointSeries> listExpirableSeries() {
         return listUnprotectedSeries().stream()
+                .filter(series -> recovery.lostKeyspaces().entrySet().stream()
+                        .noneMatch(loss -> mayPrecedeLoss(series, loss.getKey(), loss.getValue())))
                 .filter(series -> restores.values().stream()
                         .filter(restore ->
                                 !restore.isCompleted() && restore.backupId().isPointOf(series.id()))
@@ -163,7 +166,7 @@ public record CatalogState(
         return pointSeries.stream()
                 .filter(series -> !series.held()
                         && recovery.lostKeyspaces().entrySet().stream()
-                                .noneMatch(loss -> followsBackup(series, loss.getKey(), loss.getValue()))
+                                .noneMatch(loss -> followsBackup(series, loss.getKey(), loss.getValue(), pinned -> true))
                         && restores.values().stream()
                                 .noneMatch(restore -> restore.isRunning()
                                         && restore.backupId().isPointOf(series.id())))
@@ -171,7 +174,18 @@ public record CatalogState(
     }
 
     /** Returns whether {@code id} can be the last backup of {@code keyspaces} before {@code series}, which pins only the backups that it reuses. */
-    boolean followsBackup(PointSeries series, BackupId id, List<String> keyspaces) {
+    boolean mayPrecedeLoss(PointSeries series, BackupId id, List<String> keyspaces) {
+        Set<String> knownLossIds = findBackup(id).map(LossPoints::getLossIds).orElse(Set.of());
+        // A backup that expired before the loss was recorded could not be held in the place of id.
+        return followsBackup(
+                series,
+                id,
+                keyspaces,
+                pinned -> backups.containsKey(pinned.id()) || !knownLossIds.containsAll(LossPoints.getLossIds(pinned)));
+    }
+
+    private boolean followsBackup(
+            PointSeries series, BackupId id, List<String> keyspaces, Predicate<BackupEntry> canSupersede) {
         long position = findBackup(id).map(backup -> backup.start().position()).orElse(Long.MAX_VALUE);
         List<BackupEntry> newer = series.pins().backups().stream()
                 .map(this::getBackupIncludingExpired)
@@ -180,6 +194,7 @@ public record CatalogState(
         return series.pins().backups().contains(id)
                 || (!newer.isEmpty()
                         && newer.stream()
+                                .filter(canSupersede)
                                 .noneMatch(pinned -> keyspaces.stream()
                                         .anyMatch(keyspace -> pinned.getRestorableTables()
                                                 .mayOverlap(TableSet.of(keyspace + ".*")))));

@@ -1,5 +1,7 @@
 package io.schemafence.repository.catalog;
 
+import com.google.common.collect.Comparators;
+import java.util.Comparator;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.schemafence.protocol.id.BackupId;
@@ -55,6 +57,26 @@ public final class LossPoints {
         return losses;
     }
 
+    /** Returns the losses that the newest point reports and no backup has recorded, with their points. */
+    public List<Loss> listUnrecordedLosses() {
+        return points.findNewestPoint(state).map(this::listUnrecordedLosses).orElse(List.of());
+    }
+
+    private List<Loss> listUnrecordedLosses(BackupEntry point) {
+        return listKnownLossesBefore(point, keyspace -> true).stream()
+                .filter(loss -> !loss.recorded())
+                .toList();
+    }
+
+    /** Returns the newest point or, if it reports a loss that no backup has recorded, the last one before that loss. */
+    public Optional<BackupEntry> findRecoverySource() {
+        return points.findNewestPoint(state).flatMap(newest -> listUnrecordedLosses(newest).stream()
+                .map(loss -> Optional.ofNullable(loss.pointId()))
+                .min(Comparators.emptiesFirst(Comparator.<BackupId>naturalOrder()))
+                .map(oldestId -> oldestId.flatMap(id -> points.findReadablePoint(state, id)))
+                .orElse(Optional.of(newest)));
+    }
+
     /** Returns {@code loss} with its point, if the store has one. */
     public Loss addLastPoint(Loss loss) {
         return state.findBackup(loss.backupId())
@@ -105,28 +127,33 @@ public final class LossPoints {
                 && !source.id().equals(loss.pointId());
     }
 
-    private static Set<String> getLossIds(BackupEntry backup) {
+    static Set<String> getLossIds(BackupEntry backup) {
         return backup.requireResult().losses().keyspacesByLossId().keySet();
     }
 
     /** A node keeps its loss ID, so a binary search finds the first point that reports it. */
     private Optional<BackupEntry> findLastPoint(BackupEntry backup, List<String> keyspaces) {
-        List<BackupId> ids = state.pointSeries().stream()
-                .filter(series -> state.followsBackup(series, backup.id(), keyspaces))
+        List<BackupId> ids = new ArrayList<>(state.pointSeries().stream()
+                .filter(series -> state.mayPrecedeLoss(series, backup.id(), keyspaces))
                 .flatMap(series -> points.listPoints(series).stream())
-                .toList();
+                .toList());
         int lowIndex = 0;
         int highIndex = ids.size();
         while (lowIndex < highIndex) {
             int index = (lowIndex + highIndex) >>> 1;
-            if (readIfBeforeLoss(ids.get(index), backup, keyspaces).isPresent()) {
+            Optional<BackupEntry> point = points.findReadablePoint(state, ids.get(index));
+            if (point.isEmpty()) {
+                ids.remove(index);
+                highIndex--;
+            } else if (precedesLoss(point.get(), backup, keyspaces)) {
                 lowIndex = index + 1;
             } else {
                 highIndex = index;
             }
         }
         return Lists.reverse(ids.subList(0, lowIndex)).stream()
-                .flatMap(id -> readIfBeforeLoss(id, backup, keyspaces).stream())
+                .flatMap(id -> points.findReadablePoint(state, id).stream())
+                .filter(point -> precedesLoss(point, backup, keyspaces))
                 .filter(point -> !point.requireResult().losses().hasUncheckedKeyspace(keyspaces::contains)
                         && !(keyspaces.contains(SystemKeyspaces.AUTH)
                                 && point.requireResult().rolesIncomplete()))
@@ -134,15 +161,14 @@ public final class LossPoints {
     }
 
     /** Once a backup has recorded a loss whose gaps are closed, later points report its ID without keyspaces. */
-    private Optional<BackupEntry> readIfBeforeLoss(BackupId pointId, BackupEntry backup, List<String> keyspaces) {
-        return points.findReadablePoint(state, pointId)
-                .filter(point -> !reportsNewLoss(point, backup, keyspaces))
-                .filter(point -> state.listBackups().stream()
+    private boolean precedesLoss(BackupEntry point, BackupEntry backup, List<String> keyspaces) {
+        return !reportsNewLoss(point, backup, keyspaces)
+                && state.listBackups().stream()
                         .noneMatch(other -> other.isCommitted()
                                 && other.start().position() > backup.start().position()
                                 && Objects.requireNonNull(other.end()).position()
                                         <= Objects.requireNonNull(point.end()).position()
-                                && reportsNewLoss(other, backup, keyspaces)));
+                                && reportsNewLoss(other, backup, keyspaces));
     }
 
     private static boolean reportsNewLoss(BackupEntry source, BackupEntry earlier, List<String> keyspaces) {

@@ -105,6 +105,52 @@ class RecoveryRulesTest {
     }
 
     @Test
+    void recoverySourceIsTheLastPointBeforeAnUnrecordedLoss() {
+        BackupId last = history.addHourly(Map.of());
+        BackupId intactPoint = history.addPoint(last);
+        assertThat(createLossPoints().findRecoverySource()).map(BackupEntry::id).contains(intactPoint);
+        assertThat(createLossPoints().listUnrecordedLosses()).isEmpty();
+
+        history.setLosses(new DataLosses(Map.of("loss", List.of("shop")), false));
+        history.addPoint(last);
+
+        assertThat(createLossPoints().findRecoverySource()).map(BackupEntry::id).contains(intactPoint);
+        assertThat(createLossPoints().listUnrecordedLosses())
+                .containsExactly(new LossPoints.Loss(last, intactPoint, List.of("shop"), false));
+    }
+
+    @Test
+    void corruptEntryHidesNoLaterPointBeforeALoss() {
+        BackupId last = history.addHourly(Map.of());
+        history.addPoint(last);
+        history.addPoint(last);
+        BackupId corruptPoint = history.addPoint(last);
+        BackupId intactPoint = history.addPoint(last);
+        history.setLosses(new DataLosses(Map.of("loss", List.of("shop")), false));
+        history.addPoint(last);
+        history.getStore().put(RecoveryPoints.getEntryKey(history.getState().getSeriesOfPoint(corruptPoint).id(), corruptPoint), new byte[] {'{'});
+
+        assertThatThrownBy(() -> resolveName("latest-point", SHOP)).hasMessageContaining(intactPoint.value());
+    }
+
+    @Test
+    void lastPointBeforeALossOutlastsTheExpiryOfItsBackup() {
+        history.addPoint(history.addHourly(Map.of()));
+        BackupId expired = history.addHourly(Map.of());
+        BackupId intactPoint = history.addPoint(expired);
+        history.setLosses(new DataLosses(Map.of("loss", List.of("shop")), false));
+        history.appendEvent(new RetentionEvents.BackupsExpired(List.of(expired)));
+        BackupId afterLoss = history.addHourly(Map.of());
+        BackupId emptyPoint = history.addPoint(afterLoss);
+        history.addHourly(Map.of());
+        history.appendEvent(new RetentionEvents.BackupsExpired(List.of(afterLoss)));
+
+        assertThatThrownBy(() -> resolveName("latest", SHOP)).hasMessageContaining(intactPoint.value());
+        assertThat(history.getState().listExpirableSeries())
+                .containsExactly(history.getState().getSeriesOfPoint(emptyPoint));
+    }
+
+    @Test
     void lossOfRolesHoldsTheLastBackupThatHasAllOfThem() {
         BackupId last = history.addHourly(Map.of());
         history.setRolesIncomplete(true);
