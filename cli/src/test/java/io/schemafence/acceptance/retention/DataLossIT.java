@@ -1,6 +1,5 @@
 package io.schemafence.acceptance.retention;
 
-import io.schemafence.protocol.plugin.CrashLedgerFile;
 import static io.schemafence.acceptance.retention.ClusterOperator.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.agent.reuse.LocalCache;
 import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.protocol.plugin.CrashLedgerFile;
 import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.cluster.ClusterSettings;
 import java.io.IOException;
@@ -38,7 +38,8 @@ class DataLossIT {
     static void startCluster() {
         cluster = FIXTURE.startCluster(settings -> settings.nodeCount(2)
                 .cmsCount(1)
-                .configureNodes(node -> node.putYaml("transfer_hints_on_decommission", false).putYaml("commitlog_sync", "periodic"))
+                .configureNodes(node ->
+                        node.putYaml("transfer_hints_on_decommission", false).putYaml("commitlog_sync", "periodic"))
                 .putConfig(ClusterSettings.CONTINUOUS_KEY, true)
                 .putConfig(ClusterSettings.WINDOW_KEY, "60s"));
         operator = new ClusterOperator(cluster);
@@ -187,7 +188,8 @@ class DataLossIT {
         Path file = node.getDataDirectory().resolve("schemafence-plugin/crashes");
         CrashLedgerFile record = CrashLedgerFile.parseFrom(Files.readAllBytes(file));
         assertThat(record.getPageCacheBootId()).isNotEmpty();
-        Files.write(file, record.toBuilder().setPageCacheBootId("earlier").build().toByteArray());
+        Files.write(
+                file, record.toBuilder().setPageCacheBootId("earlier").build().toByteArray());
         node.start();
         cluster.awaitConnectivity();
         waitUntil(

@@ -1,6 +1,5 @@
 package io.schemafence.manager.restore;
 
-import io.schemafence.repository.catalog.LossPoints;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
@@ -25,6 +24,7 @@ import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupHistory;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ClusterIdentity;
+import io.schemafence.repository.catalog.LossPoints;
 import io.schemafence.repository.catalog.OwnershipEvents;
 import io.schemafence.repository.catalog.RecoveryPoints;
 import io.schemafence.repository.catalog.RecoveryState;
@@ -78,7 +78,9 @@ final class RecoveryCheck {
                         .flatMap(adoption -> state.findBackup(adoption.backupId()).stream())
                         .toList();
         Optional<BackupEntry> point = pending.isEmpty()
-                ? new LossPoints(dependencies.store(), state).findRecoverySource().filter(this::isOfRestoredCluster)
+                ? new LossPoints(dependencies.store(), state)
+                        .findRecoverySource()
+                        .filter(this::isOfRestoredCluster)
                 : pending.stream()
                         .flatMap(adoption -> Stream.ofNullable(adoption.pointId()))
                         .findAny()

@@ -249,12 +249,15 @@ public final class StatusService {
                 .map(loss -> tryStoreCall(storeCalls, () -> points.addLastPoint(loss))
                         .orElse(loss))
                 .toList();
-        boolean hasAllStates = view.filter(known -> known.nodes().stream().allMatch(node -> node.state() != null)).isPresent();
+        boolean hasAllStates = view.filter(known -> known.nodes().stream().allMatch(node -> node.state() != null))
+                .isPresent();
         if (hasAllStates || !losses.stream().allMatch(LossPoints.Loss::recorded)) {
             return losses;
         }
         // A node that does not answer may have reported its loss to the newest point.
-        return Stream.concat(losses.stream(), tryStoreCall(storeCalls, points::listUnrecordedLosses).orElse(List.of()).stream())
+        return Stream.concat(
+                        losses.stream(),
+                        tryStoreCall(storeCalls, points::listUnrecordedLosses).orElse(List.of()).stream())
                 .toList();
     }
 

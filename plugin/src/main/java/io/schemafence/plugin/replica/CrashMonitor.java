@@ -1,16 +1,16 @@
 package io.schemafence.plugin.replica;
 
-import org.apache.cassandra.config.DatabaseDescriptor;
-import org.apache.cassandra.config.Config;
-import java.nio.file.Files;
 import com.google.common.collect.Streams;
 import io.schemafence.plugin.node.DrainHook;
 import io.schemafence.plugin.node.PluginThreads;
 import io.schemafence.protocol.plugin.CrashLedgerFile;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import org.apache.cassandra.config.Config;
+import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.db.Keyspace;
 import org.apache.cassandra.db.commitlog.CommitLog;
 import org.apache.cassandra.db.commitlog.CommitLogSegment;
@@ -112,9 +112,12 @@ final class CrashMonitor implements AutoCloseable {
 
     private synchronized void writeRecord(CrashLedgerFile.Builder record) throws IOException {
         boolean isMapped = DatabaseDescriptor.getCommitLogWriteDiskAccessMode() == Config.DiskAccessMode.mmap;
-        LedgerFiles.writeMessage(file, record.setBaseSegmentId(baseSegmentId)
-                .setPeriodicSync(DatabaseDescriptor.getCommitLogSync() == Config.CommitLogSync.periodic)
-                .setPageCacheBootId(isMapped ? bootId : "").build());
+        LedgerFiles.writeMessage(
+                file,
+                record.setBaseSegmentId(baseSegmentId)
+                        .setPeriodicSync(DatabaseDescriptor.getCommitLogSync() == Config.CommitLogSync.periodic)
+                        .setPageCacheBootId(isMapped ? bootId : "")
+                        .build());
     }
 
     @Override

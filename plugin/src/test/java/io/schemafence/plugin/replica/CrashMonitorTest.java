@@ -25,14 +25,17 @@ class CrashMonitorTest {
     @Test
     void unsyncedWritesOutlastACrashOnlyInTheSamePageCache() {
         CrashLedgerFile buffered = RUNNING.toBuilder().setPeriodicSync(true).build();
-        CrashLedgerFile mapped = buffered.toBuilder().setPageCacheBootId("first").build();
+        CrashLedgerFile mapped =
+                buffered.toBuilder().setPageCacheBootId("first").build();
 
         assertThat(CrashMonitor.mayHaveLostUnsyncedWrites(mapped, "first")).isFalse();
         assertThat(CrashMonitor.mayHaveLostUnsyncedWrites(mapped, "second")).isTrue();
         assertThat(CrashMonitor.mayHaveLostUnsyncedWrites(buffered, "first")).isTrue();
         assertThat(CrashMonitor.mayHaveLostUnsyncedWrites(buffered, "")).isTrue();
         assertThat(CrashMonitor.mayHaveLostUnsyncedWrites(RUNNING, "second")).isFalse();
-        assertThat(CrashMonitor.mayHaveLostUnsyncedWrites(mapped.toBuilder().setRunning(false).build(), "second")).isFalse();
+        assertThat(CrashMonitor.mayHaveLostUnsyncedWrites(
+                        mapped.toBuilder().setRunning(false).build(), "second"))
+                .isFalse();
     }
 
     @Test

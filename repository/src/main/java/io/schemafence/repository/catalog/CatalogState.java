@@ -1,6 +1,5 @@
 package io.schemafence.repository.catalog;
 
-import java.util.function.Predicate;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -166,7 +166,8 @@ public record CatalogState(
         return pointSeries.stream()
                 .filter(series -> !series.held()
                         && recovery.lostKeyspaces().entrySet().stream()
-                                .noneMatch(loss -> followsBackup(series, loss.getKey(), loss.getValue(), pinned -> true))
+                                .noneMatch(
+                                        loss -> followsBackup(series, loss.getKey(), loss.getValue(), pinned -> true))
                         && restores.values().stream()
                                 .noneMatch(restore -> restore.isRunning()
                                         && restore.backupId().isPointOf(series.id())))

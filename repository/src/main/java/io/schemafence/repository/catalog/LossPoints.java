@@ -1,7 +1,6 @@
 package io.schemafence.repository.catalog;
 
 import com.google.common.collect.Comparators;
-import java.util.Comparator;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.schemafence.protocol.id.BackupId;
@@ -9,6 +8,7 @@ import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.repository.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -70,11 +70,12 @@ public final class LossPoints {
 
     /** Returns the newest point or, if it reports a loss that no backup has recorded, the last one before that loss. */
     public Optional<BackupEntry> findRecoverySource() {
-        return points.findNewestPoint(state).flatMap(newest -> listUnrecordedLosses(newest).stream()
-                .map(loss -> Optional.ofNullable(loss.pointId()))
-                .min(Comparators.emptiesFirst(Comparator.<BackupId>naturalOrder()))
-                .map(oldestId -> oldestId.flatMap(id -> points.findReadablePoint(state, id)))
-                .orElse(Optional.of(newest)));
+        return points.findNewestPoint(state)
+                .flatMap(newest -> listUnrecordedLosses(newest).stream()
+                        .map(loss -> Optional.ofNullable(loss.pointId()))
+                        .min(Comparators.emptiesFirst(Comparator.<BackupId>naturalOrder()))
+                        .map(oldestId -> oldestId.flatMap(id -> points.findReadablePoint(state, id)))
+                        .orElse(Optional.of(newest)));
     }
 
     /** Returns {@code loss} with its point, if the store has one. */

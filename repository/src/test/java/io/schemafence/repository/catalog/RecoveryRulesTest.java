@@ -128,7 +128,14 @@ class RecoveryRulesTest {
         BackupId intactPoint = history.addPoint(last);
         history.setLosses(new DataLosses(Map.of("loss", List.of("shop")), false));
         history.addPoint(last);
-        history.getStore().put(RecoveryPoints.getEntryKey(history.getState().getSeriesOfPoint(corruptPoint).id(), corruptPoint), new byte[] {'{'});
+        history.getStore()
+                .put(
+                        RecoveryPoints.getEntryKey(
+                                history.getState()
+                                        .getSeriesOfPoint(corruptPoint)
+                                        .id(),
+                                corruptPoint),
+                        new byte[] {'{'});
 
         assertThatThrownBy(() -> resolveName("latest-point", SHOP)).hasMessageContaining(intactPoint.value());
     }
