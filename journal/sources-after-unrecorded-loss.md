@@ -11,5 +11,5 @@
 
 **Cost.** The adoption's point is older for intact keyspaces too; restore those from the newest one by its ID. While a node does not answer, `status` reads the newest point.
 
-**Still open.** Before the adoption, a replacement cluster's page offers the newest point by its ID, since it ignores another cluster's losses. After a loss that a backup has recorded,
+**Still open.** A replacement cluster's page offers the newest point by its ID, before and after the adoption, since its `status` has no `data_lost`. After a loss that a backup has recorded,
 `recovery_pending` names the newest point, and only `data_lost` the last one with the rows. No fix was tried, and neither has a test.
