@@ -12,3 +12,6 @@ Counting the newest of any schedule was rejected: one schedule would hide the fa
 **Cost.** The alert's threshold must allow for the least frequent schedule. `status` and the web page still say, correctly, that no backup has the whole cluster.
 
 **Tests.** `MonitoredBackupsTest` and `TableStatusIT.metricAndVerificationCoverEachIncludeSchedule`.
+
+**A second round.** An independent tester of the fix split a cluster into an `exclude` and an `include` schedule, and `verify latest` never read the second one's backups.
+Each schedule now counts unless one selects all tables, or none has `include`. `MonitoredBackupsTest.includeScheduleCountsBesideOneThatExcludesItsTables` shows it.

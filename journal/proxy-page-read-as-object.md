@@ -9,6 +9,6 @@ times instead, without a delay, which treated the symptom for one caller. `lates
 **Fix.** A response to `GET` or `HEAD` without an `ETag` is retried like a 503. `latest-point` warns about a newer point whose entry is corrupt.
 A proxy that gives its own page an `ETag` still looks like corruption, and gets that warning.
 
-**Tests.** `S3FailureTest.responseWithoutAnETagIsNeitherContentNorSize` and `UnrecordedDamageTest.latestPointNamesANewerPointWhoseEntryIsCorrupt`.
+**Tests.** `S3RangeTest.responseWithoutAnETagIsNeitherContentNorSize` and `UnrecordedDamageTest.latestPointNamesANewerPointWhoseEntryIsCorrupt`.
 
 **Cost.** A proxy must pass the `ETag` of reads, as it already must for writes. There is no further request.

@@ -6,10 +6,11 @@ With the third node's agent down, a backup was `restorable` and restored 0 rows.
 **Cause.** A removal opened gaps only on the nodes that gained a range. While the factor exceeded the node count, coverage required all replicas, which hid that.
 The `ALTER` then compared both factors on the new ring, found the same replicas, and opened no gap either.
 
-**Fix.** When reads move, each range that loses a replica and gains none opens a gap on its remaining replicas, in every datacenter. The tester suggested the cause `node_removed`.
-That one also counts as a loss of every keyspace of which the node is the sole replica, so an orderly decommission would have raised a false `data_lost`. The cause is `replication_changed`.
+**Fix.** When reads move, each range that loses a replica and gains none opens a gap on its remaining replicas, in every datacenter. It has its own cause, `replica_removed`.
+
+**Failed attempts.** The suggested cause `node_removed` counts as a loss of every keyspace of which the node is the sole replica. We used `replication_changed` instead, and judged
+its false `data_lost` rare. An independent tester of the fix got it from a plain `removenode`, because `system_auth` has one replica by default. The new cause is no evidence of a loss.
 
 **Test.** `DatacenterGapIT.removalOfADatacenterLeavesNoQuorumOfEarlierWrites`.
 
-**Cost.** After a cluster or datacenter shrinks below a keyspace's factor, `status` asks for a repair, and backups need all replicas until then. Meanwhile no replica of those ranges is intact,
-so another loss on one of them, or a `removenode` that moves the ranges of another keyspace, gives `data_lost`.
+**Cost.** After a cluster or datacenter shrinks below a keyspace's factor, `status` asks for a repair, and backups need all replicas until then.

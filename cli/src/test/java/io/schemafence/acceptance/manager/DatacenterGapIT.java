@@ -109,6 +109,11 @@ class DatacenterGapIT {
     void removalOfADatacenterLeavesNoQuorumOfEarlierWrites() {
         cluster.executeDdl(
                 "CREATE KEYSPACE shrunk" + ALL_NODES_REPLICATION, "CREATE TABLE shrunk.items (k int PRIMARY KEY)");
+        // Node 1 or 2 takes over the ranges of this keyspace, which is a loss of data.
+        cluster.executeDdl(
+                "CREATE KEYSPACE sole WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}",
+                "CREATE TABLE sole.items (k int PRIMARY KEY)");
+        cluster.runJson("backup", "--require-all-replicas", "--include", "shrunk.*");
         CassandraNode removed = cluster.getNode(3);
         String hostId = removed.getHostId();
         cluster.getAgent(3).kill();
@@ -124,7 +129,11 @@ class DatacenterGapIT {
                 () -> cluster.runCli("backup", "--json", "--include", "shrunk.*")
                         .parseJson());
 
-        checks.assertUncounted(backUp.get(), 2, "replication_changed");
+        JsonNode backup = backUp.get();
+        checks.assertUncounted(backup, 2, "replica_removed");
+        assertThat(checks.getKeyspaces(backup, 2, "replica_removed")).contains("shrunk");
+        cluster.runJson("backup", "--include", "shrunk.*");
+        cluster.runJson("restore", "latest", "--include", "shrunk.*", "--rename", "shrunk=copy", "--dry-run");
 
         checks.runNodetool(2, "repair", "--full", "shrunk");
         GapChecks.assertQuorum(backUp.get());

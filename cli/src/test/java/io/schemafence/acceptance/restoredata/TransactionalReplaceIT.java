@@ -29,7 +29,8 @@ class TransactionalReplaceIT {
         cluster.executeDdl(
                 TableRows.createKeyspace("ledger", 1),
                 "CREATE TABLE ledger.used (k int PRIMARY KEY) WITH transactional_mode = 'full'",
-                "CREATE TABLE ledger.unused (k int PRIMARY KEY) WITH transactional_mode = 'full'");
+                "CREATE TABLE ledger.unused (k int PRIMARY KEY) WITH transactional_mode = 'full'",
+                "ALTER TABLE ledger.unused WITH comment = 'switches the empty memtable'");
         cluster.executeCql("INSERT INTO ledger.used (k) VALUES (1)");
         String backupId = Restores.backUpKeyspace(cluster, "ledger");
         cluster.executeCql("DELETE FROM ledger.used WHERE k = 1");

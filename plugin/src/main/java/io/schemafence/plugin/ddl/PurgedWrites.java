@@ -51,13 +51,13 @@ final class PurgedWrites {
     }
 
     /**
-     * Returns the Accord tables that were truncated, or flushed since the node's start. Accord replays its journal from the last
+     * Returns the Accord tables that were truncated, or have flushed rows since the node's start. Accord replays its journal from the last
      * drain, whatever the truncation record says, and its segments cannot be discarded.
      */
     static Set<TableId> listReplayableAccordTables(List<ColumnFamilyStore> stores) {
         return stores.stream()
                 .filter(store -> store.metadata().requiresAccordSupport())
-                .filter(store -> store.metric.memtableSwitchCount.getCount() > 0
+                .filter(store -> store.metric.bytesFlushed.getCount() > 0
                         || SystemKeyspace.getTruncatedPosition(store.metadata.id) != null)
                 .map(store -> store.metadata.id)
                 .collect(Collectors.toSet());

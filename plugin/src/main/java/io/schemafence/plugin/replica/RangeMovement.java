@@ -79,9 +79,7 @@ final class RangeMovement {
         // this
         // cause does not count as a loss of the node's unreplicated keyspaces.
         events.add(createEvent(
-                RingEvent.newBuilder()
-                        .setCause(DataGap.Cause.REPLICATION_CHANGED)
-                        .build(),
+                RingEvent.newBuilder().setCause(DataGap.Cause.REPLICA_REMOVED).build(),
                 removedRanges.difference(addedRanges)));
         events.removeIf(event -> event.getRangesCount() == 0 || event.getKeyspacesCount() == 0);
         return events;

@@ -10,7 +10,7 @@ import io.schemafence.protocol.plugin.StoredTableGap;
 /**
  * What this node may lack of one table.
  *
- * @param cause that of the newest event. A crash does not replace the cause of open ranges
+ * @param cause that of the newest event. A crash or the removal of another replica does not replace the cause of open ranges
  * @param ranges where any write may be missing
  * @param repairedDataRanges where SSTables that other replicas have marked as repaired may be missing
  * @param eventMillis by this node's clock, when it applied the newest event or lost files while it ran, or 0
@@ -65,8 +65,9 @@ record TableGap(
 
     /** A rebuild never closes two gaps, since its source may be a replica that the other event left empty. */
     TableGap addGap(TableGap newer) {
+        boolean isNoLoss = newer.cause == DataGap.Cause.CRASHED || newer.cause == DataGap.Cause.REPLICA_REMOVED;
         return new TableGap(
-                newer.cause == DataGap.Cause.CRASHED && !ranges.isEmpty() ? cause : newer.cause,
+                isNoLoss && !ranges.isEmpty() ? cause : newer.cause,
                 ranges.union(newer.ranges),
                 repairedDataRanges.union(newer.repairedDataRanges),
                 false,

@@ -11,8 +11,8 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
- * Selects the backups that the age metrics and {@code verify latest} cover: the newest backup of the cluster or, if every
- * schedule has include globs, the newest of each schedule. A newer backup of all tables counts for each schedule.
+ * Selects the backups that the age metrics and {@code verify latest} cover: the newest backup of the cluster or, if some
+ * schedule has include globs and none selects all tables, the newest of each schedule. A newer backup of all tables counts for each schedule.
  */
 public final class MonitoredBackups {
     private static final Comparator<BackupEntry> OLDEST_FIRST =
@@ -43,9 +43,9 @@ public final class MonitoredBackups {
 
     private List<Optional<BackupEntry>> findNewestOfEach(Predicate<BackupEntry> filter) {
         Map<String, TableSelection> selections = history.getScheduledSelections();
-        if (selections.isEmpty()
+        if (selections.values().stream().anyMatch(TableSelection::isWholeCluster)
                 || selections.values().stream()
-                        .anyMatch(selection -> selection.includes().isEmpty())) {
+                        .allMatch(selection -> selection.includes().isEmpty())) {
             return List.of(history.findNewestOfCluster(filter));
         }
         return history.getScheduleNames().stream()

@@ -57,8 +57,8 @@ public record UncountedReplica(
     private static String describeCause(DataGap.Cause cause) {
         return switch (cause) {
             case UNCHECKED -> "it has not checked its disk and the metadata log up to the current placement";
-            case REPLICATION_CHANGED ->
-                "the replication was changed, or a replica left without a successor, which streams nothing";
+            case REPLICATION_CHANGED -> "the replication was changed, which streams nothing";
+            case REPLICA_REMOVED -> "another replica left, and no node took over its share of each write quorum";
             case JOINED_WITHOUT_STREAMING -> "it joined without streaming";
             case REPLACED_NODE -> "it replaced a dead node, and copied each range from at most one other replica";
             case NODE_REMOVED -> "a dead node was removed, and could not stream its own data";

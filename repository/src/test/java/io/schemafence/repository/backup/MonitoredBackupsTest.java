@@ -34,6 +34,14 @@ class MonitoredBackupsTest {
     }
 
     @Test
+    void includeScheduleCountsBesideOneThatExcludesItsTables() {
+        BackupId bank = history.addScheduled("bank", BANK);
+        BackupId rest = history.addScheduled("rest", new TableSelection(List.of(), List.of("bank.*")));
+
+        assertMonitored(bank, List.of(rest, bank));
+    }
+
+    @Test
     void scheduleWithoutABackupIsNotHiddenByAnother() {
         BackupId bank = history.addScheduled("bank", BANK);
         BackupId shop = history.addScheduled("shop", SHOP);

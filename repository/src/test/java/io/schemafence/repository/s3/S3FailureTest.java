@@ -89,21 +89,6 @@ class S3FailureTest {
     }
 
     @Test
-    void responseWithoutAnETagIsNeitherContentNorSize() {
-        server.addResponses(ScriptedS3Server.PROXY_PAGE, createResponse(200, "content"));
-        assertThat(store.get("record")).asString().isEqualTo("content");
-
-        server.addResponses(
-                exchange -> {
-                    exchange.getResponseHeaders().remove("ETag");
-                    exchange.getResponseHeaders().set("Content-Length", "37");
-                    createResponse(200, "").handle(exchange);
-                },
-                createError(404, "NoSuchKey"));
-        assertThat(store.findSize("record")).isEmpty();
-    }
-
-    @Test
     void objectOfOwnUnacknowledgedAttemptIsWrittenAgain() {
         addResponsesOfUnacknowledgedWrite();
         server.addResponses(createResponse(200, ""));

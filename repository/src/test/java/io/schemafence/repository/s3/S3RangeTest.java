@@ -43,6 +43,21 @@ class S3RangeTest {
     }
 
     @Test
+    void responseWithoutAnETagIsNeitherContentNorSize() {
+        server.addResponses(ScriptedS3Server.PROXY_PAGE, createResponse(200, "content"));
+        assertThat(store.get("record")).asString().isEqualTo("content");
+
+        server.addResponses(
+                exchange -> {
+                    exchange.getResponseHeaders().remove("ETag");
+                    exchange.getResponseHeaders().set("Content-Length", "37");
+                    createResponse(200, "").handle(exchange);
+                },
+                ScriptedS3Server.createError(404, "NoSuchKey"));
+        assertThat(store.findSize("record")).isEmpty();
+    }
+
+    @Test
     void status416CountsOnlyBeyondTheSizeOfTheObject() {
         HttpHandler sizeResponse = exchange -> {
             exchange.getResponseHeaders().set("Content-Length", "9");
