@@ -133,7 +133,15 @@ class DatacenterGapIT {
         checks.assertUncounted(backup, 2, "replica_removed");
         assertThat(checks.getKeyspaces(backup, 2, "replica_removed")).contains("shrunk");
         cluster.runJson("backup", "--include", "shrunk.*");
-        cluster.runJson("restore", "latest", "--include", "shrunk.*", "--rename", "shrunk=copy", "--dry-run");
+        cluster.runJson(
+                "restore",
+                "latest",
+                "--include",
+                "shrunk.*",
+                "--rename",
+                "shrunk=copy",
+                "--replication",
+                "datacenter1=2");
 
         checks.runNodetool(2, "repair", "--full", "shrunk");
         GapChecks.assertQuorum(backUp.get());
