@@ -22,7 +22,9 @@ A filter is now accepted if `StringBoundaries` proves the end of each string, fr
 - It is the lower bound of `BETWEEN`, and no later text can be the upper one.
 - It is an operand of `=` or `IN`, and a saved row of the view has it or the next element. One agent stages the view's files for that, as for saved grants.
 
-A field of a type that has no other field is accepted too. So is, under `--replace`, a view that the target still has with the same ID and filter.
+A field of a type that has no other field is accepted too.
+Under `--replace` we also accepted a view that the target still had with the same ID and filter. An independent tester of the fix got a wrong view from that: after a metadata snapshot
+and a restart, Cassandra itself has reparsed the ambiguous text. That rule was removed (`RestorePlannerTest.replacedViewConfirmsNoSavedFilter`). `schema show` still prints such a filter without a warning.
 A view that the target keeps is left out of the plan, which would otherwise create it if a client dropped it.
 
 **Alternatives.** Keeping casts and calls was rejected, since the target could then not restart. Taking each text as CQL parses it was rejected: Cassandra

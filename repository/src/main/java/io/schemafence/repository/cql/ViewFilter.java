@@ -58,15 +58,6 @@ public final class ViewFilter {
         return resolved.build();
     }
 
-    /** Returns whether {@code live} is the view that was saved as the unescaped {@code saved}, and has the filter that a restore would give it. */
-    public static boolean isConfirmedBy(TableDefinition saved, TableDefinition live) {
-        return !saved.getView().getWhereClauseEscaped()
-                && live.getId().equals(saved.getId())
-                && live.getView().getWhereClauseEscaped()
-                && live.getView().getFilterAmbiguity().isEmpty()
-                && live.getView().getWhereClause().equals(renderFilter(saved));
-    }
-
     private static Optional<String> findAmbiguityOfUnescapedText(
             ClusterSchema schema, TableDefinition view, KeyStrings keyStrings) {
         if (!hasProvenStrings(view, keyStrings)) {

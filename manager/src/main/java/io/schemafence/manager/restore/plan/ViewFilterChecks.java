@@ -35,9 +35,7 @@ final class ViewFilterChecks {
             Optional<TableDefinition> existing = targetSchema.getViews(TableName.of(table.target())).stream()
                     .filter(candidate -> candidate.getName().equals(view.getName()))
                     .findFirst();
-            if (problem == null
-                    || existing.filter(live -> ViewFilter.isConfirmedBy(view, live))
-                            .isPresent()) {
+            if (problem == null) {
                 views.add(view);
             } else if (existing.isPresent() && !isReplaced) {
                 findings.addWarning("View " + TableName.of(view) + " exists, and keeps its filter and its grants");

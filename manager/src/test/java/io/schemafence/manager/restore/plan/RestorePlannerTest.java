@@ -84,15 +84,14 @@ class RestorePlannerTest {
     }
 
     @Test
-    void replacedViewConfirmsOnlyItsOwnSavedFilter() {
+    void replacedViewConfirmsNoSavedFilter() {
         savedSchema = createSchema(ORDERS, createView(3, "c IN ('a', 'b')", false));
         RestoreRequest request = createRequest(List.of(), Map.of(), RestoreOption.REPLACE);
 
-        RestorePlan plan = planRestore(request, ORDERS, createView(3, "c IN ('a', 'b')", true));
-        assertThat(findings.getProblems()).isEmpty();
-        assertThat(plan.getTables(0).getViewsList()).hasSize(1);
-        for (TableDefinition live :
-                List.of(createView(4, "c IN ('a', 'b')", true), createView(3, "c IN ('a'', ''b')", true))) {
+        for (TableDefinition live : List.of(
+                createView(3, "c IN ('a', 'b')", true),
+                createView(4, "c IN ('a', 'b')", true),
+                createView(3, "c IN ('a'', ''b')", true))) {
             planRestore(request, ORDERS, live);
             assertThat(findings.getProblems()).singleElement().asString().contains("two of its strings");
         }
