@@ -10,3 +10,6 @@ could be neither shown nor cancelled, and completed. The write block of a `--rep
 read-only restore no longer reads the catalog. As in any outage, the cancellation of a recorded restore fails with `store_error`, removes the block, and must be repeated.
 
 **Test.** `PeerRestoreIT.readOnlyRestoreIsShownAndCancelledWhileTheDirectoryIsUnmounted`.
+
+**Still open.** An independent tester of the fix found that another manager answers 503 meanwhile, because `RestoreRoutes` asks its peers only after `not_found`, not after a store error.
+The command tries each manager, and is not affected.
