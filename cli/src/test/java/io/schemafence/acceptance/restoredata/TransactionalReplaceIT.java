@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.process.CommandResult;
+import io.schemafence.testkit.process.Polling;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,56 @@ class TransactionalReplaceIT {
 
         cluster.runJson("restore", backupId, "--include", "ledger.used", "--rename", "ledger.used=ledger.unused");
         assertThat(cluster.executeCql("SELECT k FROM ledger.unused").all()).hasSize(1);
+    }
+
+    /** Cassandra builds a legacy index with non-transactional reads, which the mode full rejects. */
+    @Test
+    void accordTableIsRestoredWithItsLegacyIndex() {
+        cluster.executeDdl(
+                TableRows.createKeyspace("shop", 1),
+                "CREATE TABLE shop.orders (k int PRIMARY KEY, v int) WITH transactional_mode = 'full'",
+                "CREATE INDEX ON shop.orders (v)",
+                "CREATE TABLE shop.unused (k int PRIMARY KEY, v int) WITH transactional_mode = 'full'");
+        cluster.executeCql("INSERT INTO shop.orders (k, v) VALUES (1, 7)");
+        String backupId = Restores.backUpKeyspace(cluster, "shop");
+
+        assertThat(cluster.runCli(
+                                "restore", backupId, "--include", "shop.orders", "--rename", "shop.orders=shop.unused")
+                        .stderr())
+                .contains("shop.unused reads through Accord", "legacy index");
+        assertThat(cluster.executeCql("SELECT k FROM shop.unused").all()).isEmpty();
+
+        cluster.executeDdl("DROP TABLE shop.orders");
+        cluster.runJson("restore", backupId, "--include", "shop.orders");
+
+        assertThat(cluster.executeCql("SELECT k FROM shop.orders WHERE v = 7").all())
+                .hasSize(1);
+        assertThat(cluster.executeCql("DESCRIBE TABLE shop.orders")
+                        .map(row -> row.getString("create_statement"))
+                        .one())
+                .contains("transactional_mode = 'full'", "transactional_migration_from = 'none'");
+    }
+
+    @Test
+    void failedBuildOfLegacyIndexFailsTheRestore() {
+        cluster.executeDdl(
+                TableRows.createKeyspace("depot", 1),
+                "CREATE TABLE depot.items (k int PRIMARY KEY, v int) WITH transactional_mode = 'full'");
+        cluster.executeCql("INSERT INTO depot.items (k, v) VALUES (1, 7)");
+        // Accord applies a write after its acknowledgement, and before a later read.
+        assertThat(cluster.executeCql("SELECT k FROM depot.items WHERE k = 1").all())
+                .hasSize(1);
+        String backupId = Restores.backUpKeyspace(cluster, "depot");
+        cluster.executeDdl("CREATE INDEX unbuilt ON depot.items (v)");
+        Polling.waitUntil(
+                "the index build has failed",
+                () -> cluster.getNode(1).readLog().contains("Index build of unbuilt failed"));
+        cluster.executeCql("TRUNCATE depot.items");
+
+        CommandResult failure = cluster.runCli("restore", backupId, "--schema-only");
+
+        assertThat(failure.exitCode()).isNotZero();
+        assertThat(failure.stdout() + failure.stderr()).contains("failed to build the indexes [depot.unbuilt]");
     }
 
     /** Accord runs no triggers, so a replacement cannot block the transactions that follow its safety backup. */

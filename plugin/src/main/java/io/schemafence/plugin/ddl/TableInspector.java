@@ -33,6 +33,7 @@ import org.apache.cassandra.net.Message;
 import org.apache.cassandra.net.MessagingService;
 import org.apache.cassandra.net.Verb;
 import org.apache.cassandra.schema.IndexMetadata;
+import org.apache.cassandra.service.StorageService;
 import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.tcm.ClusterMetadataService;
 import org.apache.cassandra.tcm.Epoch;
@@ -159,13 +160,35 @@ final class TableInspector {
             ColumnFamilyStore store, IndexMetadata definition, TableInspection.Builder inspection) {
         String keyspace = store.getKeyspaceName();
         Index index = store.indexManager.getIndexByName(definition.name);
-        if (IndexStatusManager.instance.getIndexStatus(
-                        FBUtilities.getBroadcastAddressAndPort(), keyspace, definition.name)
-                == Index.Status.BUILD_FAILED) {
+        if (getLocalStatus(store, definition.name) == Index.Status.BUILD_FAILED
+                || hasFailedLegacyBuild(store, definition.name)) {
             inspection.addFailedBuilds(keyspace + "." + definition.name);
         } else if (index == null || !store.indexManager.isIndexQueryable(index)) {
             inspection.addPendingBuilds(keyspace + "." + definition.name);
         }
+    }
+
+    /**
+     * Cassandra keeps the status FULL_REBUILD_STARTED when the initial build of a legacy index fails. An interrupted
+     * build for an import leaves the index queryable, and a build that a drain interrupts is repeated at startup.
+     */
+    private static boolean hasFailedLegacyBuild(ColumnFamilyStore store, String indexName) {
+        // Cassandra holds this monitor while it adds or removes an index, and while it starts or ends a build.
+        synchronized (store.indexManager) {
+            Index index = store.indexManager.getIndexByName(indexName);
+            return index != null
+                    && !index.isSSTableAttached()
+                    && !store.indexManager.isIndexBuilding(indexName)
+                    && !store.indexManager.isIndexQueryable(index)
+                    && getLocalStatus(store, indexName) == Index.Status.FULL_REBUILD_STARTED
+                    && !StorageService.instance.isDraining()
+                    && !StorageService.instance.isDrained();
+        }
+    }
+
+    private static Index.Status getLocalStatus(ColumnFamilyStore store, String indexName) {
+        return IndexStatusManager.instance.getIndexStatus(
+                FBUtilities.getBroadcastAddressAndPort(), store.getKeyspaceName(), indexName);
     }
 
     private static List<ColumnFamilyStore> findStores(List<ByteString> tableIds) {

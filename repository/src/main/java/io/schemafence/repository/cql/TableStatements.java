@@ -220,6 +220,10 @@ public final class TableStatements {
                 + CqlText.renderMap(table.getOptions().getCompactionMap());
     }
 
+    public static String renderTransactionalMode(TableDefinition table, String mode) {
+        return "ALTER TABLE " + qualifyName(table) + " WITH transactional_mode = " + quoteText(mode);
+    }
+
     /** Sets or removes the comment of the first partition key column. */
     public static String renderFirstColumnComment(TableDefinition table) {
         ColumnDefinition column = table.getColumns(0);

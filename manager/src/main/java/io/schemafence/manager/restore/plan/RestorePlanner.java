@@ -289,6 +289,7 @@ public final class RestorePlanner {
                 plan.setAction(Action.FILL).getTargetBuilder().setId(existing.getId());
                 plan.setUsedAccord(TablePlans.mayUseAccord(existing));
                 checkSameColumns(saved, existing);
+                checkIndexesCanBeBuilt(saved, existing);
                 checkPreviousRestoreHasEnded(existing);
                 TableStatements.selectEarlyViews(saved, selected.views()).stream()
                         .map(TableName::of)
@@ -306,6 +307,16 @@ public final class RestorePlanner {
             findings.addProblem("Table " + TableName.of(replaced)
                     + " uses Accord, whose transactions cannot be blocked; use --rename,"
                     + " or stop its clients, back it up, and add --skip-safety-backup");
+        }
+    }
+
+    private void checkIndexesCanBeBuilt(TableDefinition saved, TableDefinition existing) {
+        if (TablePlans.rejectsLegacyIndexBuild(existing)
+                && (TablePlans.hasLegacyIndex(existing) || TablePlans.hasLegacyIndex(saved))
+                && !request.hasOption(RestoreOption.SCHEMA_ONLY)) {
+            findings.addProblem("Table " + TableName.of(existing)
+                    + " reads through Accord, so Cassandra cannot build a legacy index from restored rows;"
+                    + " drop the table, or use --replace or --rename");
         }
     }
 

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * arrives late is skipped.
  */
 public final class SchemaSteps {
+    private static final String MIXED_READS = "mixed_reads";
+
     private final RestoreId id;
     private final Epoch plannedEpoch;
     private final SchemaIndex current;
@@ -129,6 +131,12 @@ public final class SchemaSteps {
             requireMark(plan);
             requireSameFieldNames(plan, table);
             statements.addAll(TableStatements.renderRemainingCreation(table, plan.getTarget(), listMissingViews(plan)));
+            if (TablePlans.needsMixedReads(plan)
+                    && table.getOptions()
+                            .getTransactionalMode()
+                            .equals(plan.getTarget().getOptions().getTransactionalMode())) {
+                statements.add(TableStatements.renderTransactionalMode(table, MIXED_READS));
+            }
         }
         if (!table.getFillMarkOnColumn()) {
             statements.addAll(renderColumnMark(plan, plan.getAction() == Action.FILL ? table : plan.getTarget()));
@@ -164,6 +172,19 @@ public final class SchemaSteps {
                 .forEach(missing::addIndexes);
         table.getTriggersMap().keySet().forEach(missing::removeTriggers);
         return createDependents(missing.build(), listMissingViews(plan));
+    }
+
+    /** Gives a table that {@link #createTable} has altered to mixed_reads its saved mode, which starts no migration. */
+    public Optional<SchemaChange> resetTransactionalMode(TablePlan plan) {
+        return current.findTable(TableName.of(plan.getTarget()))
+                .filter(table -> TablePlans.needsMixedReads(plan)
+                        && table.getId().equals(plan.getTarget().getId())
+                        && List.of(id.value(), FillMark.UNKNOWN_RESTORE_ID).contains(table.getFillingRestoreId())
+                        && table.getOptions().getTransactionalMode().equals(MIXED_READS))
+                .flatMap(table -> withStatements(
+                        guardTable(table, Precondition.SAME_DEFINITION),
+                        List.of(TableStatements.renderTransactionalMode(
+                                table, plan.getTarget().getOptions().getTransactionalMode()))));
     }
 
     /** Removes the mark, which turns compaction on. A complete table that a client has dropped since needs no change. */

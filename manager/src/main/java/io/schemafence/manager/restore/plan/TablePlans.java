@@ -18,6 +18,7 @@ public final class TablePlans {
     private static final int MAX_BATCH_SIZE = 2_000;
     private static final int LARGEST_BATCH_SIZE = 10_000;
     private static final int PREFERRED_BATCH_COUNT = 8;
+    private static final Set<String> ACCORD_READ_MODES = Set.of("full", "test_interop_read");
 
     private TablePlans() {}
 
@@ -100,6 +101,24 @@ public final class TablePlans {
     static boolean mayUseAccord(TableDefinition table) {
         return isTransactional(table)
                 || !Set.of("", "none", "off").contains(table.getOptions().getTransactionalMigrationFrom());
+    }
+
+    /** Returns whether Cassandra may reject the non-transactional reads with which it builds a legacy index of {@code table}. */
+    static boolean rejectsLegacyIndexBuild(TableDefinition table) {
+        return ACCORD_READ_MODES.contains(table.getOptions().getTransactionalMode())
+                || ACCORD_READ_MODES.contains(table.getOptions().getTransactionalMigrationFrom());
+    }
+
+    static boolean hasLegacyIndex(TableDefinition table) {
+        return table.getIndexesList().stream()
+                .anyMatch(index -> !index.getKind().equals("CUSTOM"));
+    }
+
+    /** Returns whether the table that {@code plan} creates must have the mode mixed_reads until its indexes are built. */
+    static boolean needsMixedReads(TablePlan plan) {
+        return (plan.getAction() == TablePlan.Action.CREATE || plan.getAction() == TablePlan.Action.REPLACE)
+                && ACCORD_READ_MODES.contains(plan.getTarget().getOptions().getTransactionalMode())
+                && hasLegacyIndex(plan.getTarget());
     }
 
     private static boolean isTransactional(TableDefinition table) {

@@ -247,14 +247,16 @@ public final class TargetSchema {
                 .toList();
     }
 
-    /** Removes the marks, which turns compaction on. */
+    /** Sets the saved transactional modes, and then removes the marks, which turns compaction on. */
     public void unmarkTables() throws InterruptedException {
         chooseCommitMode(describeSchema());
         LoopFutures.runForEach(
                 loop,
                 TablePlans.splitIntoLargestBatches(removeFailedTables(userTables)),
                 CONCURRENT_BATCH_COUNT,
-                batch -> runTableStep(batch, SchemaSteps::unmarkTable));
+                batch -> runTableStep(
+                        batch,
+                        (steps, table) -> steps.resetTransactionalMode(table).or(() -> steps.unmarkTable(table))));
         unmarkCopies();
         schema.awaitAgreementOfLiveNodes();
     }
