@@ -38,15 +38,6 @@ import java.util.stream.Stream;
 
 /** Finds the nodes of a backup that have lost data in a range of which no other replica is intact. */
 public final class LossCheck {
-    private static final Set<DataGap.Cause> LOSS_CAUSES = Set.of(
-            DataGap.Cause.FILES_LOST,
-            DataGap.Cause.DISK_ROLLED_BACK,
-            DataGap.Cause.REPLACED_NODE,
-            DataGap.Cause.NODE_REMOVED,
-            DataGap.Cause.JOINED_WITHOUT_STREAMING,
-            DataGap.Cause.REPLICATION_CHANGED,
-            DataGap.Cause.INHERITED);
-
     private final CatalogState state;
     private final BackupHistory history;
     private final Supplier<LossBaseline> baselineReader;
@@ -288,7 +279,7 @@ public final class LossCheck {
             List<DataGap> gaps,
             Predicate<String> keyspaceFilter) {
         gaps.stream()
-                .filter(gap -> LOSS_CAUSES.contains(gap.getCause()))
+                .filter(gap -> DataLosses.LOSS_CAUSES.contains(gap.getCause()))
                 .forEach(gap -> gap.getKeyspacesList().stream()
                         .filter(keyspaceFilter)
                         .forEach(keyspace -> gapsByKeyspace

@@ -1,6 +1,7 @@
 package io.schemafence.manager.coverage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.schemafence.junit.ExpectedFailure;
@@ -14,6 +15,7 @@ import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.backup.BackupResolver;
 import io.schemafence.repository.backup.RootManifests;
 import io.schemafence.repository.catalog.BackupEvents;
 import io.schemafence.repository.catalog.BackupParameters;
@@ -237,6 +239,32 @@ class LossCheckTest {
     }
 
     @Test
+    void latestIsAcceptedAfterARepairedReplicationChangeWhileTheFormerReplicaIsMissing() {
+        BackupId id = commitBackupAfterRepair(DataGap.Cause.REPLICATION_CHANGED);
+        assertThat(resolveLatest()).isEqualTo(id);
+
+        root.getNodesBuilder(0).setDiskUnchecked(true).addDataGaps(SavedReplica.UNCHECKED);
+        commitBackup();
+        assertThatThrownBy(this::resolveLatest).hasMessageContaining("had been checked");
+    }
+
+    @Test
+    void latestIsRefusedAfterARepairedLossWhileTheOtherReplicaIsMissing() {
+        commitBackupAfterRepair(DataGap.Cause.FILES_LOST);
+        assertThatThrownBy(this::resolveLatest).hasMessageContaining("had been checked");
+    }
+
+    @Test
+    void lossOfTheFormerReplicaIsFoundAfterARepairedReplicationChange() {
+        SavedNode missing = root.getNodes(1);
+        commitBackupAfterRepair(DataGap.Cause.REPLICATION_CHANGED);
+        root.addNodes(missing);
+        addLoss(1);
+        commitBackup();
+        assertThatThrownBy(this::resolveLatest).hasMessageContaining("follows a loss of data");
+    }
+
+    @Test
     @ExpectedFailure("holds after the node's return")
     void lossOutlastsTheDropOfItsKeyspaceWhileItsNodeIsMissing() {
         BackupId last = commitBackup();
@@ -267,6 +295,23 @@ class LossCheckTest {
                 .setCause(DataGap.Cause.FILES_LOST)
                 .addKeyspaces("shared")
                 .addRanges(TokenRanges.createRange(0, 100));
+    }
+
+    /** Commits a backup of both nodes, and then one of only the first, which has closed a gap of {@code cause}. */
+    private BackupId commitBackupAfterRepair(DataGap.Cause cause) {
+        root.removeOwnership(1);
+        commitBackup();
+        addLoss(0);
+        root.getNodesBuilder(0).getDataGapsBuilder(0).setCause(cause);
+        repairNodes();
+        root.removeNodes(1).getNodesBuilder(0).clearLossId();
+        return commitBackup();
+    }
+
+    private BackupId resolveLatest() {
+        return BackupResolver.resolveBackup(store, catalog.read(), "latest", TableSelection.ALL)
+                .backup()
+                .id();
     }
 
     private DataLosses findLosses() {

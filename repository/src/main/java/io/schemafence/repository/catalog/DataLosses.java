@@ -1,7 +1,9 @@
 package io.schemafence.repository.catalog;
 
+import io.schemafence.protocol.format.DataGap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -14,6 +16,15 @@ import java.util.function.Predicate;
 public record DataLosses(
         Map<String, List<String>> keyspacesByLossId, boolean unchecked, List<String> uncheckedKeyspaces) {
     public static final DataLosses NONE = new DataLosses(Map.of(), false);
+
+    public static final Set<DataGap.Cause> LOSS_CAUSES = Set.of(
+            DataGap.Cause.FILES_LOST,
+            DataGap.Cause.DISK_ROLLED_BACK,
+            DataGap.Cause.REPLACED_NODE,
+            DataGap.Cause.NODE_REMOVED,
+            DataGap.Cause.JOINED_WITHOUT_STREAMING,
+            DataGap.Cause.REPLICATION_CHANGED,
+            DataGap.Cause.INHERITED);
 
     public DataLosses {
         keyspacesByLossId = CatalogState.copyInOrder(keyspacesByLossId);

@@ -3,6 +3,7 @@ package io.schemafence.repository.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.selection.TableSelection;
@@ -117,6 +118,18 @@ class RecoveryRulesTest {
         assertThat(createLossPoints().findRecoverySource()).map(BackupEntry::id).contains(intactPoint);
         assertThat(createLossPoints().listUnrecordedLosses())
                 .containsExactly(new LossPoints.Loss(last, intactPoint, List.of("shop"), false));
+    }
+
+    @Test
+    @ExpectedFailure("source after a recorded loss")
+    void recoverySourceIsTheLastPointBeforeARecordedLoss() {
+        BackupId intactPoint = history.addPoint(history.addHourly(Map.of()));
+        history.setLosses(new DataLosses(Map.of("loss", List.of("shop")), false));
+        history.addPoint(history.addHourly(Map.of()));
+
+        assertThat(createLossPoints().findRecoverySource().map(BackupEntry::id))
+                .as("source after a recorded loss")
+                .contains(intactPoint);
     }
 
     @Test
