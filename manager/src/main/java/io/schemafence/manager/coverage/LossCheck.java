@@ -260,26 +260,40 @@ public final class LossCheck {
     private Map<String, Map<ByteString, List<TokenRange>>> indexGaps(RootManifest root) {
         Map<String, Map<ByteString, List<TokenRange>>> gapsByKeyspace = new HashMap<>();
         for (SavedNode node : root.getNodesList()) {
-            addGaps(gapsByKeyspace, node, node.getDataGapsList(), keyspace -> true);
+            addGaps(gapsByKeyspace, node, node.getDataGapsList(), DataLosses.LOSS_CAUSES, keyspace -> true);
+            if (node.getLossId() != 0) {
+                // A crash that may have discarded acknowledged writes renews the loss ID.
+                addGaps(
+                        gapsByKeyspace,
+                        node,
+                        node.getDataGapsList(),
+                        Set.of(DataGap.Cause.CRASHED),
+                        keyspace -> isUnrecorded(node.getLossId(), keyspace));
+            }
             node.getClosedGapsList()
                     .forEach(closed -> addGaps(
                             gapsByKeyspace,
                             node,
                             closed.getGapsList(),
-                            keyspace -> history.findNewest(backup ->
-                                            hasCheckedKeyspace(backup, keyspace) && listsId(backup, closed.getId()))
-                                    .isEmpty()));
+                            DataLosses.LOSS_CAUSES,
+                            keyspace -> isUnrecorded(closed.getId(), keyspace)));
         }
         return gapsByKeyspace;
+    }
+
+    private boolean isUnrecorded(long id, String keyspace) {
+        return history.findNewest(backup -> hasCheckedKeyspace(backup, keyspace) && listsId(backup, id))
+                .isEmpty();
     }
 
     private static void addGaps(
             Map<String, Map<ByteString, List<TokenRange>>> gapsByKeyspace,
             SavedNode node,
             List<DataGap> gaps,
+            Set<DataGap.Cause> causes,
             Predicate<String> keyspaceFilter) {
         gaps.stream()
-                .filter(gap -> DataLosses.LOSS_CAUSES.contains(gap.getCause()))
+                .filter(gap -> causes.contains(gap.getCause()))
                 .forEach(gap -> gap.getKeyspacesList().stream()
                         .filter(keyspaceFilter)
                         .forEach(keyspace -> gapsByKeyspace

@@ -265,6 +265,46 @@ class LossCheckTest {
     }
 
     @Test
+    void powerLossHoldsTheLastBackupOnlyIfAllReplicasHadOne() {
+        root.removeOwnership(1);
+        commitBackup();
+        addPowerLoss(0);
+        root.getNodesBuilder(1).addAllDataGaps(root.getNodes(0).getDataGapsList());
+        BackupId last = commitBackup();
+        assertThat(catalog.read().holds()).isEmpty();
+
+        root.getNodesBuilder(0).setLossId(7);
+        addPowerLoss(1);
+        commitBackup();
+        commitBackup();
+        assertThat(catalog.read().recovery().lostKeyspaces()).isEqualTo(Map.of(last, List.of("shared")));
+    }
+
+    @Test
+    void crashOfAReplicaWithARecordedLossIdLeavesItIntact() {
+        root.removeOwnership(1);
+        root.getNodesBuilder(0).setLossId(1);
+        commitBackup();
+        addPowerLoss(0);
+        addPowerLoss(1);
+        commitBackup();
+        assertThat(catalog.read().holds()).isEmpty();
+    }
+
+    /** A node reports no closed gap of a crash. */
+    @Test
+    @ExpectedFailure("holds after the repair")
+    void repairAfterAPowerLossOfAllReplicasHidesNoLoss() {
+        root.removeOwnership(1);
+        BackupId last = commitBackup();
+        addPowerLoss(0);
+        addPowerLoss(1);
+        root.getNodesBuilderList().forEach(SavedNode.Builder::clearDataGaps);
+        commitBackup();
+        assertThat(catalog.read().holds()).as("holds after the repair").containsExactly(last);
+    }
+
+    @Test
     @ExpectedFailure("holds after the node's return")
     void lossOutlastsTheDropOfItsKeyspaceWhileItsNodeIsMissing() {
         BackupId last = commitBackup();
@@ -295,6 +335,12 @@ class LossCheckTest {
                 .setCause(DataGap.Cause.FILES_LOST)
                 .addKeyspaces("shared")
                 .addRanges(TokenRanges.createRange(0, 100));
+    }
+
+    private void addPowerLoss(int nodeIndex) {
+        root.getNodesBuilder(nodeIndex).clearDataGaps();
+        addLoss(nodeIndex);
+        root.getNodesBuilder(nodeIndex).getDataGapsBuilder(0).setCause(DataGap.Cause.CRASHED);
     }
 
     /** Commits a backup of both nodes, and then one of only the first, which has closed a gap of {@code cause}. */

@@ -127,8 +127,9 @@ public final class BackupResolver {
         if (source.id().isPoint()) {
             return true;
         }
-        Predicate<DataGap> isRelevant = gap -> DataLosses.LOSS_CAUSES.contains(gap.getCause())
-                && losses.hasUncheckedKeyspace(isRequested.and(gap.getKeyspacesList()::contains));
+        Predicate<DataGap> isRelevant =
+                gap -> (DataLosses.LOSS_CAUSES.contains(gap.getCause()) || gap.getCause() == DataGap.Cause.CRASHED)
+                        && losses.hasUncheckedKeyspace(isRequested.and(gap.getKeyspacesList()::contains));
         try {
             return RootManifests.read(store, source.requireResult().rootManifest()).getNodesList().stream()
                     .anyMatch(node -> mayHaveLoss(node, isRelevant));
