@@ -12,4 +12,5 @@
 **Cost.** The adoption's point is older for intact keyspaces too; restore those from the newest one by its ID. While a node does not answer, `status` reads the newest point.
 
 **Still open.** A replacement cluster's page offers the newest point by its ID, before and after the adoption, since its `status` has no `data_lost`. After a loss that a backup has recorded,
-`recovery_pending` names the newest point, and only `data_lost` the last one with the rows. No fix was tried, and neither has a test.
+`recovery_pending` names the newest point, and only `data_lost` the last one with the rows. No fix was tried: a recorded loss can stay unreleased for weeks, and an adoption names one point for all keyspaces.
+`RecoveryRulesTest.recoverySourceIsTheLastPointBeforeARecordedLoss` is expected to fail; the page has no test.
