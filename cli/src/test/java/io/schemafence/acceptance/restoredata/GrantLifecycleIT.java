@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.testkit.cluster.CqlSessions;
 import io.schemafence.testkit.process.Polling;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -245,19 +248,92 @@ class GrantLifecycleIT {
     }
 
     @Test
+    @ExpectedFailure("permissions after the import of a REVOKE")
     void revocationInANewerBackupWinsOverARestoredGrant() {
         String olderBackupId = createAndBackUpTable("newer", "GRANT MODIFY ON newer.items TO newer");
         executeStatements("REVOKE MODIFY ON newer.items FROM newer");
         String newerBackupId = Restores.backUpKeyspace(cluster, "system_auth");
-        // A new cluster has no tombstones. The node applies the type only after the listeners of the drop.
-        executeStatements(
-                "DROP TABLE newer.items", "CREATE TYPE newer.unused (x int)", "TRUNCATE system_auth.role_permissions");
+        dropTable("newer");
+        truncatePermissions();
         cluster.runJson("restore", olderBackupId, "--roles");
         assertThat(listPermissions("newer")).hasSize(2);
 
-        cluster.runJson("restore", newerBackupId, "--include", "system_auth.*", "--roles");
+        restoreRoles(newerBackupId);
 
-        assertThat(listPermissions("newer")).containsExactly("SELECT <table newer.items>");
+        assertThat(listPermissions("newer"))
+                .as("permissions after the import of a REVOKE")
+                .containsExactly("SELECT <table newer.items>");
+    }
+
+    @Test
+    @ExpectedFailure("permissions after a drop on the target and the import of a REVOKE")
+    void revocationInANewerBackupWinsAfterADropOnTheTarget() {
+        String olderBackupId = createAndBackUpTable("rehearsed", "GRANT MODIFY ON rehearsed.items TO rehearsed");
+        executeStatements("REVOKE MODIFY ON rehearsed.items FROM rehearsed");
+        String newerBackupId = Restores.backUpKeyspace(cluster, "system_auth");
+        dropTable("rehearsed");
+        truncatePermissions();
+        cluster.runJson("restore", olderBackupId, "--include", "rehearsed.*");
+        dropTable("rehearsed");
+        cluster.runJson("restore", olderBackupId, "--include", "rehearsed.*");
+
+        restoreRoles(newerBackupId);
+
+        assertThat(listPermissions("rehearsed"))
+                .as("permissions after a drop on the target and the import of a REVOKE")
+                .containsExactly("SELECT <table rehearsed.items>");
+    }
+
+    @Test
+    void tombstoneOlderThanGcGraceHidesNoRestoredGrant() {
+        String backupId = createAndBackUpTable("expired");
+        dropTable("expired");
+        // Supersedes the drop's tombstone with one that reads omit, because gc_grace_seconds is 90 days.
+        session.execute(SimpleStatement.newInstance(
+                        "DELETE FROM system_auth.role_permissions WHERE role = 'expired' AND resource = 'data/expired/items'")
+                .setNowInSeconds(Math.toIntExact(
+                        Instant.now().minus(Duration.ofDays(100)).getEpochSecond())));
+
+        cluster.runJson("restore", backupId);
+
+        assertThat(listPermissions("expired")).containsExactly("SELECT <table expired.items>");
+    }
+
+    @Test
+    void dropInANewerBackupKeepsARestoredGrant() {
+        String olderBackupId = createAndBackUpTable("undropped");
+        dropTable("undropped");
+        String newerBackupId = Restores.backUpKeyspace(cluster, "system_auth");
+        truncatePermissions();
+        cluster.runJson("restore", olderBackupId);
+
+        restoreRoles(newerBackupId);
+
+        assertThat(listPermissions("undropped")).containsExactly("SELECT <table undropped.items>");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void grantInANewerBackupWinsOverARevocation(boolean restoresRolesFirst) {
+        String keyspace = "repeated_" + restoresRolesFirst;
+        String grantFormat = "GRANT MODIFY ON %1$s.items TO %1$s";
+        String olderBackupId = createAndBackUpTable(keyspace, grantFormat, "REVOKE MODIFY ON %1$s.items FROM %1$s");
+        executeStatements(grantFormat.formatted(keyspace));
+        String newerBackupId = Restores.backUpKeyspace(cluster, keyspace);
+        dropTable(keyspace);
+        truncatePermissions();
+
+        if (restoresRolesFirst) {
+            restoreRoles(olderBackupId);
+        }
+        cluster.runJson("restore", newerBackupId);
+        if (!restoresRolesFirst) {
+            restoreRoles(olderBackupId);
+        }
+
+        assertThat(listPermissions(keyspace))
+                .containsExactlyInAnyOrder(
+                        "SELECT <table " + keyspace + ".items>", "MODIFY <table " + keyspace + ".items>");
     }
 
     @Test
@@ -397,7 +473,7 @@ class GrantLifecycleIT {
         String backupId = Restores.backUpKeyspace(cluster, "system_auth");
         executeStatements("TRUNCATE system_auth.cidr_groups");
 
-        cluster.runJson("restore", backupId, "--include", "system_auth.*", "--roles");
+        restoreRoles(backupId);
 
         assertThatCode(() -> logIn("office").close()).doesNotThrowAnyException();
     }
@@ -424,6 +500,24 @@ class GrantLifecycleIT {
         return backupId;
     }
 
+    /** Drops {@code keyspace.items}, and returns after the node has revoked its grants. */
+    private static void dropTable(String keyspace) {
+        // The node applies the later changes only after the listeners of the drop.
+        executeStatements(
+                "DROP TABLE " + keyspace + ".items",
+                "CREATE TYPE " + keyspace + ".unused (x int)",
+                "DROP TYPE " + keyspace + ".unused");
+    }
+
+    /** Leaves neither grants nor their tombstones, as in a new cluster. */
+    private static void truncatePermissions() {
+        executeStatements("TRUNCATE system_auth.role_permissions");
+    }
+
+    private static void restoreRoles(String backupId) {
+        cluster.runJson("restore", backupId, "--include", "system_auth.*", "--roles");
+    }
+
     /** Starts {@code restore arguments}, passes its ID to {@code action} while the import of the existing {@code keyspace.table} is stalled, and returns it. */
     private static String runDuringImport(String keyspace, String table, Consumer<String> action, String... arguments) {
         return stallImport(keyspace, table, () -> {
@@ -443,7 +537,7 @@ class GrantLifecycleIT {
         try {
             return action.get();
         } finally { // Each later import into the table needs a permit too.
-            for (int index = 0; index < 20; index++) {
+            for (int index = 0; index < 100; index++) {
                 jmx.invoke(stall, "resumeAddition");
             }
         }

@@ -32,8 +32,8 @@ import java.util.TreeSet;
 
 /**
  * The steps of one restore that concern grants and roles. A replaced table's grants are never written: a
- * {@link GrantGuard} keeps the drop from revoking them. Saved grants are written with their own timestamp or one that the
- * restore's log holds, so a repeated write loses to any later {@code REVOKE}.
+ * {@link GrantGuard} keeps the drop from revoking them. Saved grants are written with a timestamp that the restore's log
+ * holds, so a repeated write loses to any later {@code REVOKE}.
  */
 final class RestoreGrants {
     private static final int MAX_ROLE_NAME_COUNT = 100;

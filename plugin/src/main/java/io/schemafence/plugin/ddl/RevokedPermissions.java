@@ -40,7 +40,6 @@ import org.apache.cassandra.utils.FBUtilities;
  */
 final class RevokedPermissions {
     private final Map<String, Map<String, Long>> revocationMicrosByResource = new HashMap<>();
-    private final Map<String, Long> deletionMicrosByResource = new HashMap<>();
     private final long roleDropMicros;
 
     /** Reads the rows of {@code grants}. Fails with {@code UNAVAILABLE} unless a quorum of the replicas of {@code role} answers. */
@@ -61,31 +60,24 @@ final class RevokedPermissions {
             return Set.copyOf(grant.getPermissionsList());
         }
         return grant.getUnlessRevoked()
-                ? Maps.filterValues(
+                ? Maps.filterEntries(
                                 revocationMicrosByResource.getOrDefault(grant.getResource(), Map.of()),
-                                micros -> micros >= grant.getTimestampMicros())
+                                revocation -> revocation.getValue()
+                                        >= grant.getPermissionTimestampsMicrosOrDefault(
+                                                revocation.getKey(), grant.getTimestampMicros()))
                         .keySet()
                 : Set.of();
     }
 
-    /** Returns whether a tombstone could hide a write of {@code grant} with its saved timestamp. */
-    boolean isShadowed(Grants.Grant grant) {
-        // A plan of an older version has the timestamp 0.
-        return grant.getTimestampMicros() <= deletionMicrosByResource.getOrDefault(grant.getResource(), 0L);
-    }
-
     private void addTombstones(Row row) {
         String resource = UTF8Type.instance.compose(row.clustering().bufferAt(0));
-        long deletionMicros = Math.max(0, row.deletion().time().markedForDeleteAt());
         for (Cell<?> cell : row.cells()) {
             if (cell.isTombstone()) {
-                deletionMicros = Math.max(deletionMicros, cell.timestamp());
                 revocationMicrosByResource
                         .computeIfAbsent(resource, key -> new HashMap<>())
                         .put(UTF8Type.instance.compose(cell.path().get(0)), cell.timestamp());
             }
         }
-        deletionMicrosByResource.put(resource, deletionMicros);
     }
 
     private static List<UnfilteredRowIterator> readQuorum(String role, List<Grants.Grant> grants) {

@@ -84,18 +84,15 @@ final class TableGrants {
                 continue;
             }
             Set<String> permissions = new HashSet<>(grant.getPermissionsList());
-            RevokedPermissions revocations = revocationsByRole.computeIfAbsent(
-                    grant.getRole(), role -> new RevokedPermissions(role, grantsByRole.get(role)));
-            permissions.removeAll(revocations.getPermissions(grant));
+            permissions.removeAll(revocationsByRole
+                    .computeIfAbsent(grant.getRole(), role -> new RevokedPermissions(role, grantsByRole.get(role)))
+                    .getPermissions(grant));
             if (permissions.isEmpty()) {
                 continue;
             }
-            // The saved timestamp lets a REVOKE win that --roles imports from a newer backup.
             executeQuery(
                     "UPDATE system_auth.role_permissions USING TIMESTAMP ? SET permissions = permissions + ? WHERE role = ? AND resource = ?",
-                    revocations.isShadowed(grant)
-                            ? timestampMicros
-                            : Math.min(grant.getTimestampMicros(), timestampMicros),
+                    timestampMicros,
                     permissions,
                     grant.getRole(),
                     grant.getResource());
@@ -129,15 +126,13 @@ final class TableGrants {
                 resource);
     }
 
-    /** Deletes the row only if it was written at {@code timestampMicros} or with the saved timestamp. A cell tombstone would pass for a {@code REVOKE}. */
+    /** Deletes the row only if it was written at {@code timestampMicros}. A cell tombstone would pass for a {@code REVOKE}. */
     private static void retractGrant(Grants.Grant grant, long timestampMicros) {
         for (UntypedResultSet.Row row : executeQuery(
                 "SELECT writetime(permissions) AS times FROM system_auth.role_permissions WHERE role = ? AND resource = ?",
                 grant.getRole(),
                 grant.getResource())) {
-            if (row.has("times")
-                    && row.getList("times", LongType.instance).stream()
-                            .anyMatch(micros -> micros == timestampMicros || micros == grant.getTimestampMicros())) {
+            if (row.has("times") && row.getList("times", LongType.instance).contains(timestampMicros)) {
                 deleteGrant(grant.getRole(), grant.getResource(), timestampMicros);
             }
         }

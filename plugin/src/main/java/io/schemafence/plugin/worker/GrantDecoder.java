@@ -61,7 +61,8 @@ final class GrantDecoder {
                     grant.getPermissionsCount() == 0
                             ? cell.timestamp()
                             : Math.min(cell.timestamp(), grant.getTimestampMicros()));
-            grant.addPermissions(UTF8Type.instance.compose(cell.path().get(0)));
+            String permission = UTF8Type.instance.compose(cell.path().get(0));
+            grant.addPermissions(permission).putPermissionTimestampsMicros(permission, cell.timestamp());
         }
         findFunction(grant.getResource()).ifPresent(grant::setFunction);
         return grant.build();
