@@ -9,12 +9,14 @@ Fix: `RestoreGrants.writeFirstGrants` writes them before the schema is created, 
 Writing them just after the creation was rejected, because it only shortens the interval. The restore retracts the grants on
 whatever it did not create.
 
-That first fix gave up after 10 s if `system_auth` had no quorum, and wrote the grants after the import. A `REVOKE` between the return of
-`system_auth` and that write was undone, and if the restore failed before it, a second one did not write the keyspace's grants.
-An earlier retry would only shorten the interval, and the ignored `REVOKE` leaves nothing that a later write could read. Omitting the
-grants would let a restart of one node cost them. So the restore now waits for `system_auth` before it creates anything, as `--replace` did already.
+Cost: roles can use a table while it is being filled. If `system_auth` is unavailable, the restore takes 10 s longer.
 
-Cost: roles can use a table while it is being filled. With authorization, a restore that has saved grants to write needs a quorum of `system_auth`,
-which has one replica by default. It fails after 15 minutes without one.
+Still open: in that last case the grants are written after the import, as before. A `REVOKE` between the return of
+`system_auth` and that write is undone, and if the restore fails before it, a second one does not write the keyspace's
+grants. Waiting for `system_auth` was rejected: it often has one replica, whose outage must not prevent a restore.
+An earlier retry would only shorten the interval, and the ignored `REVOKE` leaves nothing that a later write could read.
 
-Test: `GrantLifecycleIT.revocationDuringTheImportHolds` and `revocationHoldsAlthoughSystemAuthHadNoQuorumAtTheCreation`.
+Test: `GrantLifecycleIT.revocationDuringTheImportHolds`. `revocationHoldsAlthoughSystemAuthHadNoQuorumAtTheCreation` is expected to fail.
+
+Failed attempt: the restore waited for a quorum of `system_auth` before it created anything. An independent tester showed that one dead node of three then blocked a plain restore,
+because `system_auth` has one replica by default. A restore must go on without a dead node, so the wait was removed.

@@ -13,6 +13,7 @@ role. `--dry-run` still lists the omitted permissions.
 Still open: another `GRANT` on that table puts the role back into the index. The drop then deletes the row, which discards
 the cell tombstone, so the target keeps no evidence of the `REVOKE`. The drop deletes the index's partition too, so both tables are as after a plain
 drop. Omitting every grant that a row tombstone hides would therefore omit all grants of every dropped table, which a restore promises to return.
+A restore of the role's other permissions puts it back into the index too, so a second drop and restore have the same effect.
 
 Test: `GrantLifecycleIT.restoreOfRolesUndoesTheDropButNotAnEarlierRevocation`.
-`restoreOfRolesKeepsARevocationThatAnotherGrantFollowed` is expected to fail.
+`restoreOfRolesKeepsARevocationThatAnotherGrantFollowed` and `secondRestoreOfADroppedTableKeepsARevocation` are expected to fail.

@@ -5,71 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
-import com.fasterxml.jackson.databind.JsonNode;
-import io.schemafence.acceptance.AcceptanceFixture;
-import io.schemafence.acceptance.TestCluster;
 import io.schemafence.junit.ExpectedFailure;
-import io.schemafence.testkit.cluster.CqlSessions;
 import io.schemafence.testkit.process.Polling;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
-import org.awaitility.Awaitility;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes grants and drops tables before and during restores into one node. Each test has its own keyspace and roles. */
-class GrantLifecycleIT {
-    @RegisterExtension
-    static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
-
+class GrantLifecycleIT extends GrantLifecycleSupport {
     private static final String VIEW_DEFINITION =
             "CREATE MATERIALIZED VIEW %1$s.by_v AS SELECT * FROM %1$s.items WHERE v IS NOT NULL AND k IS NOT NULL PRIMARY KEY (v, k)";
-
-    private static final String INDEX_TABLE = "system_auth.resource_role_permissons_index";
-
-    private static TestCluster cluster;
-    private static CqlSession session;
-
-    @BeforeAll
-    static void startCluster() {
-        cluster = FIXTURE.startCluster(settings -> settings.nodeCount(1)
-                .cmsCount(1)
-                .configureNodes(node -> node.skipSchemaFlushes()
-                        .putYaml("authenticator", "PasswordAuthenticator")
-                        .putYaml("authorizer", "CassandraAuthorizer")
-                        .putYaml(
-                                "cidr_authorizer",
-                                Map.of(
-                                        "class_name",
-                                        "CassandraCIDRAuthorizer",
-                                        "parameters",
-                                        Map.of(
-                                                "cidr_authorizer_mode",
-                                                "ENFORCE",
-                                                "cidr_groups_cache_refresh_interval",
-                                                "1000")))
-                        .putYaml("materialized_views_enabled", true)
-                        .putYaml("auth_read_consistency_level", "ONE")
-                        .putYaml("user_defined_functions_enabled", true)));
-        openSession();
-        executeStatements(TableRows.createKeyspace("stalls", 1));
-    }
-
-    private static void openSession() {
-        session = FIXTURE.registerResource(Awaitility.await()
-                .atMost(Polling.TIMEOUT)
-                .ignoreExceptions()
-                .until(() -> logIn("cassandra"), Objects::nonNull));
-    }
 
     @Test
     void revocationDuringTheImportHolds() {
@@ -84,34 +32,31 @@ class GrantLifecycleIT {
     }
 
     @Test
+    @ExpectedFailure("permissions after an outage of system_auth")
     void revocationHoldsAlthoughSystemAuthHadNoQuorumAtTheCreation() {
         String backupId = createAndBackUpTable(
-                "outage",
-                "GRANT MODIFY ON outage.items TO outage",
-                "CREATE ROLE operator WITH SUPERUSER = true AND LOGIN = true AND PASSWORD = 'operator'");
+                "outage", "CREATE ROLE operator WITH SUPERUSER = true AND LOGIN = true AND PASSWORD = 'operator'");
         executeStatements("DROP TABLE outage.items");
         String alteration =
                 "ALTER KEYSPACE system_auth WITH replication = {'class': 'SimpleStrategy', 'replication_factor': %s}";
         // Unlike the default superuser, this role needs no quorum.
         try (CqlSession operator = logIn("operator")) {
             operator.execute(alteration.formatted(3));
-            String restoreId = stallImport("stalls", "outage", () -> {
-                String id = Restores.startRestore(cluster, backupId);
-                Polling.waitUntil(
-                        id + " has failed to write the grants",
-                        () -> cluster.getManager(1)
-                                .readLog()
-                                .lines()
-                                .anyMatch(line -> line.contains(id) && line.contains("Cannot write grants")));
-                operator.execute(alteration.formatted(1));
-                awaitImport(id);
-                operator.execute("REVOKE SELECT ON outage.items FROM outage");
-                return id;
-            });
-            Restores.assertCompleted(Restores.awaitEnd(cluster, restoreId));
+            Restores.awaitEnd(
+                    cluster,
+                    runDuringImport(
+                            "stalls",
+                            "outage",
+                            id -> {
+                                operator.execute(alteration.formatted(1));
+                                operator.execute("REVOKE SELECT ON outage.items FROM outage");
+                            },
+                            backupId));
         }
 
-        assertThat(listPermissions("outage")).containsExactly("MODIFY <table outage.items>");
+        assertThat(listPermissions("outage"))
+                .as("permissions after an outage of system_auth")
+                .isEmpty();
     }
 
     @ParameterizedTest
@@ -356,6 +301,37 @@ class GrantLifecycleIT {
     }
 
     @Test
+    @ExpectedFailure("permissions after REVOKE and two drops")
+    void secondRestoreOfADroppedTableKeepsARevocation() {
+        String backupId = createAndBackUpTable("redropped", "GRANT MODIFY ON redropped.items TO redropped");
+        executeStatements("REVOKE MODIFY ON redropped.items FROM redropped");
+        dropTable("redropped");
+        cluster.runJson("restore", backupId, "--include", "redropped.*");
+        dropTable("redropped");
+
+        cluster.runJson("restore", backupId, "--include", "redropped.*");
+
+        assertThat(listPermissions("redropped"))
+                .as("permissions after REVOKE and two drops")
+                .containsExactly("SELECT <table redropped.items>");
+    }
+
+    @Test
+    @ExpectedFailure("permissions of a recreated role with the same grant")
+    void recreatedRoleGetsAGrantThatItHadAtTheDrop() {
+        String backupId = createAndBackUpTable("recreated");
+        executeStatements(
+                "DROP ROLE recreated", "CREATE ROLE recreated", "GRANT SELECT ON recreated.items TO recreated");
+        dropTable("recreated");
+
+        cluster.runJson("restore", backupId);
+
+        assertThat(listPermissions("recreated"))
+                .as("permissions of a recreated role with the same grant")
+                .containsExactly("SELECT <table recreated.items>");
+    }
+
+    @Test
     void restoreOfRolesGivesARecreatedRoleNoFormerGrant() {
         String backupId = createAndBackUpTable("reused", "CREATE ROLE kept", "GRANT SELECT ON reused.items TO kept");
         executeStatements("DROP ROLE reused", "CREATE ROLE reused", "DROP TABLE reused.items");
@@ -476,111 +452,5 @@ class GrantLifecycleIT {
         restoreRoles(backupId);
 
         assertThatCode(() -> logIn("office").close()).doesNotThrowAnyException();
-    }
-
-    /**
-     * Creates {@code keyspace.items} and a role named {@code keyspace} that may read it, and returns the ID of a backup.
-     *
-     * @param statementFormats further statements before the backup, which are formatted with {@code keyspace}
-     */
-    private static String createAndBackUpTable(String keyspace, String... statementFormats) {
-        executeStatements(
-                TableRows.createKeyspace(keyspace, 1),
-                "CREATE TABLE " + keyspace + ".items (k int PRIMARY KEY, v blob)",
-                "CREATE TABLE stalls." + keyspace + " (k int PRIMARY KEY)",
-                "INSERT INTO stalls." + keyspace + " (k) VALUES (0)",
-                "CREATE ROLE " + keyspace,
-                "GRANT SELECT ON " + keyspace + ".items TO " + keyspace);
-        Stream.of(statementFormats).forEach(format -> session.execute(format.formatted(keyspace)));
-        String backupId = cluster.runJson("backup", "--include", keyspace + ".*,stalls." + keyspace)
-                .get("id")
-                .asText();
-        // A restore fills this table, so its import can be stalled in advance.
-        executeStatements("TRUNCATE stalls." + keyspace);
-        return backupId;
-    }
-
-    /** Drops {@code keyspace.items}, and returns after the node has revoked its grants. */
-    private static void dropTable(String keyspace) {
-        // The node applies the later changes only after the listeners of the drop.
-        executeStatements(
-                "DROP TABLE " + keyspace + ".items",
-                "CREATE TYPE " + keyspace + ".unused (x int)",
-                "DROP TYPE " + keyspace + ".unused");
-    }
-
-    /** Leaves neither grants nor their tombstones, as in a new cluster. */
-    private static void truncatePermissions() {
-        executeStatements("TRUNCATE system_auth.role_permissions");
-    }
-
-    private static void restoreRoles(String backupId) {
-        cluster.runJson("restore", backupId, "--include", "system_auth.*", "--roles");
-    }
-
-    /** Starts {@code restore arguments}, passes its ID to {@code action} while the import of the existing {@code keyspace.table} is stalled, and returns it. */
-    private static String runDuringImport(String keyspace, String table, Consumer<String> action, String... arguments) {
-        return stallImport(keyspace, table, () -> {
-            String restoreId = Restores.startRestore(cluster, arguments);
-            awaitImport(restoreId);
-            action.accept(restoreId);
-            return restoreId;
-        });
-    }
-
-    /** Returns the result of {@code action}, during which an import into the existing {@code keyspace.table} is stalled. */
-    private static String stallImport(String keyspace, String table, Supplier<String> action) {
-        String stall = "io.schemafence.testkit:type=AdditionStall,name=" + table;
-        var jmx = cluster.getNode(1).getJmx();
-        jmx.createMBean(stall, "io.schemafence.testnode.AdditionStall");
-        jmx.invoke(stall, "stallTable", keyspace, table);
-        try {
-            return action.get();
-        } finally { // Each later import into the table needs a permit too.
-            for (int index = 0; index < 100; index++) {
-                jmx.invoke(stall, "resumeAddition");
-            }
-        }
-    }
-
-    private static void awaitImport(String restoreId) {
-        JsonNode stalled = Restores.awaitRestore(
-                cluster,
-                restoreId,
-                "is importing",
-                restore -> restore.path("phase").asText().equals("importing") || restore.hasNonNull("finished_at"));
-        assertThat(stalled.path("status").asText()).as(stalled.toString()).isEqualTo("running");
-    }
-
-    private static List<String> listGuardedResources() {
-        return session.execute("SELECT resource FROM " + INDEX_TABLE + " WHERE role = '' ALLOW FILTERING")
-                .map(row -> row.getString(0))
-                .all();
-    }
-
-    private static void awaitRelease(String restoreId) {
-        Polling.waitUntil(
-                restoreId + " is released",
-                () -> cluster.runJson("audit")
-                        .valueStream()
-                        .anyMatch(entry -> entry.path("action").asText().equals("restore_released")
-                                && entry.toString().contains(restoreId)));
-    }
-
-    /** The password of {@code role} is its name. */
-    private static CqlSession logIn(String role) {
-        return CqlSessions.createBuilder(cluster.getRunningAddresses())
-                .withAuthCredentials(role, role)
-                .build();
-    }
-
-    private static void executeStatements(String... statements) {
-        Stream.of(statements).forEach(session::execute);
-    }
-
-    private static List<String> listPermissions(String role) {
-        return session.execute("LIST ALL PERMISSIONS OF " + role)
-                .map(row -> row.getString("permission") + " " + row.getString("resource"))
-                .all();
     }
 }

@@ -43,6 +43,7 @@ final class RestoreGrants {
     private final SchemaClient schema;
     private final GrantClient client;
     private final Grants.Builder unretractedGrants = Grants.newBuilder();
+    private boolean hasWrittenFirstGrants;
     private Grants unwrittenGrants = Grants.getDefaultInstance();
 
     RestoreGrants(RestorePlan plan, TargetNodes nodes, SchemaClient schema) {
@@ -65,7 +66,7 @@ final class RestoreGrants {
         return encodeGuard(addSavedResources(guard.build()));
     }
 
-    /** Waits for system_auth. Precedes the creation of the schema, because Cassandra ignores a {@code REVOKE} of a permission that is not written yet. */
+    /** Precedes the creation of the schema, because Cassandra ignores a {@code REVOKE} of a permission that is not written yet. */
     void writeFirstGrants(RestoreEntry restore) throws InterruptedException {
         GrantGuard guard = ResumptionCodec.decodeGrants(restore).getGuard();
         if (guard.getResourcesCount() == 0) {
@@ -79,17 +80,16 @@ final class RestoreGrants {
             client.writeGrants(Grants.newBuilder().setGuard(replacementGuard).build());
         }
         List<Grants.Grant> grants = selectGrants(Set.of(State.ABSENT, State.PENDING_VIEW, State.PRESENT));
-        if (!grants.isEmpty()) {
-            client.writeGrants(
-                    Grants.newBuilder().setGuard(guard).addAllGrants(grants).build());
-        }
+        hasWrittenFirstGrants = grants.isEmpty()
+                || client.tryWriteGrants(
+                        Grants.newBuilder().setGuard(guard).addAllGrants(grants).build());
     }
 
     /** Retracts the grants on the names that clients have taken meanwhile, and returns what the log must record next. */
     ByteString confirmFirstGrants(RestoreEntry restore) throws InterruptedException {
         Grants recorded = ResumptionCodec.decodeGrants(restore);
         retractGrants(recorded.getGuard(), Set.of(State.OF_CLIENT));
-        return recorded.getGuard().getResourcesCount() > 0
+        return hasWrittenFirstGrants
                 ? ResumptionCodec.encodeMessage(
                         recorded.toBuilder().setWrittenBeforeCreation(true).build())
                 : ByteString.EMPTY;
@@ -108,7 +108,7 @@ final class RestoreGrants {
         }
     }
 
-    /** Like {@link #planGuard}, if an older manager has created the schema without the saved grants. */
+    /** Like {@link #planGuard}, if system_auth was unavailable at first, so that a late drop has met no guard. */
     ByteString planFinalGuard(RestoreEntry restore) throws InterruptedException {
         Grants recorded = ResumptionCodec.decodeGrants(restore);
         return plan.getSavedGrants().getGrantsCount() == 0 || recorded.getWrittenBeforeCreation()
