@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
@@ -77,7 +78,7 @@ class RecoveryIT {
             assertThat(operator.readRows("copy.orders")).containsExactly(1, 2);
 
             String policyName = operator.readProblems("retention_mismatch")
-                    .replaceAll("(?s).*retention forget (\\S+@\\d+).*", "$1");
+                    .replaceAll("(?s).*retention forget (" + Pattern.quote(lostManager) + "@\\d+).*", "$1");
             target.runJson("retention", "forget", policyName, "--yes");
             target.runJson("expire", "--yes");
             assertThat(operator.readStatuses())
