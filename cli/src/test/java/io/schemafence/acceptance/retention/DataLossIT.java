@@ -53,9 +53,7 @@ class DataLossIT {
         awaitInventories("shop");
         String lastId = operator.takeBackup();
         cluster.runJson("hold", operator.awaitNewPoint());
-        for (CassandraNode node : cluster.getNodes()) {
-            stopAndDeleteSstables(node, "shop");
-        }
+        deleteSstablesOfAllNodes("shop");
         cluster.start();
         cluster.awaitConnectivity();
         waitUntil(
@@ -89,9 +87,7 @@ class DataLossIT {
         cluster.getNodes().forEach(node -> node.flushTables("recreated"));
         awaitInventories("recreated");
         operator.takeBackup();
-        for (CassandraNode node : cluster.getNodes()) {
-            stopAndDeleteSstables(node, "recreated");
-        }
+        deleteSstablesOfAllNodes("recreated");
         cluster.start();
         cluster.awaitConnectivity();
         waitUntil(
@@ -231,6 +227,12 @@ class DataLossIT {
         assertThat(cluster.runCli("restore", "latest", "--include", "single.*", "--rename", "single=partial")
                         .stderr())
                 .contains("follows a loss of data");
+    }
+
+    /** The CMS member stops last, or the other's drain can outlast {@code stop}: see journal/drain-waits-for-stopped-cms.md. */
+    private static void deleteSstablesOfAllNodes(String keyspace) throws IOException {
+        stopAndDeleteSstables(cluster.getNode(2), keyspace);
+        stopAndDeleteSstables(cluster.getNode(1), keyspace);
     }
 
     private static void stopAndDeleteSstables(CassandraNode node, String keyspace) throws IOException {
