@@ -2,6 +2,7 @@ package io.schemafence.acceptance.repository;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
 import io.schemafence.acceptance.AcceptanceFixture;
@@ -24,6 +25,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -100,8 +102,16 @@ class BucketPolicyIT {
 
     @Test
     void everyObjectIsEncryptedWithTheKmsKey() {
-        assertThat(runClient(List.of("stat", "--recursive", "--json", "test/" + S3Server.BUCKET + "/" + PREFIX + "/"))
-                        .lines())
+        List<String> arguments =
+                List.of("stat", "--recursive", "--json", "test/" + S3Server.BUCKET + "/" + PREFIX + "/");
+        // The client fails if an object that it has listed, such as a heartbeat, is deleted before it reads the
+        // metadata.
+        String output = await().atMost(Polling.TIMEOUT)
+                .ignoreExceptionsMatching(
+                        failure -> String.valueOf(failure.getMessage()).contains("Object does not exist"))
+                .until(() -> runClient(arguments), Objects::nonNull);
+
+        assertThat(output.lines())
                 .anyMatch(line -> line.contains("/pack"))
                 .allMatch(line -> line.contains(MinioServer.KMS_KEY_ID));
     }
