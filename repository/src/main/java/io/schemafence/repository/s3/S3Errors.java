@@ -103,6 +103,10 @@ final class S3Errors {
             return StoreErrorKind.THROTTLED;
         } else if (response.isClockSkewException()) { // The SDK has corrected its clock for the next attempt.
             return StoreErrorKind.TRANSIENT;
+        } else if (getErrorCode(response).equals("InvalidRequest")
+                && "Bad Request".equals(response.awsErrorDetails().errorMessage())) {
+            // S3Proxy has answered so after a broken connection. A refusal of the request's content names its reason.
+            return StoreErrorKind.TRANSIENT;
         }
         return classifyErrorCode(getErrorCode(response)).orElseGet(() -> switch (response.statusCode()) {
             case 401, 403 -> StoreErrorKind.DENIED;

@@ -43,6 +43,18 @@ class S3RangeTest {
     }
 
     @Test
+    void invalidRequestIsRetriedOnlyIfItNamesNoReason() {
+        server.addResponses(
+                createResponse(400, "<Error><Code>InvalidRequest</Code><Message>Bad Request</Message></Error>"),
+                createResponse(200, ""),
+                ScriptedS3Server.createError(400, "InvalidRequest"));
+
+        assertThat(store.createIfAbsent("record", TOKEN)).isTrue();
+        assertThatThrownBy(() -> store.createIfAbsent("other", TOKEN)).hasMessageContaining("InvalidRequest");
+        assertThat(server.getRequests()).hasSize(3);
+    }
+
+    @Test
     void responseWithoutAnETagIsNeitherContentNorSize() {
         server.addResponses(ScriptedS3Server.PROXY_PAGE, createResponse(200, "content"));
         assertThat(store.get("record")).asString().isEqualTo("content");
