@@ -1,9 +1,14 @@
 package io.schemafence.plugin.ddl;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.cassandra.db.ConsistencyLevel;
+import org.apache.cassandra.exceptions.UnavailableException;
 import org.apache.cassandra.schema.DistributedMetadataLogKeyspace.DistributedTableLogReader;
 import org.apache.cassandra.tcm.ClusterMetadataService;
 import org.apache.cassandra.tcm.Epoch;
@@ -27,6 +32,11 @@ public final class BulkEntryRecorder implements LogListener, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(BulkEntryRecorder.class);
     /** The upper half of the ID of a bulk entry. Cassandra's own IDs have a hash of the node's address there. */
     private static final long ID_PREFIX = 0x5343_4846L;
+    /** Cassandra's default interval between snapshots. A member that is further behind skips entries in any case. */
+    private static final int MAX_SKIPPED_ENTRY_COUNT = 100;
+
+    private static final Duration QUORUM_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
     private volatile Epoch lastEpoch = ClusterMetadataService.instance().metadata().epoch;
 
@@ -47,24 +57,67 @@ public final class BulkEntryRecorder implements LogListener, AutoCloseable {
     public void notify(Entry entry, Transformation.Result result) {
         Epoch previousEpoch = lastEpoch;
         lastEpoch = entry.epoch;
-        boolean isBulkEntry = entry.transform.kind() == Transformation.Kind.FORCE_SNAPSHOT
-                && (entry.id.entryId >>> Integer.SIZE) == ID_PREFIX;
-        if (!isBulkEntry || !result.success().metadata.isCMSMember()) {
+        if (entry.transform.kind() != Transformation.Kind.FORCE_SNAPSHOT
+                || !result.success().metadata.isCMSMember()) {
             return;
         }
         try {
             LogStorage localLog = ClusterMetadataService.instance().log().storage();
-            if (!entry.epoch.isDirectlyAfter(previousEpoch)) {
-                new DistributedTableLogReader(ConsistencyLevel.NODE_LOCAL)
-                        .getEntries(previousEpoch, Epoch.create(entry.epoch.getEpoch() - 1))
-                        .iterator()
-                        .forEachRemaining(localLog::append);
+            if (isBulkEntry(entry)) {
+                localLog.append(entry.maybeUnwrapExecuted());
+                readEntries(previousEpoch, Epoch.create(entry.epoch.getEpoch() - 1))
+                        .forEach(localLog::append);
+            } else if (entry.epoch.getEpoch() <= previousEpoch.getEpoch() + MAX_SKIPPED_ENTRY_COUNT) {
+                // A peer sends its snapshot of a bulk entry, which has no entry ID, in place of the entries up to it.
+                List<Entry> skippedEntries = readEntries(previousEpoch, entry.epoch);
+                if (skippedEntries.stream().anyMatch(BulkEntryRecorder::isBulkEntry)) {
+                    skippedEntries.forEach(localLog::append);
+                }
             }
-            localLog.append(entry.maybeUnwrapExecuted());
         } catch (IOException | RuntimeException e) {
             // An exception here would make the node skip the entry's post-commit listeners.
-            LOGGER.warn("Could not write the entry at {} to the local log", entry.epoch, e);
+            LOGGER.warn("Could not write the entries up to {} to the local log", entry.epoch, e);
         }
+    }
+
+    private static boolean isBulkEntry(Entry entry) {
+        return entry.transform.kind() == Transformation.Kind.FORCE_SNAPSHOT
+                && (entry.id.entryId >>> Integer.SIZE) == ID_PREFIX;
+    }
+
+    /**
+     * Returns the entries after {@code previousEpoch} up to {@code lastEpoch}. It asks a quorum of the CMS only if this
+     * member's replica lacks one, because the node applies no entry meanwhile.
+     */
+    private static List<Entry> readEntries(Epoch previousEpoch, Epoch lastEpoch) throws IOException {
+        long entryCount = lastEpoch.getEpoch() - previousEpoch.getEpoch();
+        if (entryCount <= 0) {
+            return List.of();
+        }
+        List<Entry> entries = readEntries(ConsistencyLevel.NODE_LOCAL, previousEpoch, lastEpoch);
+        return entries.size() == entryCount ? entries : readEntriesFromQuorum(previousEpoch, lastEpoch);
+    }
+
+    /** After a partition, a member receives the log before its failure detector counts the other members as live. */
+    private static List<Entry> readEntriesFromQuorum(Epoch previousEpoch, Epoch lastEpoch) throws IOException {
+        long startNanos = System.nanoTime();
+        while (true) {
+            try {
+                return readEntries(ConsistencyLevel.QUORUM, previousEpoch, lastEpoch);
+            } catch (UnavailableException e) {
+                if (System.nanoTime() - startNanos > QUORUM_TIMEOUT.toNanos()) {
+                    throw e;
+                }
+                Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+            }
+        }
+    }
+
+    private static List<Entry> readEntries(ConsistencyLevel consistency, Epoch previousEpoch, Epoch lastEpoch)
+            throws IOException {
+        return ImmutableList.copyOf(new DistributedTableLogReader(consistency)
+                .getEntries(previousEpoch, lastEpoch)
+                .iterator());
     }
 
     /** Removes the listener, which would keep the plugin's class loader alive. Cassandra has no method for that. */
