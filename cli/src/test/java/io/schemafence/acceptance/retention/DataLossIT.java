@@ -53,7 +53,9 @@ class DataLossIT {
         awaitInventories("shop");
         String lastId = operator.takeBackup();
         cluster.runJson("hold", operator.awaitNewPoint());
-        deleteSstablesOfAllNodes("shop");
+        for (CassandraNode node : cluster.getNodes()) {
+            stopAndDeleteSstables(node, "shop");
+        }
         cluster.start();
         cluster.awaitConnectivity();
         waitUntil(
@@ -87,7 +89,9 @@ class DataLossIT {
         cluster.getNodes().forEach(node -> node.flushTables("recreated"));
         awaitInventories("recreated");
         operator.takeBackup();
-        deleteSstablesOfAllNodes("recreated");
+        for (CassandraNode node : cluster.getNodes()) {
+            stopAndDeleteSstables(node, "recreated");
+        }
         cluster.start();
         cluster.awaitConnectivity();
         waitUntil(
@@ -227,12 +231,6 @@ class DataLossIT {
         assertThat(cluster.runCli("restore", "latest", "--include", "single.*", "--rename", "single=partial")
                         .stderr())
                 .contains("follows a loss of data");
-    }
-
-    /** The CMS member stops last, or the other's drain can outlast {@code stop}: see journal/drain-waits-for-stopped-cms.md. */
-    private static void deleteSstablesOfAllNodes(String keyspace) throws IOException {
-        stopAndDeleteSstables(cluster.getNode(2), keyspace);
-        stopAndDeleteSstables(cluster.getNode(1), keyspace);
     }
 
     private static void stopAndDeleteSstables(CassandraNode node, String keyspace) throws IOException {

@@ -20,6 +20,7 @@ import org.apache.cassandra.db.partitions.UnfilteredPartitionIterator;
 import org.apache.cassandra.db.rows.UnfilteredRowIterator;
 import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.net.MessagingService;
+import org.apache.cassandra.service.StorageService;
 import org.apache.cassandra.transport.Dispatcher;
 import org.apache.cassandra.utils.ByteBufferUtil;
 import org.apache.cassandra.utils.FBUtilities;
@@ -36,6 +37,10 @@ final class MajorityEpochRead {
 
     @SuppressWarnings("FutureReturnValueIgnored") // addCallback returns the future whose outcomes it handles.
     static long readHighestEpoch(Set<InetAddressAndPort> members, Duration timeout) throws InterruptedException {
+        // A drain waits up to a minute until no request awaits a response, which repeated reads would prevent.
+        if (StorageService.instance.isShutdown()) {
+            throw new PluginException(CallStatus.Code.UNAVAILABLE, "Cassandra is draining or has drained");
+        }
         SelectStatement statement = (SelectStatement) QueryProcessor.prepareInternal(QUERY).statement;
         ReadCommand command = (ReadCommand) statement.getQuery(QueryOptions.DEFAULT, FBUtilities.nowInSeconds());
         BlockingQueue<Optional<ReadResponse>> responses = new LinkedBlockingQueue<>();
