@@ -233,6 +233,8 @@ class DiskLossIT {
         JsonNode backup = checks.backUpWithoutAgent(
                 3, intact, lostAll, lostOne, reusedId, lostLog, compacted, flushedLater, mergedLater);
         checks.assertUncounted(backup, 2, "files_lost");
+        assertThat(backup.path("reason").asText())
+                .contains("lost_all", "lost_one", "lost_log", "compacted", "flushed_later");
         assertThat(checks.getKeyspaces(backup, 2, "files_lost"))
                 .contains("lost_all", "lost_one", "lost_log", "compacted", "flushed_later", "merged_later")
                 .doesNotContain("intact");

@@ -42,7 +42,7 @@ class GrantLifecycleIT extends GrantLifecycleSupport {
         // Unlike the default superuser, this role needs no quorum.
         try (CqlSession operator = logIn("operator")) {
             operator.execute(alteration.formatted(3));
-            Restores.awaitEnd(
+            Restores.assertCompleted(Restores.awaitEnd(
                     cluster,
                     runDuringImport(
                             "stalls",
@@ -51,7 +51,7 @@ class GrantLifecycleIT extends GrantLifecycleSupport {
                                 operator.execute(alteration.formatted(1));
                                 operator.execute("REVOKE SELECT ON outage.items FROM outage");
                             },
-                            backupId));
+                            backupId)));
         }
 
         assertThat(listPermissions("outage"))
