@@ -5,11 +5,18 @@ The cluster kept 100 of 200 rows. Nothing was held, and `latest` restored those 
 
 **Cause.** Each node renewed its loss ID, but a `crashed` gap is no loss, so each passed for intact and compensated for the other.
 
-**Fix.** A node with a `crashed` gap is not intact until a checked backup of the keyspace lists its loss ID.
+**First fix.** A node with a `crashed` gap was not intact until a checked backup of the keyspace listed its loss ID. The manager thus inferred the kind of crash from two separate facts,
+and a second independent tester broke that twice, each time with 100 of 200 rows and no `data_lost`:
 
-**Cost.** After a power loss of all replicas of a range, their keyspaces have `data_lost` until a `release`, even if they had no recent write.
+- A crash does not replace the cause of an open gap, so an unrepaired `replica_removed` gap hid the power loss.
+- A backup that lists the loss ID does not refill the replica. After it, the replica passed for intact, and compensated for another's lost files.
 
-**Tests.** `LossCheckTest.powerLossHoldsTheLastBackupOnlyIfAllReplicasHadOne` and `crashOfAReplicaWithARecordedLossIdLeavesItIntact`.
+A repair before the next backup also hid the loss, because a node reports no closed gap of a crash.
 
-**Still open.** By reading, a repair before the next backup or point hides the loss, because a node reports no closed gap of a crash. That needs a mark in the plugin's ledger,
-which was not tried. `LossCheckTest.repairAfterAPowerLossOfAllReplicasHidesNoLoss` is expected to fail.
+**Fix.** The plugin knows the kind of crash, so it records it: the gap's cause is `unsynced_writes_lost`. That is a cause of loss like `files_lost`, and the manager's special case is gone.
+
+**Cost.** Once all replicas of a range have had a power loss without a repair in between, their keyspaces have `data_lost` until a `release`, even if they had no recent write.
+Until the repair, each backup takes its snapshots twice, as after lost files. A script that looks for the cause `crashed` must also look for the new one.
+
+**Tests.** In `LossCheckTest`: `powerLossHoldsTheLastBackupOnlyIfAllReplicasHadOne`, `replicaIsNotIntactUntilARepairAfterItsPowerLoss` and `repairAfterAPowerLossOfAllReplicasHidesNoLoss`.
+`GapLedgerTest.onlyACrashThatLostWritesReplacesTheCauseOfAnOpenGap`, and `DataLossIT.powerLossOfASoleReplicaHoldsTheLastBackup` for the cause on a real node.

@@ -5,11 +5,8 @@ stopped before the next backup. Each backup was `restorable`, but `latest` was r
 
 **Cause.** A closed gap counts until a checked backup lists it. Only the stopped node could be intact, so each backup was unchecked, and that fix refused every unchecked backup.
 
-**Fix.** `latest` is refused only if the root manifest has another reason: a node that was unchecked, an open gap, or a repaired loss.
+**Attempt** (8c069def). `latest` was refused only if the root manifest had another reason: a node that was unchecked, an open gap, or a repaired loss.
 
 **Rejected.** Taking the backup for a checked one. A loss that the former replica reports on its return would then hold no backup.
 
-**Cost.** If that replica had lost its files before the repair and no point reports it, `latest` is accepted until the node returns, as before that fix. `latest-point` stays refused.
-
-**Tests.** In `LossCheckTest`: `latestIsAcceptedAfterARepairedReplicationChangeWhileTheFormerReplicaIsMissing`, `latestIsRefusedAfterARepairedLossWhileTheOtherReplicaIsMissing`
-and `lossOfTheFormerReplicaIsFoundAfterARepairedReplicationChange`.
+**Undone.** If that replica had lost its files before the repair, `latest` [restored without their rows](replication-change-hides-loss.md). The refusal stays, and the manual states it.

@@ -199,6 +199,9 @@ class DataLossIT {
         operator.takeBackup();
 
         assertThat(operator.readProblems("data_lost")).contains(lastId + " is held");
+        waitUntil(
+                "status names the cause of the gaps",
+                () -> operator.readProblems("replica_lacks_data").contains("commit log had not synced"));
     }
 
     @Test

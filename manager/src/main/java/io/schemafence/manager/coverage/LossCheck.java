@@ -260,22 +260,12 @@ public final class LossCheck {
     private Map<String, Map<ByteString, List<TokenRange>>> indexGaps(RootManifest root) {
         Map<String, Map<ByteString, List<TokenRange>>> gapsByKeyspace = new HashMap<>();
         for (SavedNode node : root.getNodesList()) {
-            addGaps(gapsByKeyspace, node, node.getDataGapsList(), DataLosses.LOSS_CAUSES, keyspace -> true);
-            if (node.getLossId() != 0) {
-                // A crash that may have discarded acknowledged writes renews the loss ID.
-                addGaps(
-                        gapsByKeyspace,
-                        node,
-                        node.getDataGapsList(),
-                        Set.of(DataGap.Cause.CRASHED),
-                        keyspace -> isUnrecorded(node.getLossId(), keyspace));
-            }
+            addGaps(gapsByKeyspace, node, node.getDataGapsList(), keyspace -> true);
             node.getClosedGapsList()
                     .forEach(closed -> addGaps(
                             gapsByKeyspace,
                             node,
                             closed.getGapsList(),
-                            DataLosses.LOSS_CAUSES,
                             keyspace -> isUnrecorded(closed.getId(), keyspace)));
         }
         return gapsByKeyspace;
@@ -290,10 +280,9 @@ public final class LossCheck {
             Map<String, Map<ByteString, List<TokenRange>>> gapsByKeyspace,
             SavedNode node,
             List<DataGap> gaps,
-            Set<DataGap.Cause> causes,
             Predicate<String> keyspaceFilter) {
         gaps.stream()
-                .filter(gap -> causes.contains(gap.getCause()))
+                .filter(gap -> DataLosses.LOSS_CAUSES.contains(gap.getCause()))
                 .forEach(gap -> gap.getKeyspacesList().stream()
                         .filter(keyspaceFilter)
                         .forEach(keyspace -> gapsByKeyspace

@@ -238,14 +238,16 @@ class LossCheckTest {
         assertThat(findLosses().uncheckedKeyspaces()).containsExactly("shared", "single");
     }
 
+    /** The missing node may be a former sole replica that had lost its files, of which no other node has evidence. */
     @Test
-    void latestIsAcceptedAfterARepairedReplicationChangeWhileTheFormerReplicaIsMissing() {
-        BackupId id = commitBackupAfterRepair(DataGap.Cause.REPLICATION_CHANGED);
-        assertThat(resolveLatest()).isEqualTo(id);
-
-        root.getNodesBuilder(0).setDiskUnchecked(true).addDataGaps(SavedReplica.UNCHECKED);
-        commitBackup();
+    void latestIsRefusedAfterARepairedReplicationChangeUntilTheFormerReplicaIsSaved() {
+        SavedNode missing = root.getNodes(1);
+        commitBackupAfterRepair(DataGap.Cause.REPLICATION_CHANGED);
         assertThatThrownBy(this::resolveLatest).hasMessageContaining("had been checked");
+
+        root.addNodes(missing);
+        BackupId id = commitBackup();
+        assertThat(resolveLatest()).isEqualTo(id);
     }
 
     @Test
@@ -269,7 +271,7 @@ class LossCheckTest {
         root.removeOwnership(1);
         commitBackup();
         addPowerLoss(0);
-        root.getNodesBuilder(1).addAllDataGaps(root.getNodes(0).getDataGapsList());
+        addProcessCrash(1);
         BackupId last = commitBackup();
         assertThat(catalog.read().holds()).isEmpty();
 
@@ -285,23 +287,32 @@ class LossCheckTest {
         root.removeOwnership(1);
         root.getNodesBuilder(0).setLossId(1);
         commitBackup();
-        addPowerLoss(0);
+        addProcessCrash(0);
         addPowerLoss(1);
         commitBackup();
         assertThat(catalog.read().holds()).isEmpty();
     }
 
-    /** A node reports no closed gap of a crash. */
     @Test
-    @ExpectedFailure("holds after the repair")
+    void replicaIsNotIntactUntilARepairAfterItsPowerLoss() {
+        root.removeOwnership(1);
+        commitBackup();
+        addPowerLoss(0);
+        BackupId last = commitBackup();
+        addLoss(1);
+        commitBackup();
+        assertThat(catalog.read().holds()).containsExactly(last);
+    }
+
+    @Test
     void repairAfterAPowerLossOfAllReplicasHidesNoLoss() {
         root.removeOwnership(1);
         BackupId last = commitBackup();
         addPowerLoss(0);
         addPowerLoss(1);
-        root.getNodesBuilderList().forEach(SavedNode.Builder::clearDataGaps);
+        repairNodes();
         commitBackup();
-        assertThat(catalog.read().holds()).as("holds after the repair").containsExactly(last);
+        assertThat(catalog.read().holds()).containsExactly(last);
     }
 
     @Test
@@ -340,7 +351,16 @@ class LossCheckTest {
     private void addPowerLoss(int nodeIndex) {
         root.getNodesBuilder(nodeIndex).clearDataGaps();
         addLoss(nodeIndex);
-        root.getNodesBuilder(nodeIndex).getDataGapsBuilder(0).setCause(DataGap.Cause.CRASHED);
+        root.getNodesBuilder(nodeIndex).getDataGapsBuilder(0).setCause(DataGap.Cause.UNSYNCED_WRITES_LOST);
+    }
+
+    private void addProcessCrash(int nodeIndex) {
+        root.getNodesBuilder(nodeIndex)
+                .clearDataGaps()
+                .addDataGapsBuilder()
+                .setCause(DataGap.Cause.CRASHED)
+                .addKeyspaces("shared")
+                .addRanges(TokenRanges.createRange(0, 100));
     }
 
     /** Commits a backup of both nodes, and then one of only the first, which has closed a gap of {@code cause}. */

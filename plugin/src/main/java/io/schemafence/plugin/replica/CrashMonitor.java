@@ -3,6 +3,7 @@ package io.schemafence.plugin.replica;
 import com.google.common.collect.Streams;
 import io.schemafence.plugin.node.DrainHook;
 import io.schemafence.plugin.node.PluginThreads;
+import io.schemafence.protocol.format.DataGap;
 import io.schemafence.protocol.plugin.CrashLedgerFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,12 +43,16 @@ final class CrashMonitor implements AutoCloseable {
         if (record.isEmpty() || hasUnrecordedStop(record.get(), monitor.baseSegmentId, streamFlushedSegmentIds())) {
             // No inventory lists the SSTables of a process without the plugin, so repaired ones may be lost too.
             boolean lacksRepairedData = record.isEmpty() || !record.get().getRunning();
-            if (record.isPresent() && mayHaveLostUnsyncedWrites(record.get(), monitor.bootId)) {
+            boolean lostUnsyncedWrites = record.isPresent() && mayHaveLostUnsyncedWrites(record.get(), monitor.bootId);
+            if (lostUnsyncedWrites) {
                 // A sole replica has no gap, so only its loss ID can show this.
                 ledger.renewLossId();
             }
             // Cassandra flushes each metadata log entry, so the node knows every table that it has written to.
-            ledger.recordCrash(ClusterMetadata.current(), lacksRepairedData);
+            ledger.recordCrash(
+                    ClusterMetadata.current(),
+                    lostUnsyncedWrites ? DataGap.Cause.UNSYNCED_WRITES_LOST : DataGap.Cause.CRASHED,
+                    lacksRepairedData);
         }
         monitor.writeRecord(CrashLedgerFile.newBuilder().setRunning(true));
         monitor.drainHook.registerHook();

@@ -109,7 +109,7 @@ final class GapLedger {
         return log;
     }
 
-    /** Returns whether a gap stems from lost files or a rolled-back disk. */
+    /** Returns whether a gap stems from lost files, lost unsynced writes or a rolled-back disk. */
     synchronized boolean hasLostData() {
         return pendingDiskLoss.isPresent()
                 || gaps.values().stream().anyMatch(gap -> gap.dataLost() && gap.cause() != DataGap.Cause.CRASHED);
@@ -232,13 +232,13 @@ final class GapLedger {
     }
 
     /** Durably opens a gap in each table. It does not renew the loss ID, since the node may have lost nothing. */
-    synchronized void recordCrash(ClusterMetadata metadata, boolean lacksRepairedData) throws IOException {
+    synchronized void recordCrash(ClusterMetadata metadata, DataGap.Cause cause, boolean lacksRepairedData)
+            throws IOException {
         Function<String, ImmutableRangeSet<Long>> ownedRanges = LocalReplica.indexSharedRanges(metadata);
         markTables(metadata, table -> true);
         LocalReplica.streamTables(metadata)
                 .forEach(table -> openGap(
-                        table.id,
-                        TableGap.forLoss(DataGap.Cause.CRASHED, ownedRanges.apply(table.keyspace), lacksRepairedData)));
+                        table.id, TableGap.forLoss(cause, ownedRanges.apply(table.keyspace), lacksRepairedData)));
         saveChanges();
     }
 

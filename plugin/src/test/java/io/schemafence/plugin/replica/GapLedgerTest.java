@@ -70,6 +70,16 @@ class GapLedgerTest {
     }
 
     @Test
+    void onlyACrashThatLostWritesReplacesTheCauseOfAnOpenGap() {
+        TableGap open = TableGap.forLoss(DataGap.Cause.REPLICA_REMOVED, TokenRanges.WHOLE_RING, false);
+        TableGap crash = TableGap.forLoss(DataGap.Cause.CRASHED, TokenRanges.WHOLE_RING, false);
+        TableGap powerLoss = TableGap.forLoss(DataGap.Cause.UNSYNCED_WRITES_LOST, TokenRanges.WHOLE_RING, false);
+
+        assertThat(open.addGap(crash).cause()).isEqualTo(DataGap.Cause.REPLICA_REMOVED);
+        assertThat(open.addGap(powerLoss).addGap(crash).cause()).isEqualTo(DataGap.Cause.UNSYNCED_WRITES_LOST);
+    }
+
+    @Test
     void diskLossWhoseTablesAreUnknownSurvivesARestart(@TempDir Path directory) throws IOException {
         GapLedger.open(directory).recordDiskLoss(DataGap.Cause.DISK_ROLLED_BACK);
 

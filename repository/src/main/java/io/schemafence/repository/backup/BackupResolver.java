@@ -1,8 +1,6 @@
 package io.schemafence.repository.backup;
 
-import io.schemafence.protocol.format.DataGap;
 import io.schemafence.protocol.format.RootManifest;
-import io.schemafence.protocol.format.SavedNode;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.selection.TableSelection;
@@ -11,7 +9,6 @@ import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupHistory;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
-import io.schemafence.repository.catalog.DataLosses;
 import io.schemafence.repository.catalog.LossPoints;
 import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.catalog.RecoveryPoints;
@@ -19,8 +16,6 @@ import io.schemafence.repository.catalog.RecoveryState;
 import io.schemafence.repository.catalog.Refusal;
 import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.repository.schema.SchemaStore;
-import io.schemafence.repository.store.CorruptObjectException;
-import io.schemafence.repository.store.ObjectNotFoundException;
 import io.schemafence.repository.store.ObjectStore;
 import java.util.List;
 import java.util.Optional;
@@ -100,12 +95,12 @@ public final class BackupResolver {
                                     .collect(Collectors.joining("; "))
                             + ". Name one by its ID");
         }
-        if (isRefusedAsUnchecked(store, resolved.backup(), isRequested)) {
+        if (resolved.backup().requireResult().losses().hasUncheckedKeyspace(isRequested)) {
             Optional<BackupEntry> checked = resolved.backup().id().isPoint()
                     ? lossPoints.findNewestCheckedPoint(isRequested)
                     : new BackupHistory(state)
                             .findNewest(backup -> backup.restoresTables(TableSet.of(selection))
-                                    && !isRefusedAsUnchecked(store, backup, isRequested));
+                                    && !backup.requireResult().losses().hasUncheckedKeyspace(isRequested));
             throw new CatalogRefusalException(
                     Refusal.AMBIGUOUS_LATEST,
                     name + " is " + resolved.backup().id()
@@ -116,35 +111,6 @@ public final class BackupResolver {
                                     .orElse("Name it or a backup by its ID"));
         }
         return resolved;
-    }
-
-    /** A backup is also unchecked while it lacks the former replicas of a repaired replication change, which is no evidence of a loss. */
-    private static boolean isRefusedAsUnchecked(ObjectStore store, BackupEntry source, Predicate<String> isRequested) {
-        DataLosses losses = source.requireResult().losses();
-        if (!losses.hasUncheckedKeyspace(isRequested)) {
-            return false;
-        }
-        if (source.id().isPoint()) {
-            return true;
-        }
-        Predicate<DataGap> isRelevant =
-                gap -> (DataLosses.LOSS_CAUSES.contains(gap.getCause()) || gap.getCause() == DataGap.Cause.CRASHED)
-                        && losses.hasUncheckedKeyspace(isRequested.and(gap.getKeyspacesList()::contains));
-        try {
-            return RootManifests.read(store, source.requireResult().rootManifest()).getNodesList().stream()
-                    .anyMatch(node -> mayHaveLoss(node, isRelevant));
-        } catch (CorruptObjectException | ObjectNotFoundException e) {
-            return true;
-        }
-    }
-
-    private static boolean mayHaveLoss(SavedNode node, Predicate<DataGap> isRelevant) {
-        return node.getDiskUnchecked()
-                || node.getDataGapsList().stream()
-                        .anyMatch(isRelevant.or(gap -> gap.getCause() == DataGap.Cause.UNCHECKED))
-                || node.getClosedGapsList().stream()
-                        .flatMap(closed -> closed.getGapsList().stream())
-                        .anyMatch(isRelevant.and(gap -> gap.getCause() != DataGap.Cause.REPLICATION_CHANGED));
     }
 
     private static ResolvedBackup resolveSource(

@@ -20,6 +20,7 @@ public record DataLosses(
     public static final Set<DataGap.Cause> LOSS_CAUSES = Set.of(
             DataGap.Cause.FILES_LOST,
             DataGap.Cause.DISK_ROLLED_BACK,
+            DataGap.Cause.UNSYNCED_WRITES_LOST,
             DataGap.Cause.REPLACED_NODE,
             DataGap.Cause.NODE_REMOVED,
             DataGap.Cause.JOINED_WITHOUT_STREAMING,

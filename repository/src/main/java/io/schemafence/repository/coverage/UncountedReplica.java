@@ -67,6 +67,7 @@ public record UncountedReplica(
             case DISK_ROLLED_BACK -> "it restarted with an older or empty disk";
             case REPAIRED_DATA_MISSING -> "an incremental repair does not send the data that was repaired before";
             case CRASHED -> "it crashed, or stopped while the plugin was not loaded to record a drain";
+            case UNSYNCED_WRITES_LOST -> "it crashed, and lost the writes that its commit log had not synced";
             case LOG_UNREADABLE ->
                 "an entry of the cluster metadata log is missing or unreadable, and may have moved ranges";
             case RESTORE_PENDING -> "a restore has completed without it";
