@@ -3,6 +3,7 @@ package io.schemafence.manager.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.operations.RestClient;
 import io.schemafence.cli.InProcessCli;
 import io.schemafence.cli.client.ApiCall;
@@ -16,6 +17,8 @@ import io.schemafence.manager.Manager;
 import io.schemafence.manager.certificate.CertificateAuthority;
 import io.schemafence.manager.token.Role;
 import io.schemafence.manager.token.TokenFile;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.tls.TlsFiles;
 import io.schemafence.repository.Repository;
 import io.schemafence.repository.catalog.Catalog;
@@ -314,6 +317,54 @@ class ApiServerTest {
         Path configFile = copyConfiguration(Map.of("client.managers", urls, "client.token_file", name + ".token"));
         return InProcessCli.runCli("token", "revoke", name, "--config", configFile)
                 .exitCode();
+    }
+
+    /** journal/cancel-during-unmount.md */
+    @Test
+    @ExpectedFailure("HTTP statuses while the directory is unmounted")
+    void restoreOfAPeerIsShownAndCancelledWhileTheDirectoryIsUnmounted() throws IOException {
+        // No background task can create the repository again through a dangling link.
+        Path volume = Files.createDirectory(directory.resolve("volume"));
+        Path mountPoint = Files.createSymbolicLink(directory.resolve("mount-point"), volume);
+        Path configFile = copyConfiguration(Map.of("repository.uri", mountPoint.toString()));
+        Configuration settings = Configuration.load(configFile);
+        createRepository(settings);
+        ApiSettings api =
+                new ApiSettings("127.0.0.1", 0, manager.getSettings().agents().tls(), settings.getTokensFile());
+        try (Manager forwarding =
+                        Manager.start(new ServiceConfiguration(settings, Optional.empty()).getManagerSettings());
+                ApiServer forwardingServer = ApiServer.start(forwarding, api, new RestoringPeer())) {
+            RestClient caller = RestClient.create(configFile, "https://127.0.0.1:" + forwardingServer.getPort());
+            String path = "/api/v1/restores/" + RestoreId.generate();
+            Supplier<List<Integer>> requests = () -> List.of(
+                    caller.sendGet(path).statusCode(),
+                    caller.sendRequest("POST", path + "/cancel", "").statusCode());
+            assertThat(requests.get()).containsExactly(200, 200);
+
+            Files.move(volume, directory.resolve("unmounted-volume"));
+
+            assertThat(requests.get())
+                    .as("HTTP statuses while the directory is unmounted")
+                    .containsExactly(200, 200);
+        }
+    }
+
+    /** Another manager, which has every restore. */
+    private static final class RestoringPeer implements ProgressSource {
+        @Override
+        public Optional<JsonNode> findProgress(BackupId id, String token) {
+            return Optional.empty();
+        }
+
+        @Override
+        public Optional<JsonNode> findRestore(RestoreId id, Duration waitTimeout, String token) {
+            return Optional.of(ApiJson.toTree(Map.of("id", id.value())));
+        }
+
+        @Override
+        public Optional<JsonNode> cancelRestore(RestoreId id, String token) {
+            return findRestore(id, Duration.ZERO, token);
+        }
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.schemafence.manager.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemafence.junit.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -20,5 +21,26 @@ class AgentEndpointsTest {
                     .map(ClusterView.Node::endpoint)
                     .containsExactly("public0", listenAddress, "public2");
         }
+    }
+
+    /** journal/stale-agent-endpoint-after-restart.md */
+    @Test
+    @ExpectedFailure("endpoints after the agent's restart")
+    void followsAgentFromTheListenAddressToTheBroadcastAddress() throws InterruptedException {
+        FakeRing ring = new FakeRing("disk", "public");
+        Cluster cluster = ring.connect();
+        ring.listenAddresses.put(1, "private1");
+        assertThat(cluster.discoverNodes().getStates()).hasSize(3);
+
+        ring.broadcastOnlyIndexes.add(1);
+        // The first request may fail at the former endpoint.
+        cluster.discoverNodes();
+        ClusterView view = cluster.discoverNodes();
+
+        assertThat(view.nodes())
+                .map(ClusterView.Node::endpoint)
+                .as("endpoints after the agent's restart")
+                .containsExactly("public0", "public1", "public2");
+        assertThat(view.getStates()).hasSize(3);
     }
 }

@@ -28,6 +28,9 @@ final class FakeRing {
     /** The agent of a node in this map answers only at that address. */
     final Map<Integer, String> listenAddresses = new HashMap<>();
 
+    /** The agent of a node in this set answers only at its broadcast address, whatever {@link #listenAddresses} has. */
+    final Set<Integer> broadcastOnlyIndexes = new HashSet<>();
+
     /** Rings with an equal {@code diskPrefix} have equal fingerprints and disk histories. */
     FakeRing(String diskPrefix, String addressPrefix) {
         for (int index = 0; index < 3; index++) {
@@ -68,7 +71,10 @@ final class FakeRing {
     }
 
     private String getEndpoint(int index) {
-        return listenAddresses.getOrDefault(index, nodes.get(index).getAddress());
+        String broadcastAddress = nodes.get(index).getAddress();
+        return broadcastOnlyIndexes.contains(index)
+                ? broadcastAddress
+                : listenAddresses.getOrDefault(index, broadcastAddress);
     }
 
     private Optional<NodeState> findState(String endpoint) {

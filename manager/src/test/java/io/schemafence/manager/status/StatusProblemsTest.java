@@ -2,6 +2,7 @@ package io.schemafence.manager.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.manager.continuous.ContinuousStatus;
 import io.schemafence.manager.status.SystemStatus.Problem;
 import io.schemafence.protocol.fill.RestoreProtocol;
@@ -13,23 +14,29 @@ import io.schemafence.protocol.id.SessionId;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.catalog.BackupEntry;
+import io.schemafence.repository.catalog.BackupEvents;
 import io.schemafence.repository.catalog.BackupParameters;
 import io.schemafence.repository.catalog.BackupResult;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.ControlEvents;
 import io.schemafence.repository.catalog.Coverage;
 import io.schemafence.repository.catalog.DataLosses;
 import io.schemafence.repository.catalog.LogPolicy;
 import io.schemafence.repository.catalog.ManagerPolicy;
+import io.schemafence.repository.catalog.Reason;
+import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.catalog.RecordHeader;
 import io.schemafence.repository.catalog.RetentionEvents;
 import io.schemafence.repository.catalog.UnrestorableTables;
 import io.schemafence.repository.store.MemoryObjectStore;
+import io.schemafence.repository.store.StoreException;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -69,6 +76,34 @@ class StatusProblemsTest {
         assertThat(problems.getProblems().stream().map(Problem::code))
                 .as("problems while recovery points are paused")
                 .contains("schedule_paused");
+    }
+
+    /** journal/full-store-fails-backups-unreported.md */
+    @Test
+    @ExpectedFailure("problems after three backups failed on a full store")
+    void fullStoreIsReportedWhileOnlyBackupsFail() {
+        Catalog catalog = new Catalog(new MemoryObjectStore(), Clock.fixed(NOW, ZoneOffset.UTC), Runnable::run);
+        Duration deadline = Duration.ofMinutes(30);
+        BackupParameters parameters = new BackupParameters(TableSelection.ALL, false, deadline, null, new Epoch(1));
+        ClusterIdentity cluster = ClusterIdentity.ofFingerprints("test", List.of("disk"));
+        Reason reason =
+                new Reason(ReasonCode.NO_NODE_SAVED, "No node could be saved: " + StoreException.FULL_STORE_MESSAGE);
+        for (int index = 0; index < 3; index++) {
+            BackupId id = BackupId.generate(NOW, random);
+            catalog.append(
+                    "operator",
+                    new BackupEvents.BackupStarted(
+                            id, parameters, cluster, "manager", catalog.read().selectPins(TableSelection.ALL)));
+            catalog.append("manager", new BackupEvents.BackupAborted(id, "manager", reason, List.of()));
+        }
+        StatusProblems problems = new StatusProblems(NOW);
+
+        problems.checkBackups(catalog.read(), List.of(), deadline);
+
+        assertThat(problems.getProblems())
+                .map(Problem::code)
+                .as("problems after three backups failed on a full store")
+                .contains("repository_unusable");
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.schemafence.repository.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.catalog.BackupEntry;
@@ -39,6 +40,20 @@ class MonitoredBackupsTest {
         BackupId rest = history.addScheduled("rest", new TableSelection(List.of(), List.of("bank.*")));
 
         assertMonitored(bank, List.of(rest, bank));
+    }
+
+    /** journal/exclude-schedules-hide-each-other.md */
+    @Test
+    @ExpectedFailure("backups of two exclude schedules")
+    void eachOfTwoSchedulesWithDifferentExcludesCounts() {
+        BackupId shop = history.addScheduled("shop", new TableSelection(List.of(), List.of("bank.*")));
+        BackupId bank = history.addScheduled("bank", new TableSelection(List.of(), List.of("shop.*")));
+
+        assertThat(new MonitoredBackups(history.getState()).listUsable())
+                .map(BackupEntry::id)
+                .as("backups of two exclude schedules")
+                .containsExactly(bank, shop);
+        assertMonitored(shop, List.of(bank, shop));
     }
 
     @Test
