@@ -5,8 +5,8 @@ reproduced: the causes come from the product's code, which is right in each case
 
 | Test | Race | Fix |
 | --- | --- | --- |
-| `WebPageIT.showsStragglerAndKeepsMarkupAsText` | The backup [omits the blocked node](continuous-waits.md) after 2 s. It could end before the page, which refreshes every 3 s when idle, or `cancel` saw it | `unreachable_node_timeout` is an hour |
-| `UnreadableReplicaIT.restoresAlthoughOneReplicaHadAWrongChunkOffset` | It needs three nodes in a backup that cannot require all replicas, and so omits a slow one | `unreachable_node_timeout` is 2 minutes |
+| `WebPageIT.showsStragglerAndKeepsMarkupAsText` | The backup [omits the blocked node](continuous-waits.md) after 2 s. It could end before the page, which refreshes every 3 s when idle, or `cancel` saw it | `unreachable_node_timeout` is an hour. A reviewer found that this also lifted the page's limit of 20 s, which the test now asserts |
+| `UnreadableReplicaIT.restoresAlthoughOneReplicaHadAWrongChunkOffset` | It needs three nodes in a backup that cannot require all replicas, and so omits a slow one | `unreachable_node_timeout` is 50 s, which keeps the wait of 10 s. A reviewer found the first value, 2 minutes, too lenient |
 | `UnreadableReplicaIT.aNodeWhoseOwnFilesAreLostReadsTheOtherReplicas` | A point that began before the pause runs beside the backup, and could record the deleted packs | The manager restarts after the pause |
 | Every user of `SafetyBackups.throttleUploads` | Agents learn of a rate limit after the command returns. If the manager stalled, the log stored the rows, and no backup was suspended | The test sends the manager's request to the agents before it writes |
 

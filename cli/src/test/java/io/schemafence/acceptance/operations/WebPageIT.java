@@ -1,6 +1,7 @@
 package io.schemafence.acceptance.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
@@ -13,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -114,9 +116,10 @@ class WebPageIT {
         String id = cluster.runJson("backup", "--detach", "--exclude", "<img/src=x>.*")
                 .path("id")
                 .asText();
-        Polling.waitUntil(
-                "only node 3 is a straggler",
-                () -> readText("backup")
+        await("only node 3 is a straggler")
+                .pollInSameThread()
+                .atMost(Duration.ofSeconds(20))
+                .until(() -> readText("backup")
                         .lines()
                         .filter(line -> line.contains("straggler"))
                         .map(line -> line.split(" ")[0])

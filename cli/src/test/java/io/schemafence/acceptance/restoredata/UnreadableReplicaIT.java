@@ -40,9 +40,10 @@ class UnreadableReplicaIT {
     @BeforeAll
     static void startCluster() {
         // Each backup must save three nodes, but a corrupt replica rules out --require-all-replicas.
+        // A continuous backup waits a fifth of this timeout, so as long as a snapshot backup does by default.
         cluster = FIXTURE.startCluster(settings -> settings.nodeCount(3)
                 .cmsCount(1)
-                .putConfig("backup.unreachable_node_timeout", "2m")
+                .putConfig("backup.unreachable_node_timeout", "50s")
                 .configureNodes(TableRows::extendTimeouts)
                 .configureNodes(NodeSettings.Builder::skipSchemaFlushes));
         cluster.executeDdl(TableRows.createKeyspace("shop", 3));
