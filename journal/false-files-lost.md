@@ -10,7 +10,8 @@
 loss](compaction-hides-loss.md).
 
 **Not fixed.** Cassandra keeps no history of either operation. Its deletion records name files by number, and a restarted node reuses the
-numbers of lost files, so the records prove nothing for a table's newest files. `uuid_sstable_identifiers_enabled` or `-javaagent` avoids it.
+numbers of lost files, so the records prove nothing for a table's newest files. `uuid_sstable_identifiers_enabled` or `-javaagent` avoids it for these operations.
+`-javaagent` does not avoid the [false report after a crash under writes](false-loss-after-crash-under-writes.md).
 Workaround: `nodetool repair --full`.
 
 **Test.** `TableInventoryTest.anticompactionThatMergesOverlappingFilesIsNoLoss`, which is expected to fail.
