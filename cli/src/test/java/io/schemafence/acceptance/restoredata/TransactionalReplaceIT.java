@@ -2,10 +2,12 @@ package io.schemafence.acceptance.restoredata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Polling;
+import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -77,25 +79,45 @@ class TransactionalReplaceIT {
     }
 
     @Test
-    void failedBuildOfLegacyIndexFailsTheRestore() {
-        cluster.executeDdl(
-                TableRows.createKeyspace("depot", 1),
-                "CREATE TABLE depot.items (k int PRIMARY KEY, v int) WITH transactional_mode = 'full'");
-        cluster.executeCql("INSERT INTO depot.items (k, v) VALUES (1, 7)");
-        // Accord applies a write after its acknowledgement, and before a later read.
-        assertThat(cluster.executeCql("SELECT k FROM depot.items WHERE k = 1").all())
+    void failedBuildOfLegacyIndexFailsTheRestore() throws IOException {
+        JsonNode restore = restoreWithFailedIndexBuild("depot", () -> {});
+
+        assertThat(restore.get("status").asText()).isEqualTo("failed");
+        assertThat(restore.toString()).contains("failed to build the indexes [depot.depot_index]");
+    }
+
+    /** A repair or cleanup that interrupts the build leaves the index in the same state as this transient failure. */
+    @Test
+    void transientlyFailedBuildOfLegacyIndexIsRetried() throws IOException {
+        JsonNode restore = restoreWithFailedIndexBuild(
+                "outlet",
+                () -> cluster.executeCql("ALTER TABLE outlet.orders WITH transactional_mode = 'mixed_reads'"));
+
+        Restores.assertCompleted(restore);
+        assertThat(cluster.executeCql("SELECT k FROM outlet.orders WHERE v = 7").all())
                 .hasSize(1);
-        String backupId = Restores.backUpKeyspace(cluster, "depot");
-        cluster.executeDdl("CREATE INDEX unbuilt ON depot.items (v)");
-        Polling.waitUntil(
-                "the index build has failed",
-                () -> cluster.getNode(1).readLog().contains("Index build of unbuilt failed"));
-        cluster.executeCql("TRUNCATE depot.items");
+    }
 
-        CommandResult failure = cluster.runCli("restore", backupId, "--schema-only");
-
-        assertThat(failure.exitCode()).isNotZero();
-        assertThat(failure.stdout() + failure.stderr()).contains("failed to build the indexes [depot.unbuilt]");
+    /** Returns an ended restore, during whose import an index build has failed and then {@code afterFailure} has run. */
+    private static JsonNode restoreWithFailedIndexBuild(String keyspace, Runnable afterFailure) throws IOException {
+        String table = keyspace + ".orders";
+        Restores.createItems(cluster, keyspace, 1);
+        cluster.executeDdl("CREATE TABLE " + table + " (k int PRIMARY KEY, v int) WITH transactional_mode = 'full'");
+        String backupId = Restores.backUpKeyspace(cluster, keyspace);
+        cluster.executeDdl("DROP TABLE " + keyspace + ".items");
+        Runnable fault = () -> {
+            cluster.executeCql("INSERT INTO " + table + " (k, v) VALUES (1, 7)");
+            // Accord applies a write after its acknowledgement, and before a later read.
+            assertThat(cluster.executeCql("SELECT k FROM " + table + " WHERE k = 1")
+                            .all())
+                    .hasSize(1);
+            cluster.executeCql("CREATE INDEX " + keyspace + "_index ON " + table + " (v)");
+            Polling.waitUntil(
+                    "the index build has failed",
+                    () -> cluster.getNode(1).readLog().contains("Index build of " + keyspace + "_index failed"));
+            afterFailure.run();
+        };
+        return Restores.awaitEnd(cluster, Restores.startRestoreWithFault(FIXTURE, cluster, fault, backupId));
     }
 
     /** Accord runs no triggers, so a replacement cannot block the transactions that follow its safety backup. */

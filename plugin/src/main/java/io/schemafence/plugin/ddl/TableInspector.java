@@ -119,7 +119,7 @@ final class TableInspector {
                     .min()
                     .ifPresent(timestamp ->
                             inspection.putMinTimestamps(store.getKeyspaceName() + "." + store.name, timestamp));
-            store.metadata().indexes.forEach(index -> inspectIndex(store, index, inspection));
+            store.metadata().indexes.forEach(index -> inspectIndex(store, index, request.getAwaitBuilds(), inspection));
             if (request.getIncludeViewBuilds()) {
                 store.viewManager.stream()
                         .filter(view -> !SystemKeyspace.isViewBuilt(store.getKeyspaceName(), view.name))
@@ -157,11 +157,16 @@ final class TableInspector {
     }
 
     private static void inspectIndex(
-            ColumnFamilyStore store, IndexMetadata definition, TableInspection.Builder inspection) {
+            ColumnFamilyStore store, IndexMetadata definition, boolean mayRetry, TableInspection.Builder inspection) {
         String keyspace = store.getKeyspaceName();
         Index index = store.indexManager.getIndexByName(definition.name);
-        if (getLocalStatus(store, definition.name) == Index.Status.BUILD_FAILED
-                || hasFailedLegacyBuild(store, definition.name)) {
+        boolean hasFailed;
+        // Cassandra holds this monitor while it adds or removes an index, and while it starts or ends a build.
+        synchronized (store.indexManager) {
+            hasFailed = hasFailedLegacyBuild(store, definition.name)
+                    && !(mayRetry && LegacyIndexRetries.retryBuild(store, definition.name));
+        }
+        if (hasFailed || getLocalStatus(store, definition.name) == Index.Status.BUILD_FAILED) {
             inspection.addFailedBuilds(keyspace + "." + definition.name);
         } else if (index == null || !store.indexManager.isIndexQueryable(index)) {
             inspection.addPendingBuilds(keyspace + "." + definition.name);
@@ -173,17 +178,14 @@ final class TableInspector {
      * build for an import leaves the index queryable, and a build that a drain interrupts is repeated at startup.
      */
     private static boolean hasFailedLegacyBuild(ColumnFamilyStore store, String indexName) {
-        // Cassandra holds this monitor while it adds or removes an index, and while it starts or ends a build.
-        synchronized (store.indexManager) {
-            Index index = store.indexManager.getIndexByName(indexName);
-            return index != null
-                    && !index.isSSTableAttached()
-                    && !store.indexManager.isIndexBuilding(indexName)
-                    && !store.indexManager.isIndexQueryable(index)
-                    && getLocalStatus(store, indexName) == Index.Status.FULL_REBUILD_STARTED
-                    && !StorageService.instance.isDraining()
-                    && !StorageService.instance.isDrained();
-        }
+        Index index = store.indexManager.getIndexByName(indexName);
+        return index != null
+                && !index.isSSTableAttached()
+                && !store.indexManager.isIndexBuilding(indexName)
+                && !store.indexManager.isIndexQueryable(index)
+                && getLocalStatus(store, indexName) == Index.Status.FULL_REBUILD_STARTED
+                && !StorageService.instance.isDraining()
+                && !StorageService.instance.isDrained();
     }
 
     private static Index.Status getLocalStatus(ColumnFamilyStore store, String indexName) {
