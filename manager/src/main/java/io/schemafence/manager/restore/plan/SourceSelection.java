@@ -311,7 +311,8 @@ public final class SourceSelection {
         if (SystemKeyspaces.contains(table.getKeyspace())) {
             return keyspacesByTargetName.containsKey(table.getKeyspace());
         }
+        String baseName = table.getView().getBaseTableName();
         return !table.hasView()
-                || requested.matches(table.getKeyspace(), table.getView().getBaseTableName());
+                || (requested.matches(table.getKeyspace(), baseName) && saved.matches(table.getKeyspace(), baseName));
     }
 }

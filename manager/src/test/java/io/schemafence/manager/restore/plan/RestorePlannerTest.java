@@ -57,6 +57,16 @@ class RestorePlannerTest {
     }
 
     @Test
+    void viewOfATableThatTheBackupLacksMatchesNoInclude() {
+        savedSchema = createSchema(ITEMS, ORDERS, createView(3, "c = 'c'", true));
+        root.addIncludes("shop.items");
+
+        planRestore(createRequest(List.of("shop.items", "shop.o*"), Map.of()));
+
+        assertThat(findings.getProblems()).singleElement().asString().contains("shop.o* matches no table");
+    }
+
+    @Test
     void oneTablesProblemDoesNotStopTheOthers() {
         root.addTableProblemsBuilder()
                 .setTableId(ITEMS.getId())
