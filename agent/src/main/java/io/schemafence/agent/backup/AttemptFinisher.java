@@ -20,6 +20,7 @@ import io.schemafence.protocol.plugin.PinnedSnapshot;
 import io.schemafence.protocol.plugin.RawSchema;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.verify.LastBlockChecker;
 import io.schemafence.repository.verify.LostObjects;
 import java.io.IOException;
 import java.lang.ref.SoftReference;
@@ -34,6 +35,7 @@ final class AttemptFinisher {
 
     private final SnapshotClient snapshots;
     private final Uploader uploader;
+    private final LastBlockChecker lastBlockChecker;
 
     /** Soft, because 9,000 parsed tables take tens of MB that an upload may need. */
     private SoftReference<SchemaCache> schemaCache = new SoftReference<>(null);
@@ -43,6 +45,7 @@ final class AttemptFinisher {
         this.store = store;
 
         this.snapshots = snapshots;
+        lastBlockChecker = new LastBlockChecker(store);
     }
 
     /** Waits for the upload first, so that its buffers and the schema are not needed at the same time. */
@@ -81,7 +84,8 @@ final class AttemptFinisher {
                 .build();
         BlobReference reference = writeManifest(attempt, finished);
         // The listing follows the write, so a later rollback of the store that takes an object also takes the manifest.
-        UnusableObjects unusable = LostObjects.findUnusableObjects(store, finished, result.streamNeededLengths());
+        UnusableObjects unusable = LostObjects.findUnusableObjects(
+                store, finished, result.streamNeededLengths(), result.streamPackLengths(), lastBlockChecker);
         if (unusable.getSeriesCount() == 0) {
             return reference;
         }

@@ -85,10 +85,15 @@ public record UploadResult(
                         .distinct()
                         .map(segment ->
                                 Map.entry(NumberedKey.parse(segment.getIndex().getKey()), segment.getSize())),
-                entries.stream()
-                        .flatMap(entry -> entry.getSummary().packs().stream())
-                        .map(usage -> Map.entry(usage.getPack(), (long) usage.endOffset())),
+                streamPackLengths(),
                 log.stream().flatMap(uploadedLog -> RunObjects.streamLengths(uploadedLog.objects())));
+    }
+
+    /** Returns the end offset of each entry in each of its packs. Unlike a run, an entry does not record a pack's length. */
+    public Stream<Map.Entry<NumberedKey, Long>> streamPackLengths() {
+        return entries.stream()
+                .flatMap(entry -> entry.getSummary().packs().stream())
+                .map(usage -> Map.entry(usage.getPack(), (long) usage.endOffset()));
     }
 
     /** Returns the fields of the node manifest that describe the data. */

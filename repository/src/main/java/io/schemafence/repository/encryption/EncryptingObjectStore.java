@@ -111,6 +111,11 @@ public final class EncryptingObjectStore extends ForwardingObjectStore {
     }
 
     @Override
+    public int getAuthenticatedBlockSize() {
+        return SegmentCipher.PLAINTEXT_SIZE;
+    }
+
+    @Override
     public OptionalLong findSize(String key) {
         return super.findSize(key).stream()
                 .map(SegmentCipher::getPlaintextLength)

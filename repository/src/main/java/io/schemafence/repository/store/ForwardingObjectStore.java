@@ -52,6 +52,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
     }
 
     @Override
+    public int getAuthenticatedBlockSize() {
+        return delegate.getAuthenticatedBlockSize();
+    }
+
+    @Override
     public OptionalLong findSize(String key) {
         return delegate.findSize(key);
     }

@@ -102,6 +102,11 @@ public interface ObjectStore extends AutoCloseable {
         }
     }
 
+    /** Returns the size of the aligned blocks that are readable only as a whole, which is 1 without encryption. */
+    default int getAuthenticatedBlockSize() {
+        return 1;
+    }
+
     /** Returns the size of an object, or empty if it does not exist. */
     OptionalLong findSize(String key);
 

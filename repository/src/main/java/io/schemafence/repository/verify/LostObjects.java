@@ -18,6 +18,7 @@ import io.schemafence.repository.store.ObjectNotFoundException;
 import io.schemafence.repository.store.ObjectStore;
 import io.schemafence.repository.store.StoreTasks;
 import io.schemafence.repository.store.StoredObject;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,12 +32,18 @@ public final class LostObjects {
     private LostObjects() {}
 
     /**
-     * Returns the packs and segments that {@code manifest} needs and that a new listing lacks or shows as too short.
+     * Returns the packs and segments that {@code manifest} needs and that a new listing lacks or shows as too short,
+     * or whose last block is needed and unreadable.
      *
      * @param neededLengths the end offsets of the manifest's references, in which a key may occur several times
+     * @param packLengths those of {@code neededLengths} that can be less than the length of their object
      */
     public static UnusableObjects findUnusableObjects(
-            ObjectStore store, NodeManifest manifest, Stream<Map.Entry<NumberedKey, Long>> neededLengths) {
+            ObjectStore store,
+            NodeManifest manifest,
+            Stream<Map.Entry<NumberedKey, Long>> neededLengths,
+            Stream<Map.Entry<NumberedKey, Long>> packLengths,
+            LastBlockChecker lastBlockChecker) {
         ReferencedObjects needed = ReferencedObjects.of(manifest);
         Executor executor = store.getRequestExecutor();
         Predicate<StoredObject> isUsable = object -> !object.archived();
@@ -56,7 +63,9 @@ public final class LostObjects {
         needed.streamNumberedKeys().filter(listing::lacksObject).forEach(unusable::add);
         Map<String, Long> truncatedLengths = neededLengths
                 .filter(reference -> listing.isTruncated(reference.getKey(), reference.getValue()))
-                .collect(Collectors.toMap(reference -> reference.getKey().toString(), Map.Entry::getValue, Math::max));
+                .collect(Collectors.toMap(
+                        reference -> reference.getKey().toString(), Map.Entry::getValue, Math::max, HashMap::new));
+        lastBlockChecker.findTruncatedPacks(listing, packLengths).forEach(truncatedLengths::putIfAbsent);
         truncatedLengths.keySet().forEach(unusable::add);
         return UnusableObjects.newBuilder()
                 .addAllSeries(unusable.toSeries())

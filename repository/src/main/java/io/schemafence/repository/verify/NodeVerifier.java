@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -48,6 +49,7 @@ final class NodeVerifier {
     private final Findings findings;
     private final Executor readExecutor;
     private final List<TableExtent> batch = new ArrayList<>();
+    private final List<TableExtent> lastBlockBatch = new ArrayList<>();
 
     NodeVerifier(ObjectStore store, HostId hostId, Findings findings, Executor readExecutor) {
         this.store = store;
@@ -146,9 +148,12 @@ final class NodeVerifier {
                 recordDamage(key, tableId, "it is shorter than " + Extents.getEndOffset(extent.getBlob()) + " bytes");
             } else if (sampledPacks.contains(key)) {
                 batch.add(new TableExtent(tableId, extent));
+            } else if (LastBlockChecker.endsInLastBlock(
+                    store, listing.getSize(NumberedKey.parse(key)), Extents.getEndOffset(extent.getBlob()))) {
+                lastBlockBatch.add(new TableExtent(tableId, extent));
             }
         }
-        if (batch.size() >= BATCH_EXTENT_COUNT) {
+        if (batch.size() + lastBlockBatch.size() >= BATCH_EXTENT_COUNT) {
             readBatch();
         }
     }
@@ -159,12 +164,27 @@ final class NodeVerifier {
     }
 
     private void readBatch() {
+        readPacks(batch, this::readPack);
+        readPacks(lastBlockBatch, this::readLastBlock);
+    }
+
+    /** Passes the extents of each pack to {@code reader}, and clears {@code pendingExtents}. */
+    private void readPacks(List<TableExtent> pendingExtents, Consumer<List<TableExtent>> reader) {
         List<CompletableFuture<Void>> reads =
-                batch.stream().collect(Collectors.groupingBy(TableExtent::getKey)).values().stream()
-                        .map(extents -> CompletableFuture.runAsync(() -> readPack(extents), readExecutor))
+                pendingExtents.stream().collect(Collectors.groupingBy(TableExtent::getKey)).values().stream()
+                        .map(extents -> CompletableFuture.runAsync(() -> reader.accept(extents), readExecutor))
                         .toList();
-        batch.clear();
+        pendingExtents.clear();
         reads.forEach(CompletableFuture::join);
+    }
+
+    /** All {@code extents} end in the last block of one pack, which a truncation of its trailer makes unreadable. */
+    private void readLastBlock(List<TableExtent> extents) {
+        String key = extents.get(0).getKey();
+        long offset = Extents.getEndOffset(extents.get(0).extent().getBlob()) - 1;
+        if (findings.readOrRecord(hostId, () -> store.readRange(key, offset, 1)).isEmpty()) {
+            extents.forEach(extent -> findings.addTable(key, extent.tableId()));
+        }
     }
 
     /** After a failure, bisects by table to find those that are affected. */
