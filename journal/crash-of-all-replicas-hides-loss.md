@@ -15,7 +15,7 @@ A repair before the next backup also hid the loss, because a node reports no clo
 
 **Fix.** The plugin knows the kind of crash, so it records it: the gap's cause is `unsynced_writes_lost`. That is a cause of loss like `files_lost`, and the manager's special case is gone.
 
-**Cost.** Once all replicas of a range have had a power loss without a repair in between, their keyspaces have `data_lost` until a `release`, even if they had no recent write.
+**Cost.** Once all replicas of a range have had a power loss without both a repair and a later backup in between, their keyspaces have `data_lost` until a `release`, even if they had no recent write.
 Until the repair, each backup takes its snapshots twice, as after lost files. A script that looks for the cause `crashed` must also look for the new one.
 
 **Tests.** In `LossCheckTest`: `powerLossHoldsTheLastBackupOnlyIfAllReplicasHadOne`, `replicaIsNotIntactUntilARepairAfterItsPowerLoss` and `repairAfterAPowerLossOfAllReplicasHidesNoLoss`.

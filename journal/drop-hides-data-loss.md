@@ -31,5 +31,19 @@ shortly before an unrelated loss of its node is named too.
 
 **Tests.** `DataLossIT.lossOfASoleReplicaOutlastsTheDropOfItsKeyspace`, `LossCheckTest`, `GapLedgerTest.reportedGapsAreSavedForADropWhileTheNodeIsDown`.
 
-**Still open.** The first backup after the drop decides. It finds nothing if it lacks the node, or if no point has reported the loss and the node has replaced the one in the last backup.
+## The drop before the plugin is attached
+
+**Found by** an independent tester of [the fix for power losses](crash-of-all-replicas-hides-loss.md). Both replicas lost power, restarted before their agents, and a client dropped the keyspace. Nothing was reported or held.
+
+**Cause.** A plugin opens gaps only in the tables that exist when it starts, so both replicas passed for intact in the dropped keyspace.
+
+**Fix.** In a dropped keyspace, a replica is not intact if no backup of that keyspace lists its loss ID.
+
+**Cost.** An intended drop is named in `data_lost` if all replicas of a range also had unrelated losses since the keyspace's last backup.
+
+**Tests.** `LossCheckTest.lossOfAllReplicasOutlastsADropBeforeTheirPluginsAreAttached` and `dropAfterRecordedLossesOfBothReplicasIsNoLoss`.
+
+## Still open
+
+The first backup after the drop decides. It finds nothing if it lacks the node, or if no point has reported the loss and the node has replaced the one in the last backup.
 `LossCheckTest.lossOutlastsTheDropOfItsKeyspaceWhileItsNodeIsMissing` is expected to fail.

@@ -105,7 +105,7 @@ public final class LossCheck {
         return new DataLosses(keyspacesByLossId, losses.unchecked(), losses.uncheckedKeyspaces());
     }
 
-    private static RootManifest addDroppedKeyspaces(
+    private RootManifest addDroppedKeyspaces(
             RootManifest root, List<KeyspaceOwnership> earlierOwnership, Predicate<String> isSelected) {
         Set<String> liveKeyspaces = root.getOwnershipList().stream()
                 .flatMap(ownership -> ownership.getKeyspacesList().stream())
@@ -117,9 +117,23 @@ public final class LossCheck {
                     .toList();
             if (!dropped.isEmpty()) {
                 extended.addOwnership(earlier.toBuilder().clearKeyspaces().addAllKeyspaces(dropped));
+                extended.getNodesBuilderList().forEach(node -> addGapOfNewLoss(node, earlier, dropped));
             }
         }
         return extended.build();
+    }
+
+    /** A node that finds its loss after a drop has no gap in the dropped keyspace, so its new loss ID stands for one. */
+    private void addGapOfNewLoss(SavedNode.Builder node, KeyspaceOwnership ownership, List<String> droppedKeyspaces) {
+        List<String> keyspaces = droppedKeyspaces.stream()
+                .filter(keyspace -> node.getLossId() != 0 && isUnrecorded(node.getLossId(), keyspace))
+                .toList();
+        ownership.getNodesList().stream()
+                .filter(replica -> replica.getHostId().equals(node.getNode().getHostId()))
+                .forEach(replica -> node.addDataGapsBuilder()
+                        .setCause(DataGap.Cause.FILES_LOST)
+                        .addAllKeyspaces(keyspaces)
+                        .addAllRanges(replica.getRangesList()));
     }
 
     private DataLosses findLossesInOwnership(RootManifest root) {

@@ -187,6 +187,32 @@ class LossCheckTest {
         assertThat(catalog.read().recovery().lostKeyspaces()).isEqualTo(Map.of(last, List.of("shared")));
     }
 
+    /** A plugin that is attached after the drop renews the loss ID, but has no table to open a gap in. */
+    @Test
+    void lossOfAllReplicasOutlastsADropBeforeTheirPluginsAreAttached() {
+        root.removeOwnership(1);
+        BackupId last = commitBackup();
+        root.getNodesBuilder(0).setLossId(1);
+        root.getNodesBuilder(1).setLossId(2);
+        root.clearOwnership();
+        commitBackup();
+        assertThat(catalog.read().recovery().lostKeyspaces()).isEqualTo(Map.of(last, List.of("shared")));
+    }
+
+    @Test
+    void dropAfterRecordedLossesOfBothReplicasIsNoLoss() {
+        root.removeOwnership(1);
+        commitBackup();
+        for (int nodeIndex = 0; nodeIndex < 2; nodeIndex++) {
+            addLoss(nodeIndex);
+            repairNodes();
+            commitBackup();
+        }
+        root.clearOwnership();
+        commitBackup();
+        assertThat(catalog.read().holds()).isEmpty();
+    }
+
     @Test
     void lossThatOnlyAPointKnowsOutlastsTheDropOfItsKeyspace() {
         root.removeOwnership(1);
@@ -313,6 +339,21 @@ class LossCheckTest {
         repairNodes();
         commitBackup();
         assertThat(catalog.read().holds()).containsExactly(last);
+    }
+
+    @Test
+    @ExpectedFailure("holds after a repair between two power losses")
+    void replicaThatWasRepairedBeforeTheOthersPowerLossIsIntact() {
+        root.removeOwnership(1);
+        commitBackup();
+        addPowerLoss(0);
+        commitBackup();
+        repairNodes();
+        addPowerLoss(1);
+        commitBackup();
+        assertThat(catalog.read().holds())
+                .as("holds after a repair between two power losses")
+                .isEmpty();
     }
 
     @Test
