@@ -70,8 +70,9 @@ class SaturatedStoreIT {
         JsonNode backup = cluster.runJson("backup");
 
         assertThat(backup.path("coverage").asText()).isEqualTo("all");
+        // The small log packs of concurrent recovery points share the slow link, and are hedged early by design.
         assertThat(cluster.getAgent(2).readLog().substring(logOffset))
-                .doesNotContainPattern("Hedging .*/pack|attempt .* failed");
+                .doesNotContainPattern("Hedging (?!.*/log-\\d+/pack).*/pack|attempt .* failed");
         secondAgentLink.setUploadRate(Double.MAX_VALUE);
         cluster.runJson("verify", backup.path("id").asText(), "--read-data");
     }

@@ -3,6 +3,7 @@ package io.schemafence.manager.restore.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.CoverageLevel;
@@ -64,6 +65,18 @@ class RestorePlannerTest {
         planRestore(createRequest(List.of("shop.items", "shop.o*"), Map.of()));
 
         assertThat(findings.getProblems()).singleElement().asString().contains("shop.o* matches no table");
+    }
+
+    @Test
+    @ExpectedFailure("problems of a glob that matches no saved table")
+    void keyspaceWhoseTablesTheBackupExcludedMatchesNoInclude() {
+        root.addExcludes("shop.items").addExcludes("shop.orders");
+
+        planRestore(createRequest(List.of("shop.*"), Map.of()));
+
+        assertThat(findings.getProblems())
+                .as("problems of a glob that matches no saved table")
+                .anyMatch(problem -> problem.contains("shop.* matches no table"));
     }
 
     @Test
