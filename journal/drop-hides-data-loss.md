@@ -39,7 +39,7 @@ shortly before an unrelated loss of its node is named too.
 
 **Fix.** In a dropped keyspace, a replica is not intact if no backup of that keyspace lists its loss ID.
 
-**Cost.** An intended drop is named in `data_lost` if all replicas of a range also had unrelated losses since the keyspace's last backup.
+**Cost.** An intended drop is named in `data_lost` if all replicas of a range also had unrelated losses since the keyspace's last backup. One `removenode` can cause that, since it renews several loss IDs.
 
 **Tests.** `LossCheckTest.lossOfAllReplicasOutlastsADropBeforeTheirPluginsAreAttached` and `dropAfterRecordedLossesOfBothReplicasIsNoLoss`.
 
@@ -47,3 +47,6 @@ shortly before an unrelated loss of its node is named too.
 
 The first backup after the drop decides. It finds nothing if it lacks the node, or if no point has reported the loss and the node has replaced the one in the last backup.
 `LossCheckTest.lossOutlastsTheDropOfItsKeyspaceWhileItsNodeIsMissing` is expected to fail.
+
+An independent tester of the last fix also created the keyspace again before a manager saw the loss. `restore latest` then had 0 of 200 rows, as before that fix, which looks only at names that are no longer live.
+A fix needs the table IDs of the last backup, and was not tried. `LossCheckTest.lossOfAllReplicasOutlastsADropAndACreationWithoutGaps` is expected to fail.

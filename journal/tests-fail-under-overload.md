@@ -7,4 +7,4 @@ None was changed, and all passed in a later run.
 | --- | --- |
 | `LiveRestoreIT.successorFinishesTheTablesThatNoClientHasChanged` | The restore stayed in `creating_schema` while the test kept the metadata log from a node, and completed once the test let it through. Why it awaited that node so early is unknown |
 | `ReplicationGapIT.keyspaceWithoutAGapCountsDespiteALongRepairHistory` | A write of its setup timed out in Cassandra |
-| `SaturatedStoreIT.slowNodeIsSavedInOneAttemptWithoutHedgingAPack` | A log pack was hedged after 5 s. [The test was wrong](saturated-store-test-counts-log-packs.md) |
+| `SaturatedStoreIT.slowNodeIsSavedInOneAttemptWithoutHedgingAPack` | A log pack was hedged after 5 s. That is [a bug](small-packs-hedged-on-slow-link.md), which showed again later |

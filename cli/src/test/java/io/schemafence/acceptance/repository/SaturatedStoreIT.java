@@ -70,7 +70,7 @@ class SaturatedStoreIT {
         JsonNode backup = cluster.runJson("backup");
 
         assertThat(backup.path("coverage").asText()).isEqualTo("all");
-        // The small log packs of concurrent recovery points share the slow link, and are hedged early by design.
+        // HedgingObjectStoreTest covers the log packs of concurrent recovery points, whose hedges depend on timing.
         assertThat(cluster.getAgent(2).readLog().substring(logOffset))
                 .doesNotContainPattern("Hedging (?!.*/log-\\d+/pack).*/pack|attempt .* failed");
         secondAgentLink.setUploadRate(Double.MAX_VALUE);

@@ -356,6 +356,20 @@ class LossCheckTest {
                 .isEmpty();
     }
 
+    /** The keyspace was dropped before the plugins were attached, and its new tables have no gaps. */
+    @Test
+    @ExpectedFailure("holds after the keyspace's creation")
+    void lossOfAllReplicasOutlastsADropAndACreationWithoutGaps() {
+        root.removeOwnership(1);
+        BackupId last = commitBackup();
+        root.getNodesBuilder(0).setLossId(1);
+        root.getNodesBuilder(1).setLossId(2);
+        commitBackup();
+        assertThat(catalog.read().holds())
+                .as("holds after the keyspace's creation")
+                .containsExactly(last);
+    }
+
     @Test
     @ExpectedFailure("holds after the node's return")
     void lossOutlastsTheDropOfItsKeyspaceWhileItsNodeIsMissing() {

@@ -1,9 +1,12 @@
 package io.schemafence.repository.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.repository.encryption.EncryptingObjectStore;
 import io.schemafence.repository.encryption.Keysets;
 import java.io.IOException;
@@ -15,6 +18,8 @@ import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -127,9 +132,49 @@ class HedgingObjectStoreTest {
         }
     }
 
+    /** The initial delay is 1.2 s, and the write needs 1 s on a slow link. */
+    @Test
+    void smallWriteIsHedgedOnlyAfterItsTimeOnASlowLink() throws InterruptedException {
+        StallingStore stalling = new StallingStore(Duration.ofSeconds(2));
+        try (ObjectStore store = new HedgingObjectStore(stalling, stalling.ticker)) {
+            Future<String> key = startWrite(store, "stalled", UploadLimiter.LARGE_WRITE_BYTES - 1);
+            stalling.contentSent.await();
+            assertThatThrownBy(() -> key.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+
+            stalling.ticker.advanceTime(Duration.ofSeconds(1));
+
+            assertThat(key).succeedsWithin(Duration.ofSeconds(60)).isEqualTo("stalled-hedge");
+        }
+    }
+
+    /** journal/small-packs-hedged-on-slow-link.md */
+    @Test
+    @ExpectedFailure("no hedge behind a slow large write")
+    void smallWriteIsNotHedgedWhileASlowLargeWriteFillsTheLink() throws InterruptedException {
+        StallingStore stalling = new StallingStore(Duration.ofSeconds(5));
+        try (ObjectStore store = new HedgingObjectStore(stalling, stalling.ticker)) {
+            var unused = startWrite(store, "blocked", UploadLimiter.LARGE_WRITE_BYTES);
+            stalling.contentSent.await();
+
+            Future<String> key = startWrite(store, "stalled", 1);
+
+            assertThat(catchThrowable(() -> key.get(60, TimeUnit.SECONDS)))
+                    .as("no hedge behind a slow large write")
+                    .isInstanceOf(TimeoutException.class);
+        }
+    }
+
+    private static Future<String> startWrite(ObjectStore store, String key, int byteCount) {
+        return CompletableFuture.supplyAsync(
+                () -> writeObject(store, key, byteCount), task -> new Thread(task).start());
+    }
+
     private static String writeLargeObject(ObjectStore store, String key) {
-        return ObjectWrites.writeObject(
-                store, key, () -> key + "-hedge", ObjectContent.of(new byte[UploadLimiter.LARGE_WRITE_BYTES]));
+        return writeObject(store, key, UploadLimiter.LARGE_WRITE_BYTES);
+    }
+
+    private static String writeObject(ObjectStore store, String key, int byteCount) {
+        return ObjectWrites.writeObject(store, key, () -> key + "-hedge", ObjectContent.of(new byte[byteCount]));
     }
 
     @Test
