@@ -23,7 +23,10 @@ its own replica lacks one, and repeats an unavailable read for up to 10 s.
 The single failure left no log. Case 3 was the guess for it, and the last column confirms that case, but not that it was that failure's cause.
 Using bulk entries only with a sole CMS member was rejected: a restore of 9,000 tables would take hours on any production cluster.
 
-**Test.** `LaggingCmsMemberIT`. Its first two cases failed without the fix.
+A full test run then found a fourth case: the member's replica had a row without some columns, on which Cassandra's reader throws. The read repair of a query that selects fewer columns
+leaves such a row, and the plugin has such queries. A failed local read now also falls back to the quorum. Whether those rows disturb Cassandra's own local reads was not examined.
+
+**Test.** `LaggingCmsMemberIT`. Its case of a partition was added after the fix; the table above has that case without it.
 
 **Cost.** A CMS member that lacks skipped entries applies no further entry while it reads them: one quorum read, or 10 s and a read timeout at most.
 

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A CMS member that skips entries to reach a bulk entry needs them in its local log, or it fails to answer commits. */
 class LaggingCmsMemberIT {
@@ -55,8 +57,9 @@ class LaggingCmsMemberIT {
         assertLocalLogIsContinuous(startEpoch);
     }
 
-    @Test
-    void memberWhoseReplicaLacksTheSkippedEntriesRecordsThem() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void memberWhoseReplicaLacksTheSkippedEntriesRecordsThem(boolean hasPartialRow) {
         CassandraNode member = cluster.getNode(2);
         long startEpoch = member.getEpoch();
         member.blockVerbs(
@@ -66,13 +69,21 @@ class LaggingCmsMemberIT {
                 "TCM_FETCH_PEER_LOG_RSP",
                 "PAXOS_COMMIT_REQ",
                 "HINT_REQ");
-        commitStatements(List.of("CREATE TYPE bulk.skipped (id int)"));
-        commitBulkEntry("third");
+        commitStatements(List.of("CREATE TYPE bulk.skipped_" + hasPartialRow + " (id int)"));
+        if (hasPartialRow) {
+            // The read repair of this query gives the member only the selected column.
+            cluster.executeOnNode(
+                    1,
+                    ConsistencyLevel.ALL,
+                    "SELECT kind FROM system_cluster_metadata.distributed_metadata_log WHERE epoch = ?",
+                    cluster.getNode(1).getEpoch());
+        }
+        commitBulkEntry("third_" + hasPartialRow);
 
         member.blockVerbs("HINT_REQ");
         cluster.awaitSchemaAgreement();
         // The member applies this entry only after the listeners of the previous one have returned.
-        cluster.executeDdl("CREATE TYPE bulk.after_skip (id int)");
+        cluster.executeDdl("CREATE TYPE bulk.after_skip_" + hasPartialRow + " (id int)");
 
         assertLocalLogIsContinuous(startEpoch);
     }

@@ -94,8 +94,16 @@ public final class BulkEntryRecorder implements LogListener, AutoCloseable {
         if (entryCount <= 0) {
             return List.of();
         }
-        List<Entry> entries = readEntries(ConsistencyLevel.NODE_LOCAL, previousEpoch, lastEpoch);
-        return entries.size() == entryCount ? entries : readEntriesFromQuorum(previousEpoch, lastEpoch);
+        try {
+            List<Entry> entries = readEntries(ConsistencyLevel.NODE_LOCAL, previousEpoch, lastEpoch);
+            if (entries.size() == entryCount) {
+                return entries;
+            }
+        } catch (RuntimeException e) {
+            // Cassandra's reader fails on a row that lacks columns, as after the read repair of a narrower query.
+            LOGGER.debug("The local replica has an incomplete entry after {}", previousEpoch, e);
+        }
+        return readEntriesFromQuorum(previousEpoch, lastEpoch);
     }
 
     /** After a partition, a member receives the log before its failure detector counts the other members as live. */
