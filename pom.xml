@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.schemafence</groupId>
   <artifactId>schemafence</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>Schema-fenced incremental backup and restore for Apache Cassandra 6</description>
   <licenses>
@@ -16,16 +16,22 @@
 
   <modules>
     <module>runtime/cassandra</module>
-    <module>runtime/junit</module>
     <module>runtime/s3proxy</module>
-    <module>runtime/testnode</module>
     <module>protocol</module>
+    <module>store/api</module>
+    <module>store/file</module>
+    <module>store/s3</module>
     <module>repository</module>
     <module>plugin</module>
     <module>agent</module>
     <module>manager</module>
-    <module>testkit</module>
     <module>cli</module>
+    <module>testing/junit</module>
+    <module>testing/testnode</module>
+    <module>testing/testkit</module>
+    <module>testing/tools</module>
+    <module>distribution</module>
+    <module>testing/acceptance</module>
   </modules>
 
   <!-- Versions are properties, not dependencyManagement, which would also override Cassandra's own dependencies. -->
@@ -347,6 +353,10 @@
       <properties>
         <skipTests>true</skipTests>
       </properties>
+      <build>
+        <!-- The linters run in the compiler, which would skip the classes that a quick build has compiled. -->
+        <directory>${project.basedir}/target/quick</directory>
+      </build>
     </profile>
     <!-- -Pexternal adds the tests that need MinIO and Chromium on the PATH. -->
     <profile>

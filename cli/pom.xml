@@ -5,14 +5,10 @@
   <parent>
     <groupId>io.schemafence</groupId>
     <artifactId>schemafence</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>schemafence-cli</artifactId>
-  <description>The schemafence command and the acceptance tests</description>
-
-  <properties>
-    <maven.build.timestamp.format>yyyy-MM-dd'T'HH:mm:ss.SSS'Z'</maven.build.timestamp.format>
-  </properties>
+  <description>The schemafence command</description>
 
   <dependencies>
     <dependency>
@@ -33,11 +29,6 @@
     <dependency>
       <groupId>io.schemafence</groupId>
       <artifactId>schemafence-manager</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.schemafence</groupId>
-      <artifactId>schemafence-testkit</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -62,68 +53,6 @@
     </dependency>
     <dependency>
       <groupId>io.schemafence</groupId>
-      <artifactId>schemafence-plugin</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-      <exclusions>
-        <exclusion>
-          <groupId>*</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-      </exclusions>
-    </dependency>
-    <dependency>
-      <groupId>io.schemafence</groupId>
-      <artifactId>schemafence-cassandra-runtime</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-      <type>pom</type>
-      <exclusions>
-        <exclusion>
-          <groupId>*</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-      </exclusions>
-    </dependency>
-    <dependency>
-      <groupId>io.schemafence</groupId>
-      <artifactId>schemafence-s3proxy-runtime</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-      <type>pom</type>
-      <exclusions>
-        <exclusion>
-          <groupId>*</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-      </exclusions>
-    </dependency>
-    <dependency>
-      <groupId>io.schemafence</groupId>
-      <artifactId>schemafence-testnode</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-      <exclusions>
-        <exclusion>
-          <groupId>*</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-      </exclusions>
-    </dependency>
-    <dependency>
-      <groupId>org.seleniumhq.selenium</groupId>
-      <artifactId>selenium-chrome-driver</artifactId>
-      <version>4.53.0</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>com.tngtech.archunit</groupId>
-      <artifactId>archunit</artifactId>
-      <version>1.5.0</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.schemafence</groupId>
       <artifactId>schemafence-junit</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
@@ -132,37 +61,6 @@
 
   <build>
     <plugins>
-      <plugin>
-        <artifactId>maven-compiler-plugin</artifactId>
-        <configuration>
-          <compilerArgs combine.children="append">
-            <!-- Concatenation by invokedynamic generates classes at each start (journal/cli-start-up.md). -->
-            <arg>-XDstringConcat=inline</arg>
-          </compilerArgs>
-        </configuration>
-      </plugin>
-      <plugin>
-        <artifactId>maven-dependency-plugin</artifactId>
-        <configuration>
-          <outputDirectory>${schemafence.home}/lib</outputDirectory>
-        </configuration>
-        <executions>
-          <!-- A library that is unpacked at run time cannot be loaded from a noexec temporary directory. -->
-          <execution>
-            <id>native-libraries</id>
-            <phase>prepare-package</phase>
-            <goals>
-              <goal>unpack-dependencies</goal>
-            </goals>
-            <configuration>
-              <includeArtifactIds>zstd-jni</includeArtifactIds>
-              <includes>linux/amd64/*,linux/aarch64/*</includes>
-              <outputDirectory>${schemafence.home}/native</outputDirectory>
-              <markersDirectory>${schemafence.home}/native</markersDirectory>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
       <plugin>
         <groupId>org.codehaus.mojo</groupId>
         <artifactId>buildnumber-maven-plugin</artifactId>
@@ -175,114 +73,8 @@
               <Implementation-Version>${project.version}+${buildNumber}</Implementation-Version>
             </manifestEntries>
           </archive>
-          <outputDirectory>${schemafence.home}/lib</outputDirectory>
-        </configuration>
-      </plugin>
-      <plugin>
-        <groupId>org.codehaus.mojo</groupId>
-        <artifactId>exec-maven-plugin</artifactId>
-        <version>3.6.4</version>
-        <executions>
-          <!-- bin/schemafence builds again if a source is newer than this file. -->
-          <execution>
-            <id>build-stamp</id>
-            <phase>package</phase>
-            <goals>
-              <goal>exec</goal>
-            </goals>
-            <configuration>
-              <executable>touch</executable>
-              <arguments>
-                <argument>-d</argument>
-                <argument>${maven.build.timestamp}</argument>
-                <argument>${schemafence.home}/build.stamp</argument>
-              </arguments>
-            </configuration>
-          </execution>
-          <!-- Failsafe overwrites the statistics file that it reads. -->
-          <execution>
-            <id>test-durations</id>
-            <phase>pre-integration-test</phase>
-            <goals>
-              <goal>exec</goal>
-            </goals>
-            <configuration>
-              <executable>cp</executable>
-              <commandlineArgs>src/test/durations.csv .surefire-durations</commandlineArgs>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
-      <plugin>
-        <artifactId>maven-failsafe-plugin</artifactId>
-        <configuration>
-          <!-- Unlisted classes start first, and then the longest, so that no fork idles at the end (journal/build-time.md). -->
-          <runOrder>balanced</runOrder>
-          <runOrderStatisticsFileChecksum>durations</runOrderStatisticsFileChecksum>
-          <systemPropertyVariables>
-            <schemafence.distribution>${maven.multiModuleProjectDirectory}/target/schemafence-${project.version}.tar.gz</schemafence.distribution>
-          </systemPropertyVariables>
         </configuration>
       </plugin>
     </plugins>
   </build>
-
-  <profiles>
-    <!-- Writes target/schemafence-VERSION.tar.gz. -->
-    <profile>
-      <id>distribution</id>
-      <activation>
-        <property>
-          <name>!quick</name>
-        </property>
-      </activation>
-      <build>
-        <plugins>
-          <plugin>
-            <groupId>org.codehaus.mojo</groupId>
-            <artifactId>exec-maven-plugin</artifactId>
-            <executions>
-              <execution>
-                <id>completion</id>
-                <phase>package</phase>
-                <goals>
-                  <goal>exec</goal>
-                </goals>
-                <configuration>
-                  <executable>${java.home}/bin/java</executable>
-                  <arguments>
-                    <argument>-cp</argument>
-                    <classpath/>
-                    <argument>io.schemafence.cli.Main</argument>
-                    <argument>completion</argument>
-                  </arguments>
-                  <outputFile>${project.build.directory}/schemafence.bash</outputFile>
-                </configuration>
-              </execution>
-            </executions>
-          </plugin>
-          <plugin>
-            <artifactId>maven-assembly-plugin</artifactId>
-            <version>3.8.0</version>
-            <executions>
-              <execution>
-                <phase>package</phase>
-                <goals>
-                  <goal>single</goal>
-                </goals>
-                <configuration>
-                  <descriptors>src/main/assembly/distribution.xml</descriptors>
-                  <outputDirectory>${maven.multiModuleProjectDirectory}/target</outputDirectory>
-                  <finalName>schemafence-${project.version}</finalName>
-                  <appendAssemblyId>false</appendAssemblyId>
-                  <attach>false</attach>
-                  <tarLongFileMode>posix</tarLongFileMode>
-                </configuration>
-              </execution>
-            </executions>
-          </plugin>
-        </plugins>
-      </build>
-    </profile>
-  </profiles>
 </project>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.schemafence</groupId>
     <artifactId>schemafence</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>schemafence-plugin</artifactId>
   <description>Snapshot, barrier, schema capture and import inside the Cassandra process</description>

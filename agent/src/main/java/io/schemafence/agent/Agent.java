@@ -25,7 +25,7 @@ import io.schemafence.agent.upload.DigestWarmUp;
 import io.schemafence.protocol.plugin.PluginClient;
 import io.schemafence.protocol.tls.MutualTls;
 import io.schemafence.repository.Repository;
-import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.store.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;

@@ -12,35 +12,35 @@ final class Subcommands {
     private static final Map<String, String> CLASS_NAMES = new LinkedHashMap<>();
 
     static {
-        CLASS_NAMES.put("backup", "backup.BackupCommand");
-        CLASS_NAMES.put("list", "backup.ListCommand");
-        CLASS_NAMES.put("show", "backup.ShowCommand");
-        CLASS_NAMES.put("cancel", "backup.CancelCommand");
-        CLASS_NAMES.put("restore", "restore.RestoreCommand");
-        CLASS_NAMES.put("verify", "backup.VerifyCommand");
-        CLASS_NAMES.put("download", "backup.DownloadCommand");
-        CLASS_NAMES.put("schema", "backup.SchemaCommand");
-        CLASS_NAMES.put("status", "control.StatusCommand");
-        CLASS_NAMES.put("expire", "control.ExpireCommand");
-        CLASS_NAMES.put("retention", "control.RetentionCommand");
-        CLASS_NAMES.put("cleanup", "control.CleanupCommand");
-        CLASS_NAMES.put("hold", "control.HoldCommand");
-        CLASS_NAMES.put("release", "control.ReleaseCommand");
-        CLASS_NAMES.put("schedule", "control.ScheduleCommand");
-        CLASS_NAMES.put("rate-limit", "control.RateLimitCommand");
-        CLASS_NAMES.put("audit", "control.AuditCommand");
-        CLASS_NAMES.put("repository", "control.RepositoryCommand");
-        CLASS_NAMES.put("manager", "service.ManagerCommand");
-        CLASS_NAMES.put("agent", "service.AgentCommand");
-        CLASS_NAMES.put("init", "setup.InitCommand");
-        CLASS_NAMES.put("config", "setup.ConfigCommand");
-        CLASS_NAMES.put("certificate", "setup.CertificateCommand");
-        CLASS_NAMES.put("key", "setup.KeyCommand");
-        CLASS_NAMES.put("token", "setup.TokenCommand");
-        CLASS_NAMES.put("completion", "CompletionCommand");
-        CLASS_NAMES.put("demo", "local.DemoCommand");
-        CLASS_NAMES.put("local", "local.LocalCommand");
-        CLASS_NAMES.put("bench", "bench.BenchCommand");
+        CLASS_NAMES.put("backup", "cli.backup.BackupCommand");
+        CLASS_NAMES.put("list", "cli.backup.ListCommand");
+        CLASS_NAMES.put("show", "cli.backup.ShowCommand");
+        CLASS_NAMES.put("cancel", "cli.backup.CancelCommand");
+        CLASS_NAMES.put("restore", "cli.restore.RestoreCommand");
+        CLASS_NAMES.put("verify", "cli.backup.VerifyCommand");
+        CLASS_NAMES.put("download", "cli.backup.DownloadCommand");
+        CLASS_NAMES.put("schema", "cli.backup.SchemaCommand");
+        CLASS_NAMES.put("status", "cli.control.StatusCommand");
+        CLASS_NAMES.put("expire", "cli.control.ExpireCommand");
+        CLASS_NAMES.put("retention", "cli.control.RetentionCommand");
+        CLASS_NAMES.put("cleanup", "cli.control.CleanupCommand");
+        CLASS_NAMES.put("hold", "cli.control.HoldCommand");
+        CLASS_NAMES.put("release", "cli.control.ReleaseCommand");
+        CLASS_NAMES.put("schedule", "cli.control.ScheduleCommand");
+        CLASS_NAMES.put("rate-limit", "cli.control.RateLimitCommand");
+        CLASS_NAMES.put("audit", "cli.control.AuditCommand");
+        CLASS_NAMES.put("repository", "cli.control.RepositoryCommand");
+        CLASS_NAMES.put("manager", "cli.service.ManagerCommand");
+        CLASS_NAMES.put("agent", "cli.service.AgentCommand");
+        CLASS_NAMES.put("init", "cli.setup.InitCommand");
+        CLASS_NAMES.put("config", "cli.setup.ConfigCommand");
+        CLASS_NAMES.put("certificate", "cli.setup.CertificateCommand");
+        CLASS_NAMES.put("key", "cli.setup.KeyCommand");
+        CLASS_NAMES.put("token", "cli.setup.TokenCommand");
+        CLASS_NAMES.put("completion", "cli.CompletionCommand");
+        CLASS_NAMES.put("demo", "tools.local.DemoCommand");
+        CLASS_NAMES.put("local", "tools.local.LocalCommand");
+        CLASS_NAMES.put("bench", "tools.bench.BenchCommand");
     }
 
     private Subcommands() {}
@@ -56,7 +56,7 @@ final class Subcommands {
 
     static Class<?> loadClass(String name) {
         try {
-            return Class.forName("io.schemafence.cli." + CLASS_NAMES.get(name));
+            return Class.forName("io.schemafence." + CLASS_NAMES.get(name));
         } catch (ClassNotFoundException e) {
             throw new IllegalStateException("The class of command " + name + " is missing", e);
         }

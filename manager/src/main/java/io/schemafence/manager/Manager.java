@@ -24,6 +24,7 @@ import io.schemafence.manager.schedule.BackupSchedule;
 import io.schemafence.manager.schedule.BackupScheduler;
 import io.schemafence.manager.schedule.RepositoryMaintenance;
 import io.schemafence.manager.schedule.RetentionService;
+import io.schemafence.manager.settings.ManagerSettings;
 import io.schemafence.manager.status.StatusService;
 import io.schemafence.protocol.task.BackgroundTasks;
 import io.schemafence.repository.Repository;

@@ -26,7 +26,7 @@ import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
 import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
 import io.schemafence.protocol.schema.NodeSchemaChangesGrpc;
 import io.schemafence.repository.manifest.NodeManifests;
-import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.store.ObjectStore;
 import java.util.List;
 
 /** The agent service of a node without data. It answers at once, so a backup's time is the manager's. */

@@ -1,7 +1,7 @@
 package io.schemafence.repository;
 
-import io.schemafence.repository.store.StoreErrorKind;
-import io.schemafence.repository.store.StoreException;
+import io.schemafence.store.StoreErrorKind;
+import io.schemafence.store.StoreException;
 import java.net.URI;
 
 /** A directory has no repository. A reader cannot tell whether it is new or unmounted. */

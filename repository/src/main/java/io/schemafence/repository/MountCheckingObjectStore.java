@@ -1,13 +1,13 @@
 package io.schemafence.repository;
 
-import io.schemafence.repository.store.FileObjectStore;
-import io.schemafence.repository.store.ForwardingObjectStore;
-import io.schemafence.repository.store.ObjectContent;
-import io.schemafence.repository.store.ObjectNotFoundException;
-import io.schemafence.repository.store.StoreErrorKind;
-import io.schemafence.repository.store.StoreException;
-import io.schemafence.repository.store.StoredObject;
-import io.schemafence.repository.store.UnknownOutcomeException;
+import io.schemafence.store.ForwardingObjectStore;
+import io.schemafence.store.ObjectContent;
+import io.schemafence.store.ObjectNotFoundException;
+import io.schemafence.store.StoreErrorKind;
+import io.schemafence.store.StoreException;
+import io.schemafence.store.StoredObject;
+import io.schemafence.store.UnknownOutcomeException;
+import io.schemafence.store.file.FileObjectStore;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;

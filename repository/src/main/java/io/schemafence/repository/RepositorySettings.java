@@ -2,8 +2,8 @@ package io.schemafence.repository;
 
 import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.repository.encryption.EncryptingObjectStore;
-import io.schemafence.repository.store.ObjectStore;
-import io.schemafence.repository.store.S3Settings;
+import io.schemafence.store.ObjectStore;
+import io.schemafence.store.s3.S3Settings;
 import java.net.URI;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;

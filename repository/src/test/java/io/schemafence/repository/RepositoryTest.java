@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemafence.repository.catalog.ControlEvents;
 import io.schemafence.repository.encryption.Keysets;
-import io.schemafence.repository.store.FileObjectStore;
-import io.schemafence.repository.store.ForwardingObjectStore;
-import io.schemafence.repository.store.MemoryObjectStore;
-import io.schemafence.repository.store.ObjectStore;
-import io.schemafence.repository.store.S3Settings;
-import io.schemafence.repository.store.StoreException;
+import io.schemafence.store.ForwardingObjectStore;
+import io.schemafence.store.MemoryObjectStore;
+import io.schemafence.store.ObjectStore;
+import io.schemafence.store.StoreException;
+import io.schemafence.store.file.FileObjectStore;
+import io.schemafence.store.s3.S3Settings;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;

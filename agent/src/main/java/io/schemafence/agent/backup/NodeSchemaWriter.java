@@ -1,7 +1,7 @@
 package io.schemafence.agent.backup;
 
+import io.schemafence.agent.reuse.KeySeries;
 import io.schemafence.agent.reuse.ReuseScope;
-import io.schemafence.agent.upload.KeySeries;
 import io.schemafence.agent.upload.ReplacedKeys;
 import io.schemafence.protocol.format.Extent;
 import io.schemafence.protocol.format.NodeManifest;
@@ -12,9 +12,9 @@ import io.schemafence.protocol.plugin.RawSchemaFile;
 import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.pack.Blobs;
 import io.schemafence.repository.pack.Extents;
-import io.schemafence.repository.store.ObjectContent;
-import io.schemafence.repository.store.ObjectStore;
-import io.schemafence.repository.store.ObjectWrites;
+import io.schemafence.store.ObjectContent;
+import io.schemafence.store.ObjectStore;
+import io.schemafence.store.ObjectWrites;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;

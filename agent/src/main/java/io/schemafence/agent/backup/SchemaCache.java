@@ -9,7 +9,7 @@ import io.schemafence.protocol.format.TableFinding;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.repository.schema.HeaderCheck;
 import io.schemafence.repository.schema.SchemaStore;
-import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;

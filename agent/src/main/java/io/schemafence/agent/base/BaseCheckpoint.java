@@ -6,7 +6,7 @@ import io.schemafence.agent.reuse.SegmentCache;
 import io.schemafence.agent.reuse.StoredEntry;
 import io.schemafence.protocol.format.LogCut;
 import io.schemafence.protocol.format.NodeManifest;
-import io.schemafence.repository.store.StoreException;
+import io.schemafence.store.StoreException;
 import java.nio.file.Path;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

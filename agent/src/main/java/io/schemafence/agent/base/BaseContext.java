@@ -13,8 +13,8 @@ import io.schemafence.agent.upload.UploadCounters;
 import io.schemafence.agent.upload.UploadResult;
 import io.schemafence.agent.upload.Uploader;
 import io.schemafence.protocol.error.AgentException;
-import io.schemafence.repository.store.MetadataCopies;
-import io.schemafence.repository.store.StoreException;
+import io.schemafence.store.MetadataCopies;
+import io.schemafence.store.StoreException;
 import java.io.IOException;
 import java.util.concurrent.ExecutorService;
 

@@ -22,7 +22,7 @@ import io.schemafence.protocol.log.LogStatus;
 import io.schemafence.protocol.task.BackgroundTasks;
 import io.schemafence.repository.manifest.NumberedKey;
 import io.schemafence.repository.manifest.ReferencedObjects;
-import io.schemafence.repository.store.StoreException;
+import io.schemafence.store.StoreException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

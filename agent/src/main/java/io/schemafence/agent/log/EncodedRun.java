@@ -3,7 +3,7 @@ package io.schemafence.agent.log;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.LogMark;
 import io.schemafence.protocol.format.LogRun;
-import io.schemafence.repository.store.ObjectContent;
+import io.schemafence.store.ObjectContent;
 import java.util.List;
 import java.util.Map;
 

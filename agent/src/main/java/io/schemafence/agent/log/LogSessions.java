@@ -2,13 +2,13 @@ package io.schemafence.agent.log;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import io.schemafence.agent.upload.KeySeries;
+import io.schemafence.agent.reuse.KeySeries;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.SessionId;
 import io.schemafence.protocol.log.ConfigureLogRequest;
 import io.schemafence.repository.pack.PackIndexes;
-import io.schemafence.repository.store.StoreErrorKind;
-import io.schemafence.repository.store.StoreException;
+import io.schemafence.store.StoreErrorKind;
+import io.schemafence.store.StoreException;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -12,7 +12,7 @@ import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.PluginClient;
 import io.schemafence.protocol.plugin.PluginException;
 import io.schemafence.protocol.task.BackgroundTasks;
-import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -11,7 +11,7 @@ import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.log.LogRecords;
 import io.schemafence.repository.pack.Blobs;
 import io.schemafence.repository.pack.PackIndexes;
-import io.schemafence.repository.store.ObjectContent;
+import io.schemafence.store.ObjectContent;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import io.schemafence.protocol.log.RetainedRun;
-import io.schemafence.repository.store.StoreException;
+import io.schemafence.store.StoreException;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -32,7 +32,7 @@ public interface StoredLog {
          * Stores the log up to {@code cut} at once, and returns {@link #listRuns} followed by the runs that reach it.
          *
          * @throws IOException if the log has ended before {@code cut} could be read
-         * @throws io.schemafence.repository.store.StoreException if a write fails; the log continues
+         * @throws io.schemafence.store.StoreException if a write fails; the log continues
          */
         List<StoredRun> awaitRuns(LogCut cut) throws IOException, InterruptedException;
 

@@ -1,7 +1,7 @@
 package io.schemafence.agent.rate;
 
-import io.schemafence.repository.store.ForwardingContent;
-import io.schemafence.repository.store.ObjectContent;
+import io.schemafence.store.ForwardingContent;
+import io.schemafence.store.ObjectContent;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,7 +1,7 @@
 package io.schemafence.agent.rate;
 
-import io.schemafence.repository.store.ObjectContent;
-import io.schemafence.repository.store.UploadLimiter;
+import io.schemafence.store.ObjectContent;
+import io.schemafence.store.UploadLimiter;
 
 /** Paces the writes of one run of the log. Thread-safe. See journal/log-runs.md. */
 public final class RunPacer {

@@ -1,6 +1,6 @@
 package io.schemafence.agent.rate;
 
-import io.schemafence.repository.store.ObjectContent;
+import io.schemafence.store.ObjectContent;
 import java.time.Duration;
 import java.util.concurrent.atomic.LongAdder;
 

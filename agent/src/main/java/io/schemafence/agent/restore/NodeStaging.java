@@ -15,7 +15,7 @@ import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.plugin.PluginClient;
 import io.schemafence.protocol.plugin.PluginException;
 import io.schemafence.protocol.schema.Grants;
-import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.store.ObjectStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;

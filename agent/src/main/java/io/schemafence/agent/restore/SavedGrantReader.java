@@ -7,7 +7,7 @@ import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.plugin.DecodeGrantsRequest;
 import io.schemafence.protocol.plugin.MergeInput;
 import io.schemafence.protocol.schema.Grants;
-import io.schemafence.repository.store.StoreException;
+import io.schemafence.store.StoreException;
 import java.io.IOException;
 import java.util.List;
 

@@ -2,7 +2,7 @@ package io.schemafence.agent.restore;
 
 import io.schemafence.agent.rate.Throttle;
 import io.schemafence.agent.restore.worker.SstableWorker;
-import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.store.ObjectStore;
 import java.util.concurrent.Semaphore;
 
 /** What all pipelines of a process share. Thread-safe. */

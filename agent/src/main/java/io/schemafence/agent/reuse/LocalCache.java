@@ -1,6 +1,6 @@
 package io.schemafence.agent.reuse;
 
-import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.store.ObjectKeys;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;

@@ -4,7 +4,7 @@ import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.SessionId;
 import io.schemafence.protocol.id.WriterId;
-import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.store.ObjectKeys;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;

@@ -3,7 +3,7 @@ package io.schemafence.agent.reuse;
 import io.schemafence.repository.manifest.NumberedKey;
 import io.schemafence.repository.manifest.ObjectListing;
 import io.schemafence.repository.manifest.ReferencedObjects;
-import io.schemafence.repository.store.MetadataCopies;
+import io.schemafence.store.MetadataCopies;
 import java.util.Collection;
 
 /** A condition that a pack or segment must meet before a manifest references it. */

@@ -4,6 +4,7 @@ import com.google.protobuf.Empty;
 import io.grpc.stub.StreamObserver;
 import io.schemafence.agent.backup.CallErrors;
 import io.schemafence.protocol.plugin.PluginClient;
+import io.schemafence.protocol.plugin.SchemaMethods;
 import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
 import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
 import io.schemafence.protocol.schema.DescribeSchemaRequest;
@@ -14,7 +15,6 @@ import io.schemafence.protocol.schema.NodeSchemaChangesGrpc;
 import io.schemafence.protocol.schema.ReadGrantsRequest;
 import io.schemafence.protocol.schema.ReserveTableCapacityRequest;
 import io.schemafence.protocol.schema.SchemaDescription;
-import io.schemafence.protocol.schema.SchemaMethods;
 import io.schemafence.protocol.schema.TableInspection;
 import java.time.Duration;
 

@@ -1,6 +1,7 @@
 package io.schemafence.agent.upload;
 
 import io.schemafence.agent.rate.Throttle;
+import io.schemafence.agent.reuse.KeySeries;
 import io.schemafence.agent.reuse.ReuseScope;
 import io.schemafence.agent.source.SourceEntry;
 import io.schemafence.agent.source.SourceFile;

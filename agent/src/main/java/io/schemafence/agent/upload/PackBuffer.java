@@ -3,7 +3,7 @@ package io.schemafence.agent.upload;
 import io.schemafence.protocol.format.Extent;
 import io.schemafence.repository.pack.Blobs;
 import io.schemafence.repository.pack.PackIndexes;
-import io.schemafence.repository.store.ObjectContent;
+import io.schemafence.store.ObjectContent;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package io.schemafence.agent.upload;
 
+import io.schemafence.agent.reuse.KeySeries;
 import io.schemafence.agent.reuse.ReuseIndex;
 import io.schemafence.agent.reuse.ReuseScope;
 import io.schemafence.agent.reuse.StoredEntry;

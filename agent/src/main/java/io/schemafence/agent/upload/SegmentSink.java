@@ -1,6 +1,7 @@
 package io.schemafence.agent.upload;
 
 import io.schemafence.agent.reuse.EntrySummary;
+import io.schemafence.agent.reuse.KeySeries;
 import io.schemafence.agent.reuse.Segment;
 import io.schemafence.agent.reuse.SegmentCache;
 import io.schemafence.agent.reuse.StoredEntry;

@@ -3,7 +3,7 @@ package io.schemafence.agent.upload;
 import io.schemafence.agent.reuse.ReuseIndexLoader;
 import io.schemafence.agent.reuse.SegmentCache;
 import io.schemafence.agent.source.SourceReader;
-import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.store.ObjectStore;
 import java.util.concurrent.BlockingDeque;
 
 /** What all uploads of one agent share. */

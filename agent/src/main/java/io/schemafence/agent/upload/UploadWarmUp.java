@@ -17,7 +17,7 @@ import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.repository.manifest.NodeManifests;
-import io.schemafence.repository.store.MemoryObjectStore;
+import io.schemafence.store.MemoryObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.schemafence.protocol.log.LogPosition;
-import io.schemafence.repository.store.StoreErrorKind;
-import io.schemafence.repository.store.StoreException;
+import io.schemafence.store.StoreErrorKind;
+import io.schemafence.store.StoreException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Random;

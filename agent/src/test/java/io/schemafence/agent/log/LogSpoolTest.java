@@ -9,7 +9,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.schemafence.repository.RepositorySettings;
 import io.schemafence.repository.encryption.Keysets;
-import io.schemafence.repository.store.S3Settings;
+import io.schemafence.store.s3.S3Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -18,7 +18,7 @@ import io.schemafence.repository.manifest.NodeManifestReader;
 import io.schemafence.repository.manifest.SegmentReader;
 import io.schemafence.repository.pack.PackIndexes;
 import io.schemafence.repository.pack.PackReader;
-import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.store.ObjectKeys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

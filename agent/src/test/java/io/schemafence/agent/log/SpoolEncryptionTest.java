@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.schemafence.protocol.log.ReadLogResponse;
 import io.schemafence.repository.RepositorySettings;
 import io.schemafence.repository.encryption.Keysets;
-import io.schemafence.repository.store.S3Settings;
+import io.schemafence.store.s3.S3Settings;
 import java.nio.file.Path;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.io.TempDir;

@@ -3,11 +3,11 @@ package io.schemafence.agent.rate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
-import io.schemafence.repository.store.ForwardingObjectStore;
-import io.schemafence.repository.store.MemoryObjectStore;
-import io.schemafence.repository.store.ObjectContent;
-import io.schemafence.repository.store.StoreException;
-import io.schemafence.repository.store.UploadLimiter;
+import io.schemafence.store.ForwardingObjectStore;
+import io.schemafence.store.MemoryObjectStore;
+import io.schemafence.store.ObjectContent;
+import io.schemafence.store.StoreException;
+import io.schemafence.store.UploadLimiter;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
 import io.schemafence.protocol.plugin.ClientLatencySample;
-import io.schemafence.repository.store.ObjectContent;
+import io.schemafence.store.ObjectContent;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;

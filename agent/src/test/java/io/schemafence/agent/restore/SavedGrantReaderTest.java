@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemafence.agent.backup.CallErrors;
 import io.schemafence.protocol.error.AgentException.Kind;
-import io.schemafence.repository.store.ObjectNotFoundException;
-import io.schemafence.repository.store.StoreErrorKind;
-import io.schemafence.repository.store.StoreException;
+import io.schemafence.store.ObjectNotFoundException;
+import io.schemafence.store.StoreErrorKind;
+import io.schemafence.store.StoreException;
 import org.junit.jupiter.api.Test;
 
 class SavedGrantReaderTest {

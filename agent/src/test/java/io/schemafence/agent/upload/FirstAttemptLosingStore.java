@@ -2,10 +2,10 @@ package io.schemafence.agent.upload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.schemafence.repository.store.ForwardingObjectStore;
-import io.schemafence.repository.store.MetadataCopies;
-import io.schemafence.repository.store.ObjectContent;
-import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.store.ForwardingObjectStore;
+import io.schemafence.store.MetadataCopies;
+import io.schemafence.store.ObjectContent;
+import io.schemafence.store.ObjectStore;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
 import io.schemafence.agent.validation.Crc32Combiner;
-import io.schemafence.repository.store.StoreException;
-import io.schemafence.repository.store.StoredObject;
+import io.schemafence.store.StoreException;
+import io.schemafence.store.StoredObject;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;

@@ -9,7 +9,7 @@ import com.google.common.io.ByteStreams;
 import io.schemafence.protocol.format.TableFinding;
 import io.schemafence.protocol.plugin.CompressionHeader;
 import io.schemafence.protocol.plugin.ExpectedContent;
-import io.schemafence.repository.store.StoreException;
+import io.schemafence.store.StoreException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;

@@ -2,7 +2,7 @@ package io.schemafence.agent.upload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.schemafence.repository.store.MemoryObjectStore;
+import io.schemafence.store.MemoryObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.cli.client.ApiCall;
 import io.schemafence.cli.command.ExitCode;
 import io.schemafence.cli.command.Subcommand;
-import io.schemafence.manager.history.SchemaHistory;
+import io.schemafence.manager.api.SchemaHistory;
 import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.repository.Repository;
 import io.schemafence.repository.backup.BackupViews;

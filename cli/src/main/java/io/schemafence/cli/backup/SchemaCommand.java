@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.cli.client.ApiCall;
 import io.schemafence.cli.command.ExitCode;
 import io.schemafence.cli.command.Subcommand;
-import io.schemafence.manager.history.SchemaHistory;
+import io.schemafence.manager.api.SchemaHistory;
 import io.schemafence.repository.cql.SchemaDifference;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;

@@ -3,7 +3,7 @@ package io.schemafence.cli.config;
 import io.schemafence.cli.client.ClientSettings;
 import io.schemafence.manager.api.ApiException;
 import io.schemafence.repository.RepositorySettings;
-import io.schemafence.repository.store.S3Settings;
+import io.schemafence.store.s3.S3Settings;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;

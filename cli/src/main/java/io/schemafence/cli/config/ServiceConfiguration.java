@@ -1,11 +1,11 @@
 package io.schemafence.cli.config;
 
 import io.schemafence.agent.AgentSettings;
-import io.schemafence.manager.ManagerSettings;
 import io.schemafence.manager.api.ApiSettings;
 import io.schemafence.manager.backup.BackupSettings;
 import io.schemafence.manager.cluster.AgentConnectionSettings;
 import io.schemafence.manager.schedule.BackupSchedule;
+import io.schemafence.manager.settings.ManagerSettings;
 import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.protocol.tls.TlsFiles;

@@ -8,7 +8,6 @@ import io.javalin.http.HttpStatus;
 import io.schemafence.manager.Manager;
 import io.schemafence.manager.backup.BackupRequest;
 import io.schemafence.manager.backup.BackupService;
-import io.schemafence.manager.history.SchemaHistory;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.Repository;

@@ -1,8 +1,8 @@
 package io.schemafence.manager.api;
 
 import com.google.common.base.Throwables;
-import io.schemafence.repository.store.StoreErrorKind;
-import io.schemafence.repository.store.StoreException;
+import io.schemafence.store.StoreErrorKind;
+import io.schemafence.store.StoreException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.Callable;

@@ -5,7 +5,7 @@ import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import io.schemafence.manager.status.TimedStoreCalls;
 import io.schemafence.repository.catalog.Catalog;
-import io.schemafence.repository.store.StoreException;
+import io.schemafence.store.StoreException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Supplier;

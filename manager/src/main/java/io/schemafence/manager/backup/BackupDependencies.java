@@ -9,7 +9,7 @@ import io.schemafence.manager.eventloop.TaskQueue;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.schema.SchemaStore;
-import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.store.ObjectStore;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 

@@ -4,7 +4,7 @@ import io.schemafence.manager.cluster.ClusterOwnership;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.schema.SchemaStore;
-import io.schemafence.repository.store.MemoryObjectStore;
+import io.schemafence.store.MemoryObjectStore;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.List;

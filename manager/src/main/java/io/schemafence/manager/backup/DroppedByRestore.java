@@ -1,6 +1,5 @@
 package io.schemafence.manager.backup;
 
-import io.schemafence.manager.restore.ReplacementHistory;
 import io.schemafence.manager.restore.plan.RestorePlanner;
 import io.schemafence.manager.restore.plan.TableName;
 import io.schemafence.manager.restore.plan.TablePlans;

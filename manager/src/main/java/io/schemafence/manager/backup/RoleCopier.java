@@ -15,7 +15,7 @@ import io.schemafence.protocol.plugin.TableImage;
 import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.repository.pack.Blobs;
 import io.schemafence.repository.pack.Extents;
-import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.store.ObjectKeys;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -5,8 +5,8 @@ import com.google.common.cache.CacheBuilder;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.id.WriterId;
-import io.schemafence.repository.backup.RootManifests;
-import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.repository.manifest.RootManifests;
+import io.schemafence.store.ObjectStore;
 
 /** Keeps the newest root manifests, which are immutable, so that a backup starts and is shown without reading one. */
 public final class RootManifestCache {

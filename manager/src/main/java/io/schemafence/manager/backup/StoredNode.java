@@ -6,11 +6,11 @@ import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.manifest.ReferencedObjects;
-import io.schemafence.repository.store.ObjectNotFoundException;
-import io.schemafence.repository.store.ObjectStore;
-import io.schemafence.repository.store.StoreErrorKind;
-import io.schemafence.repository.store.StoreException;
 import io.schemafence.repository.verify.DamageRecorder;
+import io.schemafence.store.ObjectNotFoundException;
+import io.schemafence.store.ObjectStore;
+import io.schemafence.store.StoreErrorKind;
+import io.schemafence.store.StoreException;
 import java.util.List;
 
 /** A node manifest that the manager has read back from the repository. */

@@ -12,7 +12,7 @@ import io.schemafence.repository.catalog.PointEvents;
 import io.schemafence.repository.catalog.PointSeries;
 import io.schemafence.repository.catalog.RecoveryPoints;
 import io.schemafence.repository.catalog.SeriesUsage;
-import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.store.ObjectStore;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.HashSet;

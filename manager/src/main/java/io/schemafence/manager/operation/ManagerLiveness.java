@@ -1,8 +1,8 @@
 package io.schemafence.manager.operation;
 
 import io.schemafence.repository.catalog.Heartbeats;
-import io.schemafence.repository.store.ObjectKeys;
-import io.schemafence.repository.store.StoreException;
+import io.schemafence.store.ObjectKeys;
+import io.schemafence.store.StoreException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -16,7 +16,7 @@ import io.schemafence.repository.catalog.RestoreEntry;
 import io.schemafence.repository.catalog.RestoreNode;
 import io.schemafence.repository.catalog.RestorePhase;
 import io.schemafence.repository.catalog.RestoreProgress;
-import io.schemafence.repository.store.StoreException;
+import io.schemafence.store.StoreException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;

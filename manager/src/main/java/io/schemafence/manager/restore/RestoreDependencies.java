@@ -7,7 +7,7 @@ import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.manager.eventloop.TaskQueue;
 import io.schemafence.manager.restore.node.TargetNodes;
 import io.schemafence.repository.catalog.Catalog;
-import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.store.ObjectStore;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Supplier;

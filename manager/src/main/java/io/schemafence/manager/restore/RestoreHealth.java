@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Maps;
+import io.schemafence.manager.backup.ReplacementHistory;
 import io.schemafence.manager.cluster.ClusterView;
 import io.schemafence.manager.restore.fill.FillRecordFormat;
 import io.schemafence.manager.restore.plan.TableName;

@@ -1,8 +1,8 @@
 package io.schemafence.manager.status;
 
 import io.schemafence.manager.status.SystemStatus.Problem;
-import io.schemafence.repository.store.StoreErrorKind;
-import io.schemafence.repository.store.StoreException;
+import io.schemafence.store.StoreErrorKind;
+import io.schemafence.store.StoreException;
 import java.util.List;
 import java.util.Optional;
 

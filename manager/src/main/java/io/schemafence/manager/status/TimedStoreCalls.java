@@ -2,8 +2,8 @@ package io.schemafence.manager.status;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import io.schemafence.repository.store.StoreErrorKind;
-import io.schemafence.repository.store.StoreException;
+import io.schemafence.store.StoreErrorKind;
+import io.schemafence.store.StoreException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;

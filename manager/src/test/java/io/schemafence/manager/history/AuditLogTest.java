@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.ControlEvents;
-import io.schemafence.repository.store.MemoryObjectStore;
-import io.schemafence.repository.store.ObjectStore;
-import io.schemafence.repository.store.StoredObject;
+import io.schemafence.store.MemoryObjectStore;
+import io.schemafence.store.ObjectStore;
+import io.schemafence.store.StoredObject;
 import java.time.Clock;
 import java.util.List;
 import java.util.stream.LongStream;

@@ -14,7 +14,7 @@ import io.schemafence.repository.catalog.Heartbeats;
 import io.schemafence.repository.catalog.ManagerPolicy;
 import io.schemafence.repository.catalog.RetentionPolicy;
 import io.schemafence.repository.catalog.ScheduleSlot;
-import io.schemafence.repository.store.MemoryObjectStore;
+import io.schemafence.store.MemoryObjectStore;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;

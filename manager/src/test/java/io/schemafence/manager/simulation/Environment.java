@@ -1,7 +1,7 @@
 package io.schemafence.manager.simulation;
 
 import io.schemafence.repository.catalog.LogPolicy;
-import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.store.ObjectStore;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;

@@ -1,14 +1,14 @@
 package io.schemafence.manager.simulation;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.schemafence.repository.store.ForwardingObjectStore;
-import io.schemafence.repository.store.MemoryObjectStore;
-import io.schemafence.repository.store.ObjectContent;
-import io.schemafence.repository.store.ObjectStore;
-import io.schemafence.repository.store.StoreErrorKind;
-import io.schemafence.repository.store.StoreException;
-import io.schemafence.repository.store.StoredObject;
-import io.schemafence.repository.store.UnknownOutcomeException;
+import io.schemafence.store.ForwardingObjectStore;
+import io.schemafence.store.MemoryObjectStore;
+import io.schemafence.store.ObjectContent;
+import io.schemafence.store.ObjectStore;
+import io.schemafence.store.StoreErrorKind;
+import io.schemafence.store.StoreException;
+import io.schemafence.store.StoredObject;
+import io.schemafence.store.UnknownOutcomeException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Collection;

@@ -15,7 +15,7 @@ import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.catalog.RestoreEntry;
 import io.schemafence.repository.catalog.RestoreEvents;
 import io.schemafence.repository.catalog.ScheduleSlot;
-import io.schemafence.repository.store.StoreException;
+import io.schemafence.store.StoreException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;

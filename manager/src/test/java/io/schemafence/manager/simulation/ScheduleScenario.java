@@ -15,7 +15,7 @@ import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.Heartbeats;
 import io.schemafence.repository.catalog.ManagerPolicy;
 import io.schemafence.repository.catalog.RetentionPolicy;
-import io.schemafence.repository.store.StoreException;
+import io.schemafence.store.StoreException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;

@@ -40,7 +40,7 @@ import io.schemafence.repository.cleanup.Cleanup;
 import io.schemafence.repository.cleanup.CleanupOptions;
 import io.schemafence.repository.cleanup.CleanupReport;
 import io.schemafence.repository.retention.Expiry;
-import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.store.ObjectStore;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;

@@ -12,7 +12,7 @@ import io.schemafence.repository.catalog.CatalogRecord;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.ClusterMatch;
 import io.schemafence.repository.catalog.ScheduleSlot;
-import io.schemafence.repository.store.StoreException;
+import io.schemafence.store.StoreException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.schemafence.plugin.fill;
 
 import com.google.common.cache.CacheBuilder;
 import io.schemafence.plugin.node.PluginThreads;
-import io.schemafence.plugin.replica.MetadataLogReader;
-import io.schemafence.plugin.replica.MetadataLogReader.LogEntry;
+import io.schemafence.plugin.schema.MetadataLogReader;
+import io.schemafence.plugin.schema.MetadataLogReader.LogEntry;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;

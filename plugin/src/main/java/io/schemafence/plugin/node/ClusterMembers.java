@@ -20,7 +20,7 @@ import org.apache.cassandra.utils.FBUtilities;
 public final class ClusterMembers {
     private ClusterMembers() {}
 
-    static List<ClusterMember> listMembers(ClusterMetadata metadata) {
+    public static List<ClusterMember> listMembers(ClusterMetadata metadata) {
         return streamMemberIds(metadata)
                 .map(id -> describeMember(metadata, id).build())
                 .toList();
@@ -38,7 +38,7 @@ public final class ClusterMembers {
     }
 
     /** Counts the nodes that are up and accept clients. */
-    static int countLiveMembers(ClusterMetadata metadata) {
+    public static int countLiveMembers(ClusterMetadata metadata) {
         return (int) streamMemberIds(metadata)
                 .filter(id -> !NodeState.isPreJoin(metadata.directory.peerState(id))
                         && isAlive(metadata.directory.endpoint(id)))
@@ -49,7 +49,7 @@ public final class ClusterMembers {
         return new HostId(metadata.directory.hostId(id)).toBytes();
     }
 
-    static ClusterMember.Builder describeMember(ClusterMetadata metadata, NodeId id) {
+    public static ClusterMember.Builder describeMember(ClusterMetadata metadata, NodeId id) {
         InetAddressAndPort endpoint = metadata.directory.endpoint(id);
         if (endpoint == null) {
             throw new PluginException(CallStatus.Code.UNAVAILABLE, "The node has left the cluster");

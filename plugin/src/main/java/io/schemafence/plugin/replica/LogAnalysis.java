@@ -7,6 +7,8 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import io.schemafence.plugin.node.PluginThreads;
+import io.schemafence.plugin.schema.LoggedStatement;
+import io.schemafence.plugin.schema.MetadataLogReader;
 import io.schemafence.protocol.format.DataGap;
 import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.plugin.LogSummary;

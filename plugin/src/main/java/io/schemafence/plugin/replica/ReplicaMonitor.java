@@ -2,6 +2,7 @@ package io.schemafence.plugin.replica;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.schemafence.plugin.metadata.SchemaBarrier;
+import io.schemafence.plugin.schema.MetadataLogReader;
 import io.schemafence.protocol.fill.FillRecord;
 import io.schemafence.protocol.format.DataGap;
 import io.schemafence.protocol.format.DataGapReport;

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.schemafence.plugin.base.BasePlan;
 import io.schemafence.plugin.memtable.MemtableCapture;
 import io.schemafence.plugin.metadata.DecidedMetadata;
-import io.schemafence.plugin.node.NodeStateReader;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.plugin.CallStatus;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
-import io.schemafence.plugin.replica.MetadataLogReader.LogEntry;
 import io.schemafence.plugin.schema.FilterHistory.FieldRename;
 import io.schemafence.plugin.schema.FilterHistoryReader.LogSource;
+import io.schemafence.plugin.schema.MetadataLogReader.LogEntry;
 import io.schemafence.plugin.worker.WorkerMain;
 import java.nio.ByteBuffer;
 import java.util.List;

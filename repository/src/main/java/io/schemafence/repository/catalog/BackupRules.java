@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.SessionId;
-import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.store.ObjectKeys;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

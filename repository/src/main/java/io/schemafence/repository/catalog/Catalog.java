@@ -2,11 +2,11 @@ package io.schemafence.repository.catalog;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
-import io.schemafence.repository.store.ObjectKeys;
-import io.schemafence.repository.store.ObjectNotFoundException;
-import io.schemafence.repository.store.ObjectStore;
-import io.schemafence.repository.store.StoreException;
-import io.schemafence.repository.store.UnknownOutcomeException;
+import io.schemafence.store.ObjectKeys;
+import io.schemafence.store.ObjectNotFoundException;
+import io.schemafence.store.ObjectStore;
+import io.schemafence.store.StoreException;
+import io.schemafence.store.UnknownOutcomeException;
 import java.time.Clock;
 import java.time.temporal.ChronoUnit;
 import java.util.Objects;

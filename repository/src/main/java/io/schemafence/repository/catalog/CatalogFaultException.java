@@ -1,6 +1,6 @@
 package io.schemafence.repository.catalog;
 
-import io.schemafence.repository.store.StoreException;
+import io.schemafence.store.StoreException;
 
 /** The stored catalog lacks records that it once had. Nothing is appended or deleted until they return or it is repaired. */
 public final class CatalogFaultException extends StoreException {

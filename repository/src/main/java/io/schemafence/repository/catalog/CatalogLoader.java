@@ -1,9 +1,9 @@
 package io.schemafence.repository.catalog;
 
 import io.schemafence.protocol.id.WriterId;
-import io.schemafence.repository.store.ObjectKeys;
-import io.schemafence.repository.store.ObjectStore;
-import io.schemafence.repository.store.StoredObject;
+import io.schemafence.store.ObjectKeys;
+import io.schemafence.store.ObjectStore;
+import io.schemafence.store.StoredObject;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -3,7 +3,7 @@ package io.schemafence.repository.catalog;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
-import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.store.ObjectStore;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Collectors;

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.protocol.id.BackupId;
-import io.schemafence.repository.store.ObjectStore;
-import io.schemafence.repository.store.StoreException;
+import io.schemafence.store.ObjectStore;
+import io.schemafence.store.StoreException;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;

@@ -1,13 +1,13 @@
 package io.schemafence.repository.catalog;
 
-import io.schemafence.repository.store.CorruptObjectException;
-import io.schemafence.repository.store.MetadataCopies;
-import io.schemafence.repository.store.ObjectContent;
-import io.schemafence.repository.store.ObjectKeys;
-import io.schemafence.repository.store.ObjectStore;
-import io.schemafence.repository.store.ObjectWrites;
-import io.schemafence.repository.store.StoreException;
-import io.schemafence.repository.store.StoredObject;
+import io.schemafence.store.CorruptObjectException;
+import io.schemafence.store.MetadataCopies;
+import io.schemafence.store.ObjectContent;
+import io.schemafence.store.ObjectKeys;
+import io.schemafence.store.ObjectStore;
+import io.schemafence.store.ObjectWrites;
+import io.schemafence.store.StoreException;
+import io.schemafence.store.StoredObject;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -1,10 +1,10 @@
 package io.schemafence.repository.catalog;
 
-import io.schemafence.repository.store.ObjectContent;
-import io.schemafence.repository.store.ObjectKeys;
-import io.schemafence.repository.store.ObjectStore;
-import io.schemafence.repository.store.ObjectWrites;
-import io.schemafence.repository.store.StoredObject;
+import io.schemafence.store.ObjectContent;
+import io.schemafence.store.ObjectKeys;
+import io.schemafence.store.ObjectStore;
+import io.schemafence.store.ObjectWrites;
+import io.schemafence.store.StoredObject;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -5,7 +5,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.repository.cql.SystemKeyspaces;
-import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

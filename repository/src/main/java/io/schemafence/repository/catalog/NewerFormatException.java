@@ -1,6 +1,6 @@
 package io.schemafence.repository.catalog;
 
-import io.schemafence.repository.store.StoreException;
+import io.schemafence.store.StoreException;
 
 /** A catalog object is intact, but this version must not interpret it or write after it. */
 final class NewerFormatException extends StoreException {

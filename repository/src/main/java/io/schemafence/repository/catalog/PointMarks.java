@@ -2,7 +2,7 @@ package io.schemafence.repository.catalog;
 
 import com.google.common.base.Splitter;
 import io.schemafence.protocol.id.BackupId;
-import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.store.ObjectStore;
 import java.util.Optional;
 
 /** Extends a {@link CatalogMarks catalog's mark} by a recovery point, which has no record. */

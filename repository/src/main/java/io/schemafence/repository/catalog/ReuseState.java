@@ -4,7 +4,7 @@ import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.SessionId;
 import io.schemafence.protocol.selection.TableSelection;
-import io.schemafence.repository.store.ObjectKeys;
+import io.schemafence.store.ObjectKeys;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;

@@ -1,8 +1,8 @@
 package io.schemafence.repository.catalog;
 
 import io.schemafence.protocol.id.SessionId;
-import io.schemafence.repository.store.ObjectKeys;
-import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.store.ObjectKeys;
+import io.schemafence.store.ObjectStore;
 import java.nio.charset.StandardCharsets;
 
 /**

@@ -1,13 +1,13 @@
 package io.schemafence.repository.catalog;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.schemafence.repository.store.ObjectContent;
-import io.schemafence.repository.store.ObjectKeys;
-import io.schemafence.repository.store.ObjectStore;
-import io.schemafence.repository.store.ObjectWrites;
-import io.schemafence.repository.store.StoreErrorKind;
-import io.schemafence.repository.store.StoreException;
-import io.schemafence.repository.store.StoredObject;
+import io.schemafence.store.ObjectContent;
+import io.schemafence.store.ObjectKeys;
+import io.schemafence.store.ObjectStore;
+import io.schemafence.store.ObjectWrites;
+import io.schemafence.store.StoreErrorKind;
+import io.schemafence.store.StoreException;
+import io.schemafence.store.StoredObject;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

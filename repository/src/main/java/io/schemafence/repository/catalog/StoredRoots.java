@@ -1,10 +1,10 @@
 package io.schemafence.repository.catalog;
 
 import io.schemafence.protocol.id.BackupId;
-import io.schemafence.repository.store.MetadataCopies;
-import io.schemafence.repository.store.ObjectKeys;
-import io.schemafence.repository.store.ObjectStore;
-import io.schemafence.repository.store.StoredObject;
+import io.schemafence.store.MetadataCopies;
+import io.schemafence.store.ObjectKeys;
+import io.schemafence.store.ObjectStore;
+import io.schemafence.store.StoredObject;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;

@@ -1,9 +1,9 @@
 package io.schemafence.repository.catalog;
 
-import io.schemafence.repository.store.ObjectContent;
-import io.schemafence.repository.store.ObjectKeys;
-import io.schemafence.repository.store.ObjectStore;
-import io.schemafence.repository.store.ObjectWrites;
+import io.schemafence.store.ObjectContent;
+import io.schemafence.store.ObjectKeys;
+import io.schemafence.store.ObjectStore;
+import io.schemafence.store.ObjectWrites;
 import java.util.List;
 
 /**

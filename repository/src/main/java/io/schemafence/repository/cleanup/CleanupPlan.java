@@ -7,7 +7,7 @@ import io.schemafence.protocol.id.WriterId;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ManagerPolicy;
-import io.schemafence.repository.store.StoreException;
+import io.schemafence.store.StoreException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

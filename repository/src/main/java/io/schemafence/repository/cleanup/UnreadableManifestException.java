@@ -2,7 +2,7 @@ package io.schemafence.repository.cleanup;
 
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.SessionId;
-import io.schemafence.repository.store.StoreException;
+import io.schemafence.store.StoreException;
 
 /** Cleanup cannot tell what a retained backup references. */
 final class UnreadableManifestException extends StoreException {

@@ -10,7 +10,6 @@ import io.schemafence.protocol.format.KeyspaceDefinition;
 import io.schemafence.protocol.format.MaskDefinition;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.UserTypeDefinition;
-import io.schemafence.repository.schema.TypeCompatibility;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

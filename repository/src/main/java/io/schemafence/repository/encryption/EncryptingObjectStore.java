@@ -1,10 +1,11 @@
 package io.schemafence.repository.encryption;
 
 import com.google.common.collect.Lists;
-import io.schemafence.repository.store.ForwardingObjectStore;
-import io.schemafence.repository.store.ObjectContent;
-import io.schemafence.repository.store.ObjectStore;
-import io.schemafence.repository.store.StoredObject;
+import io.schemafence.store.EncryptionKeyException;
+import io.schemafence.store.ForwardingObjectStore;
+import io.schemafence.store.ObjectContent;
+import io.schemafence.store.ObjectStore;
+import io.schemafence.store.StoredObject;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;

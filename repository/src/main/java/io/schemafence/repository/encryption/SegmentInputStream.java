@@ -1,6 +1,6 @@
 package io.schemafence.repository.encryption;
 
-import io.schemafence.repository.store.BlockInputStream;
+import io.schemafence.store.BlockInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;

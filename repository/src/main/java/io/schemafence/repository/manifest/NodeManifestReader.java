@@ -8,7 +8,7 @@ import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.SegmentReference;
 import io.schemafence.protocol.format.TableBase;
 import io.schemafence.protocol.id.TableId;
-import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;

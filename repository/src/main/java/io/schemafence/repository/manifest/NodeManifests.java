@@ -6,11 +6,11 @@ import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.SessionId;
 import io.schemafence.repository.pack.Blobs;
-import io.schemafence.repository.store.ObjectContent;
-import io.schemafence.repository.store.ObjectKeys;
-import io.schemafence.repository.store.ObjectStore;
-import io.schemafence.repository.store.ObjectWrites;
-import io.schemafence.repository.store.StoreException;
+import io.schemafence.store.ObjectContent;
+import io.schemafence.store.ObjectKeys;
+import io.schemafence.store.ObjectStore;
+import io.schemafence.store.ObjectWrites;
+import io.schemafence.store.StoreException;
 
 /** Writes and reads the top level of node manifests. {@link NodeManifestReader} reads their entries. */
 public final class NodeManifests {

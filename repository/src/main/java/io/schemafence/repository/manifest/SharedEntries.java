@@ -3,7 +3,7 @@ package io.schemafence.repository.manifest;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.Extent;
 import io.schemafence.protocol.format.StoredFile;
-import io.schemafence.repository.store.CorruptObjectException;
+import io.schemafence.store.CorruptObjectException;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -8,6 +8,7 @@ import io.schemafence.protocol.format.HeaderColumn;
 import io.schemafence.protocol.format.SerializationHeader;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.repository.cql.CqlTypes;
+import io.schemafence.repository.cql.TypeCompatibility;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

@@ -17,7 +17,7 @@ import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.manifest.SegmentReader;
 import io.schemafence.repository.pack.PackReader;
-import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;

@@ -2,9 +2,9 @@ package io.schemafence.repository.verify;
 
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.repository.manifest.ReferencedObjects;
-import io.schemafence.repository.store.CorruptObjectException;
-import io.schemafence.repository.store.ObjectKeys;
-import io.schemafence.repository.store.ObjectNotFoundException;
+import io.schemafence.store.CorruptObjectException;
+import io.schemafence.store.ObjectKeys;
+import io.schemafence.store.ObjectNotFoundException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

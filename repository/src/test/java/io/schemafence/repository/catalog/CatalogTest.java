@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemafence.protocol.id.BackupId;
-import io.schemafence.repository.store.CorruptObjectException;
-import io.schemafence.repository.store.FileObjectStore;
-import io.schemafence.repository.store.MeteredObjectStore;
-import io.schemafence.repository.store.ObjectStore;
-import io.schemafence.repository.store.StoredObject;
+import io.schemafence.store.CorruptObjectException;
+import io.schemafence.store.MeteredObjectStore;
+import io.schemafence.store.ObjectStore;
+import io.schemafence.store.StoredObject;
+import io.schemafence.store.file.FileObjectStore;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.repository.cleanup.RandomHistory;
-import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.store.ObjectStore;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;

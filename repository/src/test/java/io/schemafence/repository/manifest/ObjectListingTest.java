@@ -2,11 +2,11 @@ package io.schemafence.repository.manifest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.schemafence.repository.store.ForwardingObjectStore;
-import io.schemafence.repository.store.HedgingObjectStore;
-import io.schemafence.repository.store.MemoryObjectStore;
-import io.schemafence.repository.store.MeteredObjectStore;
-import io.schemafence.repository.store.StoredObject;
+import io.schemafence.store.ForwardingObjectStore;
+import io.schemafence.store.HedgingObjectStore;
+import io.schemafence.store.MemoryObjectStore;
+import io.schemafence.store.MeteredObjectStore;
+import io.schemafence.store.StoredObject;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;

@@ -13,7 +13,7 @@ import io.schemafence.protocol.agent.RestoreEstimate;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.repository.pack.PackReader;
-import io.schemafence.repository.store.ObjectStore;
+import io.schemafence.store.ObjectStore;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;

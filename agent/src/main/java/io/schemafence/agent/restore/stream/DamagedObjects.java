@@ -1,10 +1,10 @@
 package io.schemafence.agent.restore.stream;
 
 import com.google.common.base.Throwables;
-import io.schemafence.repository.encryption.EncryptionKeyException;
-import io.schemafence.repository.store.CorruptObjectException;
-import io.schemafence.repository.store.ObjectNotFoundException;
-import io.schemafence.repository.store.StoreException;
+import io.schemafence.store.CorruptObjectException;
+import io.schemafence.store.EncryptionKeyException;
+import io.schemafence.store.ObjectNotFoundException;
+import io.schemafence.store.StoreException;
 import java.util.Optional;
 
 /** Tells an object that is missing or corrupt from a store that is unavailable. */

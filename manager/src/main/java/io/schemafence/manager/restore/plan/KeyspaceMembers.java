@@ -7,7 +7,7 @@ import io.schemafence.protocol.format.AggregateDefinition;
 import io.schemafence.protocol.format.FunctionDefinition;
 import io.schemafence.protocol.format.KeyspaceDefinition;
 import io.schemafence.protocol.format.UserTypeDefinition;
-import io.schemafence.repository.schema.TypeCompatibility;
+import io.schemafence.repository.cql.TypeCompatibility;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;

@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import com.google.protobuf.ByteString;
 import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.TableDefinition;
-import io.schemafence.repository.schema.TypeCompatibility;
+import io.schemafence.repository.cql.TypeCompatibility;
 import java.util.Set;
 
 /** Relates the schema that an operator chose for a data-only backup to the newest one that the backup saved. */

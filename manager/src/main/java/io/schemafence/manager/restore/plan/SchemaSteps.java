@@ -15,7 +15,7 @@ import io.schemafence.protocol.schema.SchemaChange;
 import io.schemafence.protocol.schema.SchemaChange.Precondition;
 import io.schemafence.repository.cql.KeyspaceStatements;
 import io.schemafence.repository.cql.TableStatements;
-import io.schemafence.repository.schema.TypeCompatibility;
+import io.schemafence.repository.cql.TypeCompatibility;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

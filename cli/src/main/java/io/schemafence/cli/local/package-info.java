@@ -1,5 +1,0 @@
-/** The commands that run a cluster on this machine. */
-@NullMarked
-package io.schemafence.cli.local;
-
-import org.jspecify.annotations.NullMarked;

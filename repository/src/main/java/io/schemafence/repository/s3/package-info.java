@@ -1,5 +1,0 @@
-/** The object store on Amazon S3 and compatible servers. */
-@NullMarked
-package io.schemafence.repository.s3;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,283 @@
+package io.schemafence.testkit.bench;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.schemafence.store.ObjectStore;
+import io.schemafence.store.file.FileObjectStore;
+import io.schemafence.store.s3.S3ObjectStore;
+import io.schemafence.store.s3.S3Settings;
+import io.schemafence.testkit.cluster.ClusterSettings;
+import io.schemafence.testkit.cluster.LocalCluster;
+import io.schemafence.testkit.cluster.SubnetReservation;
+import io.schemafence.testkit.dataset.Dataset;
+import io.schemafence.testkit.dataset.RowChecker;
+import io.schemafence.testkit.dataset.RowClient;
+import io.schemafence.testkit.dataset.RowStream;
+import io.schemafence.testkit.dataset.StreamPrefix;
+import io.schemafence.testkit.process.Directories;
+import io.schemafence.testkit.process.JvmProfile;
+import io.schemafence.testkit.process.Polling;
+import io.schemafence.testkit.process.Unchecked;
+import io.schemafence.testkit.s3.MinioServer;
+import io.schemafence.testkit.s3.S3ProxyServer;
+import io.schemafence.testkit.s3.S3Server;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.DoubleSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The processes, directory and written rows of one benchmark. Closing it, from any thread, removes them all. */
+public final class BenchmarkEnvironment implements AutoCloseable {
+    private static final int NODE_PROCESSOR_COUNT = 4;
+
+    private final BenchmarkSettings settings;
+    private final Report report;
+    private final Dataset dataset;
+    private final Path directory;
+    private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+    private final List<StreamPrefix> writtenRows = new ArrayList<>();
+    private final String sourceSubnet;
+    private final String targetSubnet;
+    private final @Nullable S3Server server;
+    private final LocalCluster source;
+    private int nextStreamId;
+
+    /** Starts no process, so that the caller can first arrange for {@link #close} on Ctrl-C. */
+    public BenchmarkEnvironment(BenchmarkSettings settings, Report report) throws IOException {
+        this.settings = settings;
+        this.report = report;
+        dataset = new Dataset(
+                settings.shape().tableCount(),
+                settings.seed(),
+                settings.scenario().hasTraffic());
+        directory = Files.createTempDirectory(Files.createDirectories(settings.parentDirectory()), "bench");
+        resources.push(() -> Directories.deleteRecursively(directory));
+        sourceSubnet = register(SubnetReservation.reserveSubnet()).getSubnet();
+        targetSubnet = register(SubnetReservation.reserveSubnet()).getSubnet();
+        server = switch (settings.store()) {
+            case DIRECTORY -> null;
+            case MINIO -> register(new MinioServer(directory.resolve("store"), sourceSubnet + ".1"));
+            case S3PROXY -> register(new S3ProxyServer(directory.resolve("store"), sourceSubnet + ".1"));
+        };
+        source = createCluster("source", sourceSubnet);
+    }
+
+    /** Starts the store and the source cluster, and fills the tables with flushed rows. */
+    public void start() {
+        report.measureSeconds("set-up", () -> {
+            if (server != null) {
+                server.start();
+            }
+            source.start();
+            TestNodes.installSchema(source.getNode(1), dataset, settings.shape().nodeCount());
+            source.awaitSchemaAgreement();
+            writeInitialRows();
+            flushTables();
+        });
+    }
+
+    private void writeInitialRows() {
+        Shape shape = settings.shape();
+        if (settings.scenario() == Scenario.LARGE_FILES && shape.nodeCount() == 1) {
+            StreamPrefix rows =
+                    new StreamPrefix(createStream(shape.tableCount()), shape.totalBytes() / shape.rowBytes());
+            TestNodes.installSstables(source.getNode(1), rows);
+            writtenRows.add(rows);
+        } else {
+            writeRows(shape.tableCount(), shape.totalBytes());
+        }
+    }
+
+    public BenchmarkSettings getSettings() {
+        return settings;
+    }
+
+    public Report getReport() {
+        return report;
+    }
+
+    Dataset getDataset() {
+        return dataset;
+    }
+
+    public LocalCluster getSource() {
+        return source;
+    }
+
+    public List<StreamPrefix> getWrittenRows() {
+        return List.copyOf(writtenRows);
+    }
+
+    RowStream createStream(int tableCount) {
+        return new RowStream(
+                dataset, nextStreamId++, tableCount, settings.shape().rowBytes());
+    }
+
+    public void writeRows(int tableCount, long byteCount) {
+        StreamPrefix rows = new StreamPrefix(
+                createStream(tableCount), byteCount / settings.shape().rowBytes());
+        try (RowClient client = TestNodes.openClient(source.getNode(1))) {
+            client.writeRows(rows, sequence -> true);
+        }
+        writtenRows.add(rows);
+    }
+
+    public void flushTables() {
+        source.getNodes().parallelStream().forEach(TestNodes::flushAndCompact);
+    }
+
+    Peer createPeer(Peer.Tool tool) {
+        S3Server peerServer = requireNonNull(server);
+        return new Peer(
+                tool,
+                source.getNode(1),
+                peerServer.getEndpoint(),
+                S3Server.BUCKET + "/" + tool,
+                peerServer.getClientEnvironment());
+    }
+
+    /** Deletes what {@code tool} has stored and cached, so that its next backup is a first one. */
+    void deletePeerRepository(Peer.Tool tool) {
+        Directories.deleteRecursively(
+                requireNonNull(server).getBucketDirectory().resolve(tool.toString()));
+        Directories.deleteRecursively(source.getNode(1).getDirectory().resolve(tool.toString()));
+    }
+
+    /** Returns the rate at which the store accepts as many bytes as the tables hold, in megabytes per second. */
+    double measureStoreWrite() {
+        Path root = server == null ? directory : server.getBucketDirectory();
+        try (ObjectStore store = openStore()) {
+            return Roofline.measureStoreWrite(store, settings.shape().totalBytes());
+        } finally {
+            Directories.deleteRecursively(root.resolve(Roofline.KEY_PREFIX));
+        }
+    }
+
+    /** Returns the rate at which the store alone serves the repository's objects. */
+    double measureStoreRead() {
+        try (ObjectStore store = openStore()) {
+            return Roofline.measureStoreRead(store, server == null ? "repository/" : "schemafence/");
+        }
+    }
+
+    private ObjectStore openStore() {
+        return server == null
+                ? new FileObjectStore(directory)
+                : new S3ObjectStore(
+                        server.getRepositoryUri(""),
+                        S3Settings.forEndpoint(server.getEndpoint(), S3Server.ACCESS_KEY, S3Server.SECRET_KEY));
+    }
+
+    /** Deletes a backup, and frees its disk space at once. */
+    void deleteBackup(String backupId) {
+        source.getCli().runJson("expire", backupId, "--yes");
+        source.getCli().runJson("cleanup");
+        if (server instanceof MinioServer minio) {
+            minio.emptyTrash();
+        }
+    }
+
+    /** Times {@code schemafence backup}, which must end as restorable, and returns the backup's ID. */
+    public String measureBackup(String name) {
+        long startNanos = System.nanoTime();
+        return BackupFigures.reportBackup(
+                report, name, startNanos, source.getCli().runJson("backup"));
+    }
+
+    /** Restores {@code backupId} into a new cluster, records the time, and checks every row. */
+    public void checkBackup(String backupId, List<StreamPrefix> acknowledgedRows) {
+        checkRestore(
+                "restore", acknowledgedRows, (target, client) -> target.getCli().runJson("restore", backupId));
+    }
+
+    /** Times {@code restore} on a new, empty cluster, and then checks every row there. */
+    void checkRestore(String name, List<StreamPrefix> acknowledgedRows, BiConsumer<LocalCluster, RowClient> restore) {
+        runOnEmptyCluster((target, client) -> {
+            double startCpuSeconds = getCpuSeconds(target);
+            double nodeStartCpuSeconds = ProcessUsage.getCpuSeconds(target.getNode(1));
+            double agentStartCpuSeconds = ProcessUsage.getCpuSeconds(target.getAgent(1));
+            report.measureSeconds(name, () -> restore.accept(target, client));
+            report.addSample(name + " CPU s", getCpuSeconds(target) - startCpuSeconds);
+            report.addSample(name + " node CPU s", ProcessUsage.getCpuSeconds(target.getNode(1)) - nodeStartCpuSeconds);
+            report.addSample(
+                    name + " agent CPU s", ProcessUsage.getCpuSeconds(target.getAgent(1)) - agentStartCpuSeconds);
+            report.addSample("checked rows", (double)
+                    new RowChecker(dataset, acknowledgedRows).checkTables(client, index -> true));
+        });
+    }
+
+    /** Starts a cluster on the same repository, passes it to {@code action} with a client, and deletes it. */
+    void runOnEmptyCluster(BiConsumer<LocalCluster, RowClient> action) {
+        LocalCluster target = createCluster("target", targetSubnet);
+        target.start();
+        try (target;
+                RowClient client = TestNodes.openClient(target.getNode(1))) {
+            awaitIdleServices(target);
+            action.accept(target, client);
+        }
+        Directories.deleteRecursively(target.getDirectory());
+    }
+
+    /** Agents and managers warm up after they start, which must not count as a restore's CPU time, least of all a peer's. */
+    private static void awaitIdleServices(LocalCluster cluster) {
+        DoubleSupplier cpuSeconds = () -> Stream.concat(cluster.getAgents().stream(), cluster.getManagers().stream())
+                .mapToDouble(ProcessUsage::getCpuSeconds)
+                .average()
+                .orElse(0);
+        Polling.waitUntil(
+                "agents and managers use under 10% of a core each",
+                () -> {
+                    double startCpuSeconds = cpuSeconds.getAsDouble();
+                    Thread.sleep(300);
+                    return cpuSeconds.getAsDouble() - startCpuSeconds < 0.03;
+                });
+    }
+
+    /** Returns the CPU time of everything but the store: nodes, agents, managers and ended commands. */
+    static double getCpuSeconds(LocalCluster cluster) {
+        return ProcessUsage.getEndedChildrenCpuSeconds()
+                + Stream.of(cluster.getNodes(), cluster.getAgents(), cluster.getManagers())
+                        .flatMap(List::stream)
+                        .mapToDouble(ProcessUsage::getCpuSeconds)
+                        .sum();
+    }
+
+    private LocalCluster createCluster(String name, String subnet) {
+        ClusterSettings.Builder cluster = ClusterSettings.builder()
+                .subnet(subnet)
+                .nodeCount(settings.shape().nodeCount())
+                .managerCount(settings.scenario() == Scenario.FAULTS ? 2 : 1)
+                .continuous(settings.scenario().hasTraffic())
+                .profile(JvmProfile.STANDARD)
+                .repository(directory.resolve("repository").toUri())
+                .configureNodes(node -> TestNodes.configureNode(node)
+                        .heap(settings.shape().heap())
+                        .addJvmFlags("-XX:ActiveProcessorCount=" + NODE_PROCESSOR_COUNT));
+        if (server != null) {
+            server.configureCluster(cluster, "schemafence");
+        }
+        settings.config().forEach(cluster::putConfig);
+        return register(LocalCluster.create(directory.resolve(name), cluster.build()));
+    }
+
+    private synchronized <T extends AutoCloseable> T register(T resource) {
+        checkState(!resources.isEmpty(), "the benchmark is closed");
+        resources.push(resource);
+        return resource;
+    }
+
+    @Override
+    public synchronized void close() {
+        while (!resources.isEmpty()) {
+            Unchecked.run(resources.pop()::close);
+        }
+    }
+}

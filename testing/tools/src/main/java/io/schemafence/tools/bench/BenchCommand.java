@@ -1,0 +1,64 @@
+package io.schemafence.tools.bench;
+
+import io.schemafence.testkit.bench.Scenario;
+import picocli.CommandLine.Command;
+
+/** Groups the benchmarks. Their options stay stable, so that any two commits can be compared. */
+@Command(
+        name = "bench",
+        description = "Run a benchmark on real Cassandra, and print its main figure last.",
+        subcommands = {
+            BenchCommand.Small.class,
+            BenchCommand.ManyTables.class,
+            BenchCommand.LargeFiles.class,
+            BenchCommand.Loaded.class,
+            BenchCommand.Faults.class,
+            BenchCommand.Restore.class,
+            CommandsCommand.class,
+            DensityCommand.class,
+            HistoryCommand.class,
+            RingCommand.class
+        })
+public final class BenchCommand {
+    @Command(name = "small", description = "Back up one node with 1,000 tables, of which 100 change.")
+    static final class Small extends ScenarioCommand {
+        Small() {
+            super(Scenario.SMALL);
+        }
+    }
+
+    @Command(name = "many-tables", description = "Back up one node with 9,000 tables, of which 3,000 change.")
+    static final class ManyTables extends ScenarioCommand {
+        ManyTables() {
+            super(Scenario.MANY_TABLES);
+        }
+    }
+
+    @Command(name = "large-files", description = "Back up and restore one node with 20 GB in large SSTables.")
+    static final class LargeFiles extends ScenarioCommand {
+        LargeFiles() {
+            super(Scenario.LARGE_FILES);
+        }
+    }
+
+    @Command(name = "loaded", description = "Measure client latency while three nodes back up under traffic.")
+    static final class Loaded extends ScenarioCommand {
+        Loaded() {
+            super(Scenario.LOADED);
+        }
+    }
+
+    @Command(name = "faults", description = "Back up three nodes under traffic while one process fails.")
+    static final class Faults extends ScenarioCommand {
+        Faults() {
+            super(Scenario.FAULTS);
+        }
+    }
+
+    @Command(name = "restore", description = "Restore 1,000 tables to an empty cluster, and one to the live cluster.")
+    static final class Restore extends ScenarioCommand {
+        Restore() {
+            super(Scenario.RESTORE);
+        }
+    }
+}

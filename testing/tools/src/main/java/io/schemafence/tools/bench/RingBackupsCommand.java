@@ -1,0 +1,78 @@
+package io.schemafence.tools.bench;
+
+import static io.schemafence.protocol.input.InvalidInputException.checkInput;
+
+import io.schemafence.testkit.bench.LatencyComparison;
+import io.schemafence.testkit.bench.Report;
+import io.schemafence.testkit.bench.WallClock;
+import io.schemafence.testkit.dataset.RowClient;
+import io.schemafence.testkit.dataset.Traffic;
+import io.schemafence.testkit.scale.Ring;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Times backups of a ring under traffic. Their request times are predictable, so that {@code fault} can hit one. */
+@Command(name = "backups", description = "Write one stream at a fixed rate, and measure the time to restorable.")
+final class RingBackupsCommand implements Callable<Integer> {
+    @Mixin
+    RingOptions options = new RingOptions();
+
+    @Mixin
+    TrafficOptions trafficOptions = new TrafficOptions();
+
+    @Mixin
+    BackupRequestOption requestOption = new BackupRequestOption();
+
+    @Option(names = "--runs", paramLabel = "COUNT", description = "Timed backups (default: ${DEFAULT-VALUE}).")
+    int runCount = 20;
+
+    @Option(
+            names = "--interval-seconds",
+            paramLabel = "SECONDS",
+            description = "Request each backup at the next multiple of this in Unix time (default: ${DEFAULT-VALUE}).")
+    int intervalSeconds = 31;
+
+    @Option(
+            names = "--warm-up-seconds",
+            paramLabel = "SECONDS",
+            description = "Traffic before the warm-up backup (default: ${DEFAULT-VALUE}).")
+    int warmUpSeconds = 60;
+
+    @Option(
+            names = "--points",
+            description = "Also report the age of the newest recovery point, and the rows that each must restore.")
+    boolean observesPoints;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        checkInput(intervalSeconds > 0, "--interval-seconds must be positive, but is %s", intervalSeconds);
+        PrintWriter stdout = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
+        Report report = new Report(stdout);
+        Ring ring = options.openRing();
+        try (RowClient client = ring.openClient();
+                Traffic traffic = trafficOptions.startTraffic(client, ring.getDataset());
+                RecoveryPointObserver observer =
+                        new RecoveryPointObserver(BackupRequestOption.createClient(ring), traffic, report, stdout)) {
+            if (observesPoints) {
+                observer.start();
+            }
+            RingBackupTimer timer = new RingBackupTimer(requestOption.createRequester(ring), traffic, report, stdout);
+            TimeUnit.SECONDS.sleep(warmUpSeconds);
+            timer.measureBackup("warm-up backup");
+            for (int run = 0; run < runCount; run++) {
+                WallClock.awaitNextPeriod(Duration.ofSeconds(intervalSeconds), Duration.ZERO);
+                timer.measureBackup(LatencyComparison.MEASURED_BACKUP);
+            }
+            timer.stopTraffic();
+        }
+        report.summarizeFigures(LatencyComparison.MEASURED_BACKUP + " s").forEach(stdout::println);
+        return 0;
+    }
+}

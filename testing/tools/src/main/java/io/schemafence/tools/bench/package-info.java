@@ -1,0 +1,5 @@
+/** The {@code bench} command. */
+@NullMarked
+package io.schemafence.tools.bench;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,5 @@
+/** Records the classes that commands load, for the class data archives. */
+@NullMarked
+package io.schemafence.tools.training;
+
+import org.jspecify.annotations.NullMarked;
