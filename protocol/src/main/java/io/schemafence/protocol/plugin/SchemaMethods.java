@@ -1,6 +1,16 @@
 package io.schemafence.protocol.plugin;
 
 import com.google.protobuf.Empty;
+import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
+import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
+import io.schemafence.protocol.schema.DescribeSchemaRequest;
+import io.schemafence.protocol.schema.GrantGuard;
+import io.schemafence.protocol.schema.Grants;
+import io.schemafence.protocol.schema.InspectTablesRequest;
+import io.schemafence.protocol.schema.ReadGrantsRequest;
+import io.schemafence.protocol.schema.ReserveTableCapacityRequest;
+import io.schemafence.protocol.schema.SchemaDescription;
+import io.schemafence.protocol.schema.TableInspection;
 
 /** The plugin's side of the calls in schema_change.proto. */
 public final class SchemaMethods {
