@@ -52,6 +52,8 @@ final class Attempt {
     private final CompletableFuture<UploadResult> uploaded = new CompletableFuture<>();
     private final FutureTask<Boolean> task = new FutureTask<>(this::runToEnd, true);
 
+    private volatile Duration uploadEndAge = Duration.ZERO;
+
     Attempt(AttemptContext context, StartAttemptRequest request) {
 
         this.context = context;
@@ -114,6 +116,11 @@ final class Attempt {
 
     UploadResult awaitUpload() {
         return uploaded.join();
+    }
+
+    /** Returns the time since the upload ended, which it must have. */
+    Duration getUploadAge() {
+        return age.elapsed().minus(uploadEndAge);
     }
 
     UploadProgress awaitProgress(Duration maxWait) throws InterruptedException {
@@ -209,6 +216,7 @@ final class Attempt {
             Duration initialWaitTime = throttle.getWaitTime();
             UploadResult result = uploadSnapshot(snapshot.pinned(), plan);
 
+            uploadEndAge = age.elapsed();
             uploaded.complete(result);
             LOG.atLevel(backupId.isPoint() ? Level.DEBUG : Level.INFO)
                     .log(

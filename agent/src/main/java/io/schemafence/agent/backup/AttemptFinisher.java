@@ -5,7 +5,10 @@ import io.schemafence.agent.source.NodeSnapshot;
 import io.schemafence.agent.source.SnapshotClient;
 import io.schemafence.agent.upload.UploadResult;
 import io.schemafence.agent.upload.Uploader;
+import io.schemafence.protocol.agent.AuditRequest;
+import io.schemafence.protocol.agent.AuditResponse;
 import io.schemafence.protocol.agent.FinishAttemptRequest;
+import io.schemafence.protocol.agent.FinishAttemptResponse;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.NodeManifest;
@@ -49,7 +52,7 @@ final class AttemptFinisher {
     }
 
     /** Waits for the upload first, so that its buffers and the schema are not needed at the same time. */
-    BlobReference finishAttempt(Attempt attempt, FinishAttemptRequest request) throws IOException {
+    FinishAttemptResponse finishAttempt(Attempt attempt, FinishAttemptRequest request) throws IOException {
         NodeSnapshot snapshot = attempt.awaitSnapshot();
         NodeManifest.Builder manifest = describeSnapshot(attempt, snapshot);
         UploadResult uploaded = attempt.awaitUpload();
@@ -82,22 +85,38 @@ final class AttemptFinisher {
         NodeManifest finished = manifest.mergeFrom(result.toManifest())
                 .setUploadedBytes(uploadedBytes)
                 .build();
-        BlobReference reference = writeManifest(attempt, finished);
+        FinishAttemptResponse response = writeManifest(attempt, finished);
         // The listing follows the write, so a later rollback of the store that takes an object also takes the manifest.
         UnusableObjects unusable = LostObjects.findUnusableObjects(
                 store, finished, result.streamNeededLengths(), result.streamPackLengths(), lastBlockChecker);
         if (unusable.getSeriesCount() == 0) {
-            return reference;
+            return response;
         }
         // The manager records the loss, and rejects a manifest that needs its own unusable objects.
         manifest.getUnusableObjectsBuilder().mergeFrom(unusable);
         return writeManifest(attempt, manifest.build());
     }
 
-    private BlobReference writeManifest(Attempt attempt, NodeManifest finished) {
-        return attempt.findPointSeries()
+    /** A rollback that takes an object which the manifest needs also takes the manifest. */
+    AuditResponse auditManifest(AuditRequest request) {
+        String manifestKey = request.getManifest().getKey();
+        List<String> lostKeys = LostObjects.findLostKeys(store, List.of(request.getRootKey(), manifestKey));
+        AuditResponse.Builder response =
+                AuditResponse.newBuilder().setLacksRoot(lostKeys.contains(request.getRootKey()));
+        if (lostKeys.contains(manifestKey)) {
+            response.getLostObjectsBuilder().addManifestKeys(manifestKey);
+        }
+        return response.build();
+    }
+
+    private FinishAttemptResponse writeManifest(Attempt attempt, NodeManifest finished) {
+        BlobReference reference = attempt.findPointSeries()
                 .map(seriesId -> NodeManifests.writeForPoint(store, seriesId, finished))
                 .orElseGet(() -> uploader.writeManifest(finished));
+        return FinishAttemptResponse.newBuilder()
+                .setManifest(reference)
+                .setManifestContent(ByteString.copyFrom(NodeManifests.encodeManifest(finished)))
+                .build();
     }
 
     private static NodeManifest.Builder describeSnapshot(Attempt attempt, NodeSnapshot snapshot) {
@@ -106,7 +125,7 @@ final class AttemptFinisher {
                 .setBackupId(attempt.getBackupId().value())
                 .setAttemptId(attempt.getId().value())
                 .setHostId(attempt.getScope().hostId().toBytes())
-                .setCassandraVersion(snapshot.cassandraVersion())
+                .setCassandraVersion(snapshot.stateBefore().getCassandraVersion())
                 .setStartEpoch(pinned.getStartEpoch())
                 .setSnapshotEpoch(pinned.getEpoch())
                 .addAllUnsavedTableIds(pinned.getCutResult().getUnsavedTableIdsList())

@@ -16,9 +16,12 @@ import io.schemafence.agent.base.RefreshKind;
 import io.schemafence.agent.log.LogShipper;
 import io.schemafence.agent.rate.CpuPriority;
 import io.schemafence.agent.rate.RateGovernor;
+import io.schemafence.agent.source.NodeSnapshot;
 import io.schemafence.agent.source.SnapshotClient;
 import io.schemafence.agent.upload.UploadWarmUp;
 import io.schemafence.agent.upload.Uploader;
+import io.schemafence.protocol.agent.AuditRequest;
+import io.schemafence.protocol.agent.AuditResponse;
 import io.schemafence.protocol.agent.AwaitProgressRequest;
 import io.schemafence.protocol.agent.EndBackupRequest;
 import io.schemafence.protocol.agent.EndBackupResponse;
@@ -28,13 +31,14 @@ import io.schemafence.protocol.agent.NodeBackupGrpc;
 import io.schemafence.protocol.agent.StartAttemptRequest;
 import io.schemafence.protocol.agent.StartAttemptResponse;
 import io.schemafence.protocol.agent.UploadProgress;
+import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.fill.RestoreProtocol;
-import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.log.ConfigureLogRequest;
 import io.schemafence.protocol.log.ConfigureLogResponse;
+import io.schemafence.protocol.plugin.BackupProtocol;
 import io.schemafence.protocol.plugin.CaptureSchemaRequest;
 import io.schemafence.protocol.plugin.CaptureSchemaResponse;
 import io.schemafence.protocol.plugin.ClientLatencySample;
@@ -178,14 +182,18 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
     public void getNodeState(NodeStateRequest request, StreamObserver<NodeState> observer) {
         CallErrors.answerCall(
                 observer,
-                () -> callPlugin(PluginMethods.GET_NODE_STATE, request).toBuilder()
-                        .setAgentVersion(
-                                Strings.nullToEmpty(getClass().getPackage().getImplementationVersion()))
-                        .setAgentProtocolVersion(RestoreProtocol.VERSION)
-                        .setAgentCertificateExpiryMillis(certificateExpiry.get().toEpochMilli())
-                        .addAllAgentTasks(backgroundTasks.listStates())
-                        .setCatchingUp(continuousBackup.isCatchingUp())
+                () -> addAgentState(callPlugin(PluginMethods.GET_NODE_STATE, request))
                         .build());
+    }
+
+    private NodeState.Builder addAgentState(NodeState pluginState) {
+        return pluginState.toBuilder()
+                .setAgentVersion(Strings.nullToEmpty(getClass().getPackage().getImplementationVersion()))
+                .setAgentProtocolVersion(RestoreProtocol.VERSION)
+                .setAgentBackupProtocolVersion(BackupProtocol.VERSION)
+                .setAgentCertificateExpiryMillis(certificateExpiry.get().toEpochMilli())
+                .addAllAgentTasks(backgroundTasks.listStates())
+                .setCatchingUp(continuousBackup.isCatchingUp());
     }
 
     @Override
@@ -212,6 +220,10 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
     @Override
     public void startAttempt(StartAttemptRequest request, StreamObserver<StartAttemptResponse> observer) {
         CallErrors.answerCall(observer, () -> {
+            BackupProtocol.findMismatch("manager", request.getProtocolVersion(), "agent")
+                    .ifPresent(mismatch -> {
+                        throw new AgentException(AgentException.Kind.REFUSED, mismatch);
+                    });
             if (!BackupId.parse(request.getBackupId()).isPoint()) {
                 priority.raisePriority(CpuPriority.UPDATE_INTERVAL);
             }
@@ -219,9 +231,15 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
                 continuousBackup.applyConfiguration(request.getLogConfiguration());
             }
             continuousBackup.discardBases(Lists.transform(request.getInvalidBaseTableIdsList(), TableId::fromBytes));
-            PinnedSnapshot pinned =
-                    attempts.startAttempt(request).awaitSnapshot().pinned();
+            NodeSnapshot snapshot = attempts.startAttempt(request).awaitSnapshot();
+            PinnedSnapshot pinned = snapshot.pinned();
+            NodeState.Builder stateBefore = addAgentState(snapshot.stateBefore());
+            if (stateBefore.getTruncationDigest().equals(request.getKnownTruncationDigest())) {
+                stateBefore.clearTruncations();
+            }
             return StartAttemptResponse.newBuilder()
+                    .setStateBefore(stateBefore)
+                    .addAllUnsavedTableIds(pinned.getCutResult().getUnsavedTableIdsList())
                     .setStartEpoch(pinned.getStartEpoch())
                     .setSnapshotEpoch(pinned.getEpoch())
                     .setNodeReady(pinned.getReady())
@@ -245,10 +263,17 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
         CallErrors.answerCall(observer, () -> {
             Attempt attempt =
                     attempts.getAttempt(BackupId.parse(request.getBackupId()), new AttemptId(request.getAttemptId()));
-            BlobReference manifest = finisher.finishAttempt(attempt, request);
+            FinishAttemptResponse response = finisher.finishAttempt(attempt, request);
             attempt.logCost();
-            return FinishAttemptResponse.newBuilder().setManifest(manifest).build();
+            return response.toBuilder()
+                    .setUploadAgeMillis(attempt.getUploadAge().toMillis())
+                    .build();
         });
+    }
+
+    @Override
+    public void audit(AuditRequest request, StreamObserver<AuditResponse> observer) {
+        CallErrors.answerCall(observer, () -> finisher.auditManifest(request));
     }
 
     @Override

@@ -3,11 +3,13 @@ package io.schemafence.agent.source;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
+import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.format.StandaloneTable;
 import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.log.CutRequest;
 import io.schemafence.protocol.log.FallbackTables;
+import io.schemafence.protocol.plugin.BackupProtocol;
 import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.CreateSnapshotRequest;
 import io.schemafence.protocol.plugin.FreeSpace;
@@ -62,6 +64,10 @@ public final class SnapshotClient {
     /** Completes {@code request} with the lease and the minimum of free space. */
     public NodeSnapshot createSnapshot(HostId hostId, CreateSnapshotRequest.Builder request) throws IOException {
         NodeState node = requireNode(hostId);
+        BackupProtocol.findMismatch("plugin", node.getPluginBackupProtocolVersion(), "agent")
+                .ifPresent(mismatch -> {
+                    throw new AgentException(AgentException.Kind.REFUSED, mismatch);
+                });
         PinnedSnapshot pinned = plugin.call(
                 PluginMethods.CREATE_SNAPSHOT,
                 request.setLeaseMillis(LEASE.toMillis())
@@ -69,7 +75,7 @@ public final class SnapshotClient {
                                 minFreeBytes.isPresent() ? minFreeBytes.getAsLong() : computeDefaultFloor(node))
                         .build(),
                 SNAPSHOT_TIMEOUT);
-        return new NodeSnapshot(pinned, node.getCassandraVersion());
+        return new NodeSnapshot(pinned, node);
     }
 
     /** Returns empty if the node does not answer. */

@@ -15,6 +15,7 @@ import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.SessionId;
+import io.schemafence.protocol.plugin.BackupProtocol;
 import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.ClientLatencySample;
 import io.schemafence.protocol.plugin.MethodTable;
@@ -65,7 +66,10 @@ class AttemptRegistryTest {
     void startAttempt(@TempDir Path directory) throws IOException {
         methods.register(
                 PluginMethods.GET_NODE_STATE,
-                request -> NodeState.newBuilder().setHostId(HOST_ID.toBytes()).build());
+                request -> NodeState.newBuilder()
+                        .setPluginBackupProtocolVersion(BackupProtocol.VERSION)
+                        .setHostId(HOST_ID.toBytes())
+                        .build());
         methods.register(PluginMethods.CREATE_SNAPSHOT, request -> PinnedSnapshot.getDefaultInstance());
         methods.register(PluginMethods.RENEW_SNAPSHOT, request -> Empty.getDefaultInstance());
         methods.register(PluginMethods.END_SNAPSHOT, request -> {

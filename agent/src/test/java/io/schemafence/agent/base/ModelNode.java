@@ -17,6 +17,7 @@ import io.schemafence.protocol.log.CutResult;
 import io.schemafence.protocol.log.FallbackCause;
 import io.schemafence.protocol.log.FallbackTables;
 import io.schemafence.protocol.log.KnownBase;
+import io.schemafence.protocol.plugin.BackupProtocol;
 import io.schemafence.protocol.plugin.CreateSnapshotRequest;
 import io.schemafence.protocol.plugin.MethodTable;
 import io.schemafence.protocol.plugin.NodeState;
@@ -179,7 +180,10 @@ final class ModelNode {
         MethodTable methods = new MethodTable();
         methods.register(
                 PluginMethods.GET_NODE_STATE,
-                request -> NodeState.newBuilder().setHostId(HOST_ID.toBytes()).build());
+                request -> NodeState.newBuilder()
+                        .setPluginBackupProtocolVersion(BackupProtocol.VERSION)
+                        .setHostId(HOST_ID.toBytes())
+                        .build());
         methods.register(PluginMethods.CREATE_SNAPSHOT, this::createSnapshot);
         methods.register(PluginMethods.LIST_FALLBACK_TABLES, this::listFallbackTables);
         methods.register(PluginMethods.DESCRIBE_ENTRIES, this::describeEntries);

@@ -15,6 +15,7 @@ import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.WriterId;
+import io.schemafence.protocol.plugin.BackupProtocol;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupParameters;
 import io.schemafence.repository.catalog.CatalogState;
@@ -189,6 +190,7 @@ final class BackupContext {
         }
         return request.setBackupId(id.value())
                 .setAttemptId(attemptId.value())
+                .setProtocolVersion(BackupProtocol.VERSION)
                 .setGeneration(state.findLease(id).orElseThrow().generation())
                 .setHostId(hostId.toBytes())
                 .addAllIncludes(parameters.selection().includes())

@@ -10,6 +10,7 @@ import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.plugin.transaction.TransactionFinisher;
 import io.schemafence.protocol.fill.RestoreProtocol;
 import io.schemafence.protocol.format.DataGapReport;
+import io.schemafence.protocol.plugin.BackupProtocol;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.CommitLogOffset;
 import io.schemafence.protocol.plugin.CoordinatedTruncations;
@@ -78,6 +79,7 @@ public final class NodeStateReader {
         truncations.forEach(truncation -> digest.putBytes(truncation.toByteArray()));
         NodeState.Builder state = NodeState.newBuilder()
                 .setPluginProtocolVersion(RestoreProtocol.VERSION)
+                .setPluginBackupProtocolVersion(BackupProtocol.VERSION)
                 .setHostId(self.getHostId())
                 .setAddress(self.getAddress())
                 .setStoragePort(self.getStoragePort())

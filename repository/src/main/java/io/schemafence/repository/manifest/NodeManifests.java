@@ -40,7 +40,8 @@ public final class NodeManifests {
         return Blobs.createReference(key, 0, bytes);
     }
 
-    private static byte[] encodeManifest(NodeManifest manifest) {
+    /** Returns the bytes that the methods of this class store for {@code manifest}. */
+    public static byte[] encodeManifest(NodeManifest manifest) {
         if (manifest.getLogRunsCount() > 0) {
             LogRuns.findGap(
                             manifest,
@@ -63,7 +64,13 @@ public final class NodeManifests {
      * @throws StoreException if it is missing, corrupt or of an unknown format version
      */
     public static NodeManifest read(ObjectStore store, BlobReference reference) {
-        NodeManifest manifest = Blobs.readMessage(store, reference, NodeManifest.parser());
+        return decodeManifest(reference, Blobs.read(store, reference));
+    }
+
+    /** Like {@link #read}, for a caller that has the stored {@code bytes}. */
+    public static NodeManifest decodeManifest(BlobReference reference, byte[] bytes) {
+        Blobs.verify(reference, bytes);
+        NodeManifest manifest = Blobs.parseMessage(reference.getKey(), bytes, NodeManifest.parser());
         if (manifest.getFormatVersion() != FORMAT_VERSION && manifest.getFormatVersion() != LOG_FORMAT_VERSION) {
             throw new StoreException(
                     "Node manifest " + reference.getKey() + " has format version " + manifest.getFormatVersion()

@@ -14,6 +14,7 @@ import io.schemafence.protocol.format.SerializationHeader;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.plugin.BackupProtocol;
 import io.schemafence.protocol.plugin.MethodTable;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.PinnedEntries;
@@ -62,6 +63,7 @@ final class GeneratedNode implements AutoCloseable {
         methods.register(
                 PluginMethods.GET_NODE_STATE,
                 request -> NodeState.newBuilder()
+                        .setPluginBackupProtocolVersion(BackupProtocol.VERSION)
                         .setHostId(HOST_ID.toBytes())
                         .addDataDirectories(directory.toString())
                         .build());

@@ -27,6 +27,7 @@ import io.schemafence.protocol.format.StoredFile;
 import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.plugin.BackupProtocol;
 import io.schemafence.protocol.plugin.NodeStateRequest;
 import io.schemafence.protocol.tls.MutualTls;
 import io.schemafence.protocol.tls.TlsFiles;
@@ -258,6 +259,7 @@ class GeneratedNodeIT {
 
     private static StartAttemptRequest.Builder createRequest() {
         return StartAttemptRequest.newBuilder()
+                .setProtocolVersion(BackupProtocol.VERSION)
                 .setBackupId(BackupId.generate().value())
                 .setAttemptId(AttemptId.generate().value())
                 .setHostId(GeneratedNode.HOST_ID.toBytes())

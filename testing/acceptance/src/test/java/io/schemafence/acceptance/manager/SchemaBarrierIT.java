@@ -20,6 +20,7 @@ import io.schemafence.protocol.format.TableFinding;
 import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.plugin.BackupProtocol;
 import io.schemafence.protocol.plugin.CaptureSchemaRequest;
 import io.schemafence.protocol.plugin.NodeStateRequest;
 import io.schemafence.protocol.tls.TlsFiles;
@@ -190,6 +191,7 @@ class SchemaBarrierIT {
 
     private static FinishAttemptRequest.Builder snapshotFirstNode() {
         StartAttemptRequest request = StartAttemptRequest.newBuilder()
+                .setProtocolVersion(BackupProtocol.VERSION)
                 .setBackupId(BackupId.generate().value())
                 .setAttemptId(AttemptId.generate().value())
                 .setHostId(HostId.parse(cluster.getNode(1).getHostId()).toBytes())
