@@ -11,9 +11,15 @@ final class FileInput extends PositionedInput {
 
     private final InputFiles files;
     private final InputFile file;
+    private final long endOffset;
 
     FileInput(InputFiles files, InputFile file, long offset, int bufferSize) {
-        super(file.getSize(), offset, (int) Math.min(bufferSize, file.getSize()));
+        this(files, file, offset, file.getSize(), bufferSize);
+    }
+
+    private FileInput(InputFiles files, InputFile file, long offset, long endOffset, int bufferSize) {
+        super(endOffset, offset, (int) Math.min(bufferSize, endOffset));
+        this.endOffset = endOffset;
         this.files = files;
         this.file = file;
     }
@@ -24,9 +30,14 @@ final class FileInput extends PositionedInput {
         return new FileInput(files, file, offset, (int) bufferSize);
     }
 
+    /** Opens a part of the file, and never reads beyond it. */
+    static FileInput openRegion(InputFiles files, InputFile file, long offset, int length) {
+        return new FileInput(files, file, offset, offset + length, Math.min(MAX_SCAN_BUFFER_SIZE, length));
+    }
+
     @Override
     long fillBuffer(long offset) throws IOException {
-        files.readBytes(file, offset, buffer);
+        files.readBytes(file, offset, buffer.limit((int) Math.min(buffer.capacity(), endOffset - offset)));
         return offset;
     }
 }

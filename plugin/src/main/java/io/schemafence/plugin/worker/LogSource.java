@@ -127,6 +127,11 @@ final class LogSource implements PartitionSource, Closeable {
     }
 
     @Override
+    public boolean hasLoggedRows() {
+        return true;
+    }
+
+    @Override
     public long getPartitionCount() {
         return keySketch.cardinality();
     }

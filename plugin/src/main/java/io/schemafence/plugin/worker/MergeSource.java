@@ -4,6 +4,7 @@ import io.schemafence.protocol.format.TokenRange;
 import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.plugin.MergeInput;
 import io.schemafence.protocol.plugin.SstableComponents;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -24,18 +25,17 @@ record MergeSource(
 
     private static final List<TokenRange> WHOLE_RING = TokenRanges.toRanges(TokenRanges.WHOLE_RING);
 
-    /** Opens every SSTable and memtable image of a request. */
+    /** Opens every input of a request but the logs. */
     static List<MergeSource> openInputs(InputFiles files, List<MergeInput> inputs, TableLayout layout) {
         List<MergeSource> sources = new ArrayList<>();
+        FragmentShares shares = new FragmentShares(inputs);
         for (int index = 0; index < inputs.size(); index++) {
             MergeInput input = inputs.get(index);
             if (!input.hasLog()) {
-                PartitionSource source = UnreadableInputException.readInput(
-                        index,
-                        () -> input.getMemtableImage()
-                                ? new MemtableImageSource(files, input, layout)
-                                : new SstableSource(files, input, layout));
-                double fraction = input.getSelectedFraction();
+                PartitionSource source =
+                        UnreadableInputException.readInput(index, () -> openInput(files, input, layout));
+                double fraction =
+                        input.hasSeries() ? shares.computeShare(input.getSeries()) : input.getSelectedFraction();
                 sources.add(new MergeSource(
                         index,
                         source,
@@ -47,6 +47,16 @@ record MergeSource(
             }
         }
         return sources;
+    }
+
+    private static PartitionSource openInput(InputFiles files, MergeInput input, TableLayout layout)
+            throws IOException {
+        if (input.hasSeries()) {
+            return new FragmentSource(files, input, layout);
+        }
+        return input.getMemtableImage()
+                ? new MemtableImageSource(files, input, layout)
+                : new SstableSource(files, input, layout);
     }
 
     /** The source has applied each log's ranges, and itself attributes a bad update to its input. */

@@ -64,6 +64,15 @@ final class PartitionCursor {
         };
     }
 
+    /** Skips the current partition if it is known to equal that of {@code other}, and returns whether it did. */
+    boolean skipIfEqual(PartitionCursor other) {
+        return source.hasSameEncodedPartition(other.source)
+                && UnreadableInputException.readInput(inputIndex, () -> {
+                    source.skipPartition();
+                    return true;
+                });
+    }
+
     void finishReading() throws IOException {
         source.finishReading();
     }
@@ -78,7 +87,16 @@ final class PartitionCursor {
             source.seekAfter(token);
         }
         int firstRangeIndex = rangeIndex;
-        for (key = source.readKey(); key != null; key = source.readKey()) {
+        while (true) {
+            if (source.getMinNextToken() > token) {
+                key = null;
+                token = source.getMinNextToken();
+                return true;
+            }
+            key = source.readKey();
+            if (key == null) {
+                return false;
+            }
             token = key.getToken().getLongValue();
             while (token > ranges.get(rangeIndex).getEnd()) {
                 if (++rangeIndex == ranges.size()) {
@@ -97,6 +115,5 @@ final class PartitionCursor {
             }
             source.skipPartition();
         }
-        return false;
     }
 }

@@ -14,6 +14,9 @@ import org.apache.cassandra.db.rows.UnfilteredRowIterators;
 record PartitionMerge(List<MergeSource> sources) {
     private static final int MIN_SKETCHED_KEY_COUNT = 128;
 
+    /** Keeps the comparisons of a partition with hundreds of versions linear. */
+    private static final int MAX_COMPARISON_COUNT = 8;
+
     /** Receives partitions in token order, and consumes each before it returns. */
     interface PartitionConsumer {
         void appendPartition(UnfilteredRowIterator partition) throws IOException;
@@ -35,9 +38,7 @@ record PartitionMerge(List<MergeSource> sources) {
                 while (!queue.isEmpty() && PartitionCursor.ORDER.compare(queue.element(), versions.get(0)) == 0) {
                     versions.add(queue.remove());
                 }
-                List<UnfilteredRowIterator> partitions = new ArrayList<>(versions.size());
-                versions.forEach(cursor -> partitions.add(cursor.readPartition()));
-                try (UnfilteredRowIterator merged = UnfilteredRowIterators.merge(partitions)) {
+                try (UnfilteredRowIterator merged = UnfilteredRowIterators.merge(readDistinctVersions(versions))) {
                     consumer.appendPartition(merged);
                 }
             }
@@ -49,6 +50,26 @@ record PartitionMerge(List<MergeSource> sources) {
                 }
             }
         }
+    }
+
+    /** Merging a partition with itself changes nothing, except for the local shards of counters, which add up. */
+    private static List<UnfilteredRowIterator> readDistinctVersions(List<PartitionCursor> versions) {
+        List<UnfilteredRowIterator> partitions = new ArrayList<>(versions.size());
+        partitions.add(versions.get(0).readPartition());
+        boolean hasCounters = partitions.get(0).metadata().isCounter();
+        for (int index = 1; index < versions.size(); index++) {
+            PartitionCursor cursor = versions.get(index);
+            boolean skipped = false;
+            for (int earlier = 0;
+                    earlier < Math.min(index, MAX_COMPARISON_COUNT) && !hasCounters && !skipped;
+                    earlier++) {
+                skipped = cursor.skipIfEqual(versions.get(earlier));
+            }
+            if (!skipped) {
+                partitions.add(cursor.readPartition());
+            }
+        }
+        return partitions;
     }
 
     /** Cassandra reads a minimum deletion time after 2038 as negative. Deltas from that would overflow for earlier times. */

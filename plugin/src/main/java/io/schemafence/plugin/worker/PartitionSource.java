@@ -2,6 +2,7 @@ package io.schemafence.plugin.worker;
 
 import com.clearspring.analytics.stream.cardinality.ICardinality;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import org.apache.cassandra.db.DecoratedKey;
 import org.apache.cassandra.db.compression.CompressionDictionary;
@@ -32,9 +33,14 @@ interface PartitionSource {
         return 1;
     }
 
-    /** Returns an upper bound on the write timestamps. */
-    default long getMaxTimestamp() {
-        return Long.MAX_VALUE;
+    /** Returns an upper bound on the write timestamps of each saved file from which the rows come. */
+    default List<Long> getMaxTimestamps() {
+        return List.of(Long.MAX_VALUE);
+    }
+
+    /** Returns whether some rows come from a log, whose time windows are unknown. */
+    default boolean hasLoggedRows() {
+        return false;
     }
 
     /** Returns the time of the completed incremental repair that covers the rows, or 0. */
@@ -55,6 +61,11 @@ interface PartitionSource {
     /** Skips some or all of the partitions up to {@code token}. Never moves backward. */
     void seekAfter(long token) throws IOException;
 
+    /** Returns a lower bound on the next key's token. The source is not read before the merge has reached it. */
+    default long getMinNextToken() {
+        return Long.MIN_VALUE;
+    }
+
     /** Releases the buffers of a seekable source. After the next seek, the key that was read last can be read again. */
     default void suspendReading() {}
 
@@ -64,6 +75,11 @@ interface PartitionSource {
     /** Returns the next partition's key, or null at the end. The previous partition must have been read fully. */
     @Nullable
     DecoratedKey readKey() throws IOException;
+
+    /** Returns true only if the partitions whose keys both sources have read last are known to be equal without decoding them. */
+    default boolean hasSameEncodedPartition(PartitionSource other) {
+        return false;
+    }
 
     void skipPartition() throws IOException;
 

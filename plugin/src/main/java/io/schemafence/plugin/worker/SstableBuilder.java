@@ -14,7 +14,7 @@ import java.util.Optional;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.db.compression.CompressionDictionary;
 
-/** Builds the staged SSTables of one task. It needs neither a node's schema nor its ring. */
+/** Builds the staged SSTables or the fragments of one task. It needs neither a node's schema nor its ring. */
 final class SstableBuilder {
     private SstableBuilder() {}
 
@@ -47,14 +47,18 @@ final class SstableBuilder {
             }
             Optional<CompressionDictionary> dictionary = Dictionaries.findNewest(inputs)
                     .filter(unused -> layout.getMetadata().params.compression.isDictionaryCompressionEnabled());
-            if (request.getAdoptInput()) {
+            if (request.getAdoptInput() && !request.hasFragmentOutput()) {
                 SstableAdoption.tryAdoptSstable(
                                 files, (SstableSource) inputs.get(0).source(), request, layout)
                         .ifPresent(result::addSstables);
             }
             if (result.getSstablesCount() == 0) {
-                try (SstableMerge merge = new SstableMerge(request, layout, inputs, dictionary)) {
-                    result.addAllSstables(merge.writeSstables());
+                if (request.hasFragmentOutput()) {
+                    FragmentMerge.writeFragments(request, layout, inputs, dictionary, result);
+                } else {
+                    try (SstableMerge merge = new SstableMerge(request, layout, inputs, dictionary)) {
+                        result.addAllSstables(merge.writeSstables());
+                    }
                 }
                 inputs.stream()
                         .filter(input -> input.inputIndex() != MergeSource.INTERMEDIATE)
@@ -62,7 +66,7 @@ final class SstableBuilder {
                                 input.source().getReadFraction());
                 Arrays.stream(readFractions).forEach(result::addReadFractions);
             }
-            if (dictionary.isPresent()) {
+            if (dictionary.isPresent() && !request.hasFragmentOutput()) {
                 Path file = Path.of(request.getOutputDirectory(), "dictionary");
                 Dictionaries.appendDictionary(file, dictionary.get());
                 result.getDictionaryBuilder().setPath(file.toString()).setSize(Files.size(file));

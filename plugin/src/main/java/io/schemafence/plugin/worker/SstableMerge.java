@@ -1,6 +1,5 @@
 package io.schemafence.plugin.worker;
 
-import com.google.common.io.Closer;
 import io.schemafence.plugin.memtable.EncodingDefects;
 import io.schemafence.protocol.plugin.BuildSstableRequest;
 import io.schemafence.protocol.plugin.SstableSettings;
@@ -8,12 +7,10 @@ import io.schemafence.protocol.plugin.StagedSstable;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -28,17 +25,12 @@ import org.apache.cassandra.schema.TableMetadata;
 
 /** Reconciles the inputs of one request into SSTables that are laid out as the table's compaction strategy needs. */
 final class SstableMerge implements Closeable {
-    /** A pass holds about two rows of each of its inputs, in a heap of five times this size. */
-    private static final long MAX_PASS_BYTES = 256L << 20;
-
-    private static final long SOURCE_BUFFER_BYTES = 512 << 10;
-
     private final BuildSstableRequest request;
     private final TableLayout layout;
     private final List<MergeSource> inputs;
     private final Version version;
     private final Optional<CompressionDictionary> dictionary;
-    private final Closer spillFiles = Closer.create();
+    private final MergePasses passes;
     private final List<StagedSstable> sstables = new ArrayList<>();
     private int sequence;
 
@@ -51,6 +43,7 @@ final class SstableMerge implements Closeable {
         this.layout = layout;
         this.inputs = inputs;
         this.dictionary = dictionary;
+        passes = new MergePasses(Path.of(request.getOutputDirectory()), layout);
         SstableSettings settings = request.getSettings();
         // Without a target node, the result gets a version that the source cluster could read.
         version = request.hasSettings()
@@ -69,7 +62,8 @@ final class SstableMerge implements Closeable {
                     .orElseThrow();
             Optional<TimeWindows.Plan> windows =
                     TimeWindows.planWindows(request.getTable().getOptions().getCompactionMap(), sources);
-            PartitionMerge merge = new PartitionMerge(request.getLimitMemory() ? reduceSources(sources) : sources);
+            PartitionMerge merge =
+                    new PartitionMerge(request.getLimitMemory() ? passes.reduceSources(sources) : sources);
             long expectedBytes = (long) ((double) request.getExpectedBytes() * sumBytes(sources) / sumBytes(inputs));
             for (PartitionMerge window : windows.isPresent() ? splitWindows(merge, windows.get()) : List.of(merge)) {
                 writeSeries(window, expectedBytes, repairedAt);
@@ -88,39 +82,15 @@ final class SstableMerge implements Closeable {
 
     @Override
     public void close() throws IOException {
-        spillFiles.close();
+        passes.close();
     }
 
     private static double sumBytes(List<MergeSource> sources) {
         return sources.stream().mapToDouble(MergeSource::selectedBytes).sum();
     }
 
-    /** Merges groups of sources into temporary files, until the largest rows of those that remain fit in the heap. */
-    private List<MergeSource> reduceSources(List<MergeSource> sources) throws IOException {
-        Queue<MergeSource> remaining = new ArrayDeque<>(sources);
-        while (true) {
-            List<MergeSource> group = new ArrayList<>();
-            long groupBytes = 0;
-            while (!remaining.isEmpty()) {
-                groupBytes += SOURCE_BUFFER_BYTES
-                        + Math.min(MAX_PASS_BYTES, remaining.element().source().getMaxRowBytes());
-                if (groupBytes > MAX_PASS_BYTES && group.size() >= 2) {
-                    break;
-                }
-                group.add(remaining.remove());
-            }
-            if (remaining.isEmpty()) {
-                return group;
-            }
-            PartitionMerge merge = new PartitionMerge(group);
-            SpillFile file = createSpillFile(merge);
-            merge.mergePartitions(file::appendPartition);
-            remaining.add(file.finishWriting());
-        }
-    }
-
     private List<PartitionMerge> splitWindows(PartitionMerge merge, TimeWindows.Plan plan) throws IOException {
-        TimeWindows splitter = new TimeWindows(plan, () -> createSpillFile(merge));
+        TimeWindows splitter = new TimeWindows(plan, () -> passes.createSpillFile(merge));
         UnaryOperator<UnfilteredRowIterator> encodingAdapter = EncodingDefects.createAdapter(layout.getMergeColumns());
         merge.mergePartitions(partition -> splitter.appendPartition(encodingAdapter.apply(partition)));
         List<PartitionMerge> windows = new ArrayList<>();
@@ -128,11 +98,6 @@ final class SstableMerge implements Closeable {
             windows.add(new PartitionMerge(List.of(file.finishWriting())));
         }
         return windows;
-    }
-
-    private SpillFile createSpillFile(PartitionMerge merge) throws IOException {
-        return spillFiles.register(
-                new SpillFile(Path.of(request.getOutputDirectory()), layout, merge.getEncodingStats()));
     }
 
     private void writeSeries(PartitionMerge merge, long expectedBytes, long repairedAt) throws IOException {

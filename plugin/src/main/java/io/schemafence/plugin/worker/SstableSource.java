@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.cassandra.db.DecoratedKey;
@@ -80,8 +81,8 @@ final class SstableSource implements PartitionSource {
     }
 
     @Override
-    public long getMaxTimestamp() {
-        return statistics.statsMetadata().maxTimestamp;
+    public List<Long> getMaxTimestamps() {
+        return List.of(statistics.statsMetadata().maxTimestamp);
     }
 
     @Override

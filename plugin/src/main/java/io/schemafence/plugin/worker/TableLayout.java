@@ -21,6 +21,7 @@ import org.apache.cassandra.db.marshal.BytesType;
 import org.apache.cassandra.db.rows.DeserializationHelper;
 import org.apache.cassandra.db.rows.EncodingStats;
 import org.apache.cassandra.dht.Murmur3Partitioner;
+import org.apache.cassandra.io.sstable.format.Version;
 import org.apache.cassandra.schema.ColumnMetadata;
 import org.apache.cassandra.schema.CompressionParams;
 import org.apache.cassandra.schema.DroppedColumn;
@@ -42,6 +43,7 @@ final class TableLayout {
     private final TableMetadata metadata;
     private final TableMetadata dropMetadata;
     private final RegularAndStaticColumns mergeColumns;
+    private final Map<Version, PartitionDecoder> fragmentDecoders = new HashMap<>();
 
     TableLayout(TableDefinition definition) {
         this.definition = definition;
@@ -73,6 +75,17 @@ final class TableLayout {
     /** Returns the header of a new file, which has every live column. */
     SerializationHeader createHeader(EncodingStats stats) {
         return new SerializationHeader(true, metadata, metadata.regularAndStaticColumns(), stats);
+    }
+
+    /** Returns a decoder for the header of all fragments. A small table has up to hundreds of them, which share it. Not thread-safe. */
+    PartitionDecoder getFragmentDecoder(Version version) throws IOException {
+        PartitionDecoder decoder = fragmentDecoders.get(version);
+        if (decoder == null) {
+            decoder = new PartitionDecoder(
+                    this, createHeader(EncodingStats.NO_STATS).toComponent(), version);
+            fragmentDecoders.put(version, decoder);
+        }
+        return decoder;
     }
 
     /** Resolves a file's header. A dropped column gets the kind and type that the header records. */

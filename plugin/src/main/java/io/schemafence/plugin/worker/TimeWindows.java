@@ -64,22 +64,34 @@ final class TimeWindows implements PartitionMerge.PartitionConsumer {
 
     /** Returns empty if the table has no time windows, or all rows of {@code sources} belong to one. */
     static Optional<Plan> planWindows(Map<String, String> compaction, List<MergeSource> sources) {
+        Set<Long> windowEnds = listWindowEnds(compaction, sources);
+        boolean hasLog = sources.stream().anyMatch(input -> input.source().hasLoggedRows());
+        int maxWindowCount = windowEnds.size() + (hasLog ? MAX_ADDED_WINDOW_COUNT : 0);
+        return !windowEnds.isEmpty() && maxWindowCount > 1
+                ? Optional.of(new Plan(parseWindowLength(compaction), windowEnds, maxWindowCount))
+                : Optional.empty();
+    }
+
+    /** Returns the last write timestamp of each saved file's window, and nothing if the table has no time windows. */
+    static Set<Long> listWindowEnds(Map<String, String> compaction, List<MergeSource> sources) {
         if (!OutputLayout.hasStrategy(compaction, TimeWindowCompactionStrategy.class)) {
-            return Optional.empty();
+            return Set.of();
         }
+        long windowLength = parseWindowLength(compaction);
+        return sources.stream()
+                .flatMap(input -> input.source().getMaxTimestamps().stream())
+                .map(timestamp -> computeWindowEnd(timestamp, windowLength))
+                .collect(Collectors.toSet());
+    }
+
+    private static long parseWindowLength(Map<String, String> compaction) {
         TimeUnit resolution = TimeUnit.valueOf(
                 compaction.getOrDefault(TimeWindowCompactionStrategyOptions.TIMESTAMP_RESOLUTION_KEY, "MICROSECONDS"));
-        long windowLength = resolution.convert(
+        return resolution.convert(
                 Long.parseLong(
                         compaction.getOrDefault(TimeWindowCompactionStrategyOptions.COMPACTION_WINDOW_SIZE_KEY, "1")),
                 TimeUnit.valueOf(compaction.getOrDefault(
                         TimeWindowCompactionStrategyOptions.COMPACTION_WINDOW_UNIT_KEY, "DAYS")));
-        Set<Long> windowEnds = sources.stream()
-                .map(input -> computeWindowEnd(input.source().getMaxTimestamp(), windowLength))
-                .collect(Collectors.toSet());
-        boolean hasLog = sources.stream().anyMatch(input -> input.source() instanceof LogSource);
-        int maxWindowCount = windowEnds.size() + (hasLog ? MAX_ADDED_WINDOW_COUNT : 0);
-        return maxWindowCount > 1 ? Optional.of(new Plan(windowLength, windowEnds, maxWindowCount)) : Optional.empty();
     }
 
     Collection<SpillFile> getFiles() {

@@ -92,6 +92,23 @@ final class LogFixture {
                         .build());
     }
 
+    /** Returns an input with every token. */
+    static MergeInput describeSstable(StagedSstable staged) {
+        MergeInput.Builder input = MergeInput.newBuilder()
+                .setName(staged.getName())
+                .setSelectedFraction(1)
+                .addAllRanges(TokenRanges.toRanges(TokenRanges.WHOLE_RING));
+        staged.getComponentSizesMap()
+                .forEach((component, size) -> input.putFiles(
+                        component,
+                        InputFile.newBuilder()
+                                .setPath(SstableComponents.getStagedPath(staged, component)
+                                        .toString())
+                                .setSize(size)
+                                .build()));
+        return input.build();
+    }
+
     static BuildSstableRequest.Builder createRequest(Path directory, TableMetadata table) throws IOException {
         return BuildSstableRequest.newBuilder()
                 .setTable(new SchemaConverter().convertTable(table))

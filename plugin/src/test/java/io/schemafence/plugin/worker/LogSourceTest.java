@@ -1,5 +1,6 @@
 package io.schemafence.plugin.worker;
 
+import static io.schemafence.plugin.worker.PartitionDescriptions.describePartition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,14 +12,11 @@ import com.google.common.collect.Multimaps;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
-import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.log.LogRecords.LogRecord;
 import io.schemafence.protocol.plugin.BuildResult;
 import io.schemafence.protocol.plugin.BuildSstableRequest;
 import io.schemafence.protocol.plugin.ExpiredCellsRequest;
-import io.schemafence.protocol.plugin.InputFile;
 import io.schemafence.protocol.plugin.MergeInput;
-import io.schemafence.protocol.plugin.SstableComponents;
 import io.schemafence.protocol.plugin.StagedSstable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,7 +45,6 @@ import org.apache.cassandra.db.marshal.UserType;
 import org.apache.cassandra.db.partitions.ImmutableBTreePartition;
 import org.apache.cassandra.db.partitions.PartitionUpdate;
 import org.apache.cassandra.db.rows.BTreeRow;
-import org.apache.cassandra.db.rows.Cell;
 import org.apache.cassandra.db.rows.ColumnData;
 import org.apache.cassandra.db.rows.ComplexColumnData;
 import org.apache.cassandra.db.rows.EncodingStats;
@@ -274,18 +271,6 @@ class LogSourceTest {
             series.appendPartition(insert.unfilteredIterator());
             staged = SstableName.describeFiles(descriptor, series.finishSeries().get(descriptor));
         }
-        MergeInput.Builder base = MergeInput.newBuilder()
-                .setName(staged.getName())
-                .setSelectedFraction(1)
-                .addAllRanges(TokenRanges.toRanges(TokenRanges.WHOLE_RING));
-        staged.getComponentSizesMap()
-                .forEach((component, size) -> base.putFiles(
-                        component,
-                        InputFile.newBuilder()
-                                .setPath(SstableComponents.getStagedPath(staged, component)
-                                        .toString())
-                                .setSize(size)
-                                .build()));
         PartitionUpdate deletion = PartitionUpdate.singleRowUpdate(
                 oldTable,
                 ByteBufferUtil.bytes(1),
@@ -294,7 +279,7 @@ class LogSourceTest {
                         Row.Deletion.regular(DeletionTime.build(2, RandomUpdates.NOW_SECONDS))));
 
         BuildResult result = SstableBuilder.buildSstables(createRequest()
-                .addInputs(base)
+                .addInputs(LogFixture.describeSstable(staged))
                 .addInputs(writeLog(oldTable, LogFixture.createRecord(1, deletion)))
                 .build());
 
@@ -408,51 +393,5 @@ class LogSourceTest {
         return Optional.ofNullable(newTable.getColumn(data.column().name))
                 .filter(column -> !column.isPrimaryKeyColumn())
                 .filter(column -> timestamp > DROP_TIMESTAMP || !DROPPED_COLUMNS.contains(column.name.toString()));
-    }
-
-    private static void describePartition(UnfilteredRowIterator partition, List<String> lines) {
-        if (partition.isEmpty()) {
-            return;
-        }
-        lines.add(partition.partitionKey() + " " + partition.partitionLevelDeletion());
-        describeRow(partition.staticRow(), partition.partitionLevelDeletion(), lines);
-        partition.forEachRemaining(unfiltered -> {
-            if (unfiltered instanceof Row row) {
-                describeRow(row, partition.partitionLevelDeletion(), lines);
-            } else {
-                lines.add(unfiltered.toString(partition.metadata()));
-            }
-        });
-    }
-
-    /** Leaves out what the row's own deletions shadow, which Cassandra's merge keeps only if the row has one version. */
-    private static void describeRow(Row original, DeletionTime partitionDeletion, List<String> lines) {
-        Row.Merger merger = new Row.Merger(2, true);
-        merger.add(0, original);
-        merger.add(1, original);
-        Row row = merger.merge(partitionDeletion);
-        if (row == null) {
-            return;
-        }
-        lines.add(row.clustering().clusteringString(List.of(Int32Type.instance)) + " " + row.primaryKeyLivenessInfo()
-                + " " + row.deletion());
-        for (ColumnData data : row) {
-            if (data instanceof ComplexColumnData complex) {
-                lines.add(data.column() + " " + complex.complexDeletion());
-            }
-        }
-        for (Cell<?> cell : row.cells()) {
-            String path = cell.path() == null
-                    ? ""
-                    : ByteBufferUtil.bytesToHex(cell.path().get(0));
-            lines.add(List.of(
-                            cell.column(),
-                            path,
-                            cell.timestamp(),
-                            cell.ttl(),
-                            cell.localDeletionTime(),
-                            ByteBufferUtil.bytesToHex(cell.buffer()))
-                    .toString());
-        }
     }
 }
