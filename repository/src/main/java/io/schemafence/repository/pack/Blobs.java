@@ -3,6 +3,7 @@ package io.schemafence.repository.pack;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import com.google.common.hash.Hashing;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
@@ -28,7 +29,7 @@ public final class Blobs {
     private static final int COMPRESSION_LEVEL = 3;
 
     /** The store has already retried transport failures. This covers a wrong answer from a proxy or a replica. */
-    static final RetryPolicy<Object> READ_RETRY = RetryPolicy.builder()
+    private static final RetryPolicy<Object> READ_RETRY = RetryPolicy.builder()
             .handle(List.of(CorruptObjectException.class, ObjectNotFoundException.class, UncheckedIOException.class))
             .withMaxAttempts(3)
             .build();
@@ -65,11 +66,22 @@ public final class Blobs {
         checkRange(blob, MAX_LENGTH);
         return MetadataCopies.readWithFallback(
                 blob.getKey(),
-                key -> Failsafe.with(READ_RETRY).get(() -> {
+                key -> readWithRetries(store, key, () -> {
                     byte[] bytes = store.readRange(key, blob.getOffset(), (int) blob.getLength());
                     verify(blob, bytes);
                     return bytes;
                 }));
+    }
+
+    /** Repeats a failed {@code read} of the object {@code key}, without a cached copy that may be at fault. */
+    @CanIgnoreReturnValue
+    static <T> T readWithRetries(ObjectStore store, String key, Supplier<T> read) {
+        return Failsafe.with(READ_RETRY).get(context -> {
+            if (context.isRetry()) {
+                CachingPackStore.discardCopy(store, key);
+            }
+            return read.get();
+        });
     }
 
     /** Reads what {@link #writeMessage} stored, with the contract of {@link #read}. */

@@ -8,7 +8,6 @@ import com.google.common.io.ByteSink;
 import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.failsafe.Failsafe;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.Extent;
 import io.schemafence.protocol.format.StoredFile;
@@ -117,8 +116,14 @@ public final class PackReader {
     }
 
     private void drainWithRetries(Deque<ExtentRead> range) {
+        if (range.isEmpty()) {
+            return;
+        }
         try {
-            Failsafe.with(Blobs.READ_RETRY).run(() -> drainRange(range));
+            Blobs.readWithRetries(store, range.getFirst().blob().getKey(), () -> {
+                drainRange(range);
+                return range;
+            });
         } catch (UncheckedIOException e) {
             throw new StoreException(String.valueOf(e.getMessage()), requireNonNull(e.getCause()));
         }
