@@ -1,7 +1,7 @@
 package io.schemafence.manager;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Empty;
 import io.grpc.stub.StreamObserver;
 import io.schemafence.protocol.agent.AwaitProgressRequest;
 import io.schemafence.protocol.agent.EndBackupRequest;
@@ -13,30 +13,32 @@ import io.schemafence.protocol.agent.StartAttemptRequest;
 import io.schemafence.protocol.agent.StartAttemptResponse;
 import io.schemafence.protocol.agent.UploadProgress;
 import io.schemafence.protocol.fill.RestoreProtocol;
-import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.DataGapReport;
+import io.schemafence.protocol.format.IndexedSchema;
 import io.schemafence.protocol.format.NodeManifest;
-import io.schemafence.protocol.format.SchemaLayer;
 import io.schemafence.protocol.plugin.CaptureSchemaRequest;
 import io.schemafence.protocol.plugin.CaptureSchemaResponse;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.NodeStateRequest;
-import io.schemafence.protocol.plugin.ReadBarrierResult;
 import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
 import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
 import io.schemafence.protocol.schema.NodeSchemaChangesGrpc;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.store.ObjectStore;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** The agent service of a node without data. It answers at once, so a backup's time is the manager's. */
 final class EmptyNodeAgent extends NodeBackupGrpc.NodeBackupImplBase {
     private final CaptureSchemaResponse metadata;
+    private final Supplier<IndexedSchema> schema;
     private final ByteString hostId;
     private final ObjectStore store;
 
     EmptyNodeAgent(CaptureSchemaResponse metadata, ByteString hostId, ObjectStore store) {
         this.metadata = metadata;
+        schema = Suppliers.memoize(
+                () -> IndexedSchema.of(metadata.getSchemaDifference().getSchema()));
         this.hostId = hostId;
         this.store = store;
     }
@@ -58,23 +60,13 @@ final class EmptyNodeAgent extends NodeBackupGrpc.NodeBackupImplBase {
     }
 
     @Override
-    public void readBarrier(Empty request, StreamObserver<ReadBarrierResult> observer) {
-        sendResponse(
-                observer,
-                ReadBarrierResult.newBuilder().setEpoch(GeneratedRing.EPOCH).build());
-    }
-
-    @Override
     public void captureSchema(CaptureSchemaRequest request, StreamObserver<CaptureSchemaResponse> observer) {
         sendResponse(
                 observer,
-                request.getKnownCaptureId().isEmpty()
-                        ? metadata
-                        : metadata.toBuilder()
-                                .setIsDelta(true)
-                                .setSchemaLayer(SchemaLayer.newBuilder()
-                                        .setSchema(ClusterSchema.newBuilder().setEpoch(GeneratedRing.EPOCH)))
-                                .build());
+                metadata.toBuilder()
+                        .setBarrierEpoch(GeneratedRing.EPOCH)
+                        .setSchemaDifference(schema.get().describeDifference(request.getKnownBucketDigests()))
+                        .build());
     }
 
     @Override

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.ColumnKind;
 import io.schemafence.protocol.format.DataType;
-import io.schemafence.protocol.format.SchemaLayer;
+import io.schemafence.protocol.format.IndexedSchema;
 import io.schemafence.protocol.format.TokenRange;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
@@ -27,7 +27,7 @@ public final class GeneratedRing {
 
     public static CaptureSchemaResponse generateMetadata(String address, int nodeCount, int tableCount) {
         CaptureSchemaResponse.Builder metadata =
-                CaptureSchemaResponse.newBuilder().setEpoch(EPOCH).setCaptureId("generated");
+                CaptureSchemaResponse.newBuilder().setEpoch(EPOCH);
         PlacementHistory.Builder history = metadata.getPlacementHistoryBuilder().setComplete(true);
         for (int index = 0; index < nodeCount; index++) {
             ByteString hostId = new HostId(new UUID(0, index)).toBytes();
@@ -55,7 +55,7 @@ public final class GeneratedRing {
         }
         ClusterSchema schema = generateSchema(tableCount);
         schema.getKeyspacesList().forEach(keyspace -> placement.addKeyspaces(keyspace.getName()));
-        return metadata.setSchemaLayer(SchemaLayer.newBuilder().setSchema(schema))
+        return metadata.setSchemaDifference(IndexedSchema.of(schema).describeDifference(ByteString.EMPTY))
                 .build();
     }
 

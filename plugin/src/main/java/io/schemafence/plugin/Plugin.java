@@ -8,7 +8,6 @@ import io.schemafence.plugin.ddl.StaleWriteBlocks;
 import io.schemafence.plugin.fill.FillHandlers;
 import io.schemafence.plugin.fill.FillRecords;
 import io.schemafence.plugin.metadata.PlacementLog;
-import io.schemafence.plugin.metadata.SchemaBarrier;
 import io.schemafence.plugin.metadata.SchemaCapture;
 import io.schemafence.plugin.node.ClientLatency;
 import io.schemafence.plugin.node.NodeSupport;
@@ -132,7 +131,6 @@ public final class Plugin implements AutoCloseable {
                                 log.getPlanner().getGenerations().listUnaffectedTables(request.getPurgesList()))
                         .build()));
         methods.register(PluginMethods.READ_ROLES, PeerRoleReader::readRoles);
-        methods.register(PluginMethods.READ_BARRIER, request -> SchemaBarrier.readBarrier());
         methods.register(PluginMethods.CAPTURE_SCHEMA, new SchemaCapture(converter, placements)::captureSchema);
         methods.register(PluginMethods.SAMPLE_CLIENT_LATENCY, request -> ClientLatency.readSample());
         StagingHandlers.register(methods);

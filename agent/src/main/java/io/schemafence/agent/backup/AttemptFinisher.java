@@ -10,44 +10,32 @@ import io.schemafence.protocol.agent.AuditResponse;
 import io.schemafence.protocol.agent.FinishAttemptRequest;
 import io.schemafence.protocol.agent.FinishAttemptResponse;
 import io.schemafence.protocol.format.BlobReference;
-import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.NodeManifest;
-import io.schemafence.protocol.format.SchemaLayerReference;
-import io.schemafence.protocol.format.SchemaReference;
-import io.schemafence.protocol.format.StandaloneTable;
-import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TableFinding;
 import io.schemafence.protocol.format.UnusableObjects;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
-import io.schemafence.protocol.plugin.RawSchema;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.verify.LastBlockChecker;
 import io.schemafence.repository.verify.LostObjects;
 import io.schemafence.store.ObjectStore;
 import java.io.IOException;
-import java.lang.ref.SoftReference;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Collectors;
 
 /** Checks an uploaded snapshot against a schema and writes its node manifest. Thread-safe. */
 final class AttemptFinisher {
     private final ObjectStore store;
 
-    private final SnapshotClient snapshots;
+    private final SchemaCheck schemaCheck;
     private final Uploader uploader;
     private final LastBlockChecker lastBlockChecker;
-
-    /** Soft, because 9,000 parsed tables take tens of MB that an upload may need. */
-    private SoftReference<SchemaCache> schemaCache = new SoftReference<>(null);
 
     AttemptFinisher(ObjectStore store, SnapshotClient snapshots, Uploader uploader) {
         this.uploader = uploader;
         this.store = store;
 
-        this.snapshots = snapshots;
+        schemaCheck = new SchemaCheck(store, snapshots);
         lastBlockChecker = new LastBlockChecker(store);
     }
 
@@ -56,31 +44,13 @@ final class AttemptFinisher {
         NodeSnapshot snapshot = attempt.awaitSnapshot();
         NodeManifest.Builder manifest = describeSnapshot(attempt, snapshot);
         UploadResult uploaded = attempt.awaitUpload();
-        SchemaCache cache = getSchemaCache(request.getSchema());
-        ClusterSchema schema = resolveSchema(attempt, request, cache, manifest);
-        Map<TableId, TableDefinition> tables = new HashMap<>();
-        schema.getTablesList().forEach(table -> tables.put(TableId.fromBytes(table.getId()), table));
-
-        List<ByteString> absentTableIds = snapshot.pinned().getTableIdsList().stream()
-                .filter(id -> !tables.containsKey(TableId.fromBytes(id)))
-                .toList();
-        if (schema.getEpoch() < manifest.getSnapshotEpoch()) {
-            absentTableIds.forEach(id -> addMismatch(
-                    manifest,
-                    id,
-                    "the schema at epoch " + schema.getEpoch() + " lacks a table of the snapshot at epoch "
-                            + manifest.getSnapshotEpoch()));
-        } else if (!absentTableIds.isEmpty()) {
-            for (StandaloneTable dropped : snapshots.getDefinitions(attempt.getId(), absentTableIds)) {
-                manifest.addDroppedTables(dropped);
-                tables.put(TableId.fromBytes(dropped.getTable().getId()), dropped.getTable());
-            }
+        if (!schemaCheck.checkSnapshot(
+                attempt, request, snapshot.pinned(), List.of(uploaded.listDistinctHeaders()), manifest)) {
+            return FinishAttemptResponse.newBuilder().setSchemaUnknown(true).build();
         }
-
         UploadResult result = uploaded.omitTables(request.getOmittedTableIdsList().stream()
                 .map(TableId::fromBytes)
                 .collect(Collectors.toSet()));
-        manifest.addAllHeaderMismatches(cache.findMismatches(result.listDistinctHeaders(), tables));
         long uploadedBytes = manifest.getUploadedBytes() + result.uploadedBytes();
         NodeManifest finished = manifest.mergeFrom(result.toManifest())
                 .setUploadedBytes(uploadedBytes)
@@ -134,36 +104,5 @@ final class AttemptFinisher {
                 .forEach(table -> manifest.addFillingTables(
                         TableFinding.newBuilder().setTableId(table.getTableId()).setDetail(table.getRestoreId())));
         return manifest;
-    }
-
-    /** Returns the proven schema, or else the node's own. */
-    private ClusterSchema resolveSchema(
-            Attempt attempt, FinishAttemptRequest request, SchemaCache cache, NodeManifest.Builder manifest)
-            throws IOException {
-        if (request.getSaveNodeSchema() || !request.hasSchema()) {
-            RawSchema rawSchema = snapshots.dumpRawSchema(attempt.getId());
-            new NodeSchemaWriter(store, attempt.getScope(), manifest).writeSchema(rawSchema);
-            if (!request.hasSchema()) {
-                return rawSchema.getSchema();
-            }
-        }
-        manifest.setCheckedSchema(request.getSchema());
-        return cache.readSchema(request.getSchema());
-    }
-
-    private synchronized SchemaCache getSchemaCache(SchemaReference schema) {
-        SchemaLayerReference baseLayer =
-                schema.getLayersCount() > 0 ? schema.getLayers(0) : SchemaLayerReference.getDefaultInstance();
-        SchemaCache cache = schemaCache.get();
-        if (cache == null || !cache.hasBaseLayer(baseLayer)) {
-            cache = new SchemaCache(store, baseLayer);
-            schemaCache = new SoftReference<>(cache);
-        }
-        return cache;
-    }
-
-    private static void addMismatch(NodeManifest.Builder manifest, ByteString tableId, String detail) {
-        manifest.addHeaderMismatches(
-                TableFinding.newBuilder().setTableId(tableId).setDetail(detail));
     }
 }

@@ -51,7 +51,6 @@ import io.schemafence.protocol.plugin.PluginClient;
 import io.schemafence.protocol.plugin.PluginException;
 import io.schemafence.protocol.plugin.PluginMethod;
 import io.schemafence.protocol.plugin.PluginMethods;
-import io.schemafence.protocol.plugin.ReadBarrierResult;
 import io.schemafence.protocol.plugin.ReadRolesRequest;
 import io.schemafence.protocol.plugin.ReadRolesResponse;
 import io.schemafence.protocol.task.BackgroundTasks;
@@ -200,11 +199,6 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
     public void finishTransactions(
             FinishTransactionsRequest request, StreamObserver<FinishTransactionsResponse> observer) {
         forwardCall(PluginMethods.FINISH_TRANSACTIONS, request, observer);
-    }
-
-    @Override
-    public void readBarrier(Empty request, StreamObserver<ReadBarrierResult> observer) {
-        forwardCall(PluginMethods.READ_BARRIER, request, observer);
     }
 
     @Override

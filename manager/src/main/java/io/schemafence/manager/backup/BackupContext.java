@@ -138,11 +138,19 @@ final class BackupContext {
                 .collect(Collectors.toSet());
     }
 
-    /** Returns the newest pinned schema if it is still stored intact, after loading it. Any thread may call this. */
-    Optional<SchemaReference> findReusableSchema() {
-        Optional<SchemaReference> reference = pinnedSchemas.stream().findFirst().filter(this::isSchemaReusable);
-        reference.ifPresent(dependencies.schemas()::read);
-        return reference;
+    /** Returns the newest pinned schema, unless it is known to be damaged. Any thread may call this. */
+    Optional<SchemaReference> findPinnedSchema() {
+        return pinnedSchemas.stream()
+                .findFirst()
+                .filter(schema -> schema.getLayersList().stream()
+                        .noneMatch(layer -> state.reuse()
+                                .damagedKeys()
+                                .containsKey(layer.getDefinitions().getKey())));
+    }
+
+    /** Notes objects of earlier backups that may be damaged. Any thread may call this. */
+    void addSuspectKeys(List<String> keys) {
+        suspectKeys.addAll(keys);
     }
 
     /** Notes the objects of earlier backups that a node could not reuse. */
@@ -156,20 +164,6 @@ final class BackupContext {
         ReferencedObjects objects = ReferencedObjects.ofKeys(suspectKeys);
         objects.addSeries(suspectSeries);
         return objects;
-    }
-
-    private boolean isSchemaReusable(SchemaReference schema) {
-        List<String> keys = schema.getLayersList().stream()
-                .map(layer -> layer.getDefinitions().getKey())
-                .toList();
-        if (keys.stream().anyMatch(state.reuse().damagedKeys()::containsKey)) {
-            return false;
-        }
-        boolean intact = dependencies.schemas().isIntact(schema);
-        if (!intact) {
-            suspectKeys.addAll(keys);
-        }
-        return intact;
     }
 
     /** Returns the operator's current cap on each node's upload rate, or 0 for none. */

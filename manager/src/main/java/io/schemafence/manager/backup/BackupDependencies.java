@@ -29,6 +29,7 @@ public record BackupDependencies(
         Supplier<TaskQueue> taskQueues,
         SchemaStore schemas,
         SchemaCapturer capturer,
+        AgentSchemas agentSchemas,
         RootManifestCache rootManifests,
         ClusterOwnership ownership) {
 
@@ -50,6 +51,7 @@ public record BackupDependencies(
                 taskQueues,
                 new SchemaStore(store),
                 new SchemaCapturer(agents),
+                new AgentSchemas(),
                 new RootManifestCache(store),
                 new ClusterOwnership(cluster, catalog, store));
     }

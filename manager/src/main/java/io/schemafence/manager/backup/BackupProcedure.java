@@ -3,7 +3,6 @@ package io.schemafence.manager.backup;
 import io.schemafence.manager.continuous.LogPolicies;
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.protocol.format.RoleCopy;
-import io.schemafence.protocol.format.SchemaReference;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.ClusterMember;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +33,7 @@ final class BackupProcedure {
     private final NodeGroup nodes;
     private final BackupProgress progress;
     private final TransactionBarrier transactions;
-    private CompletableFuture<Optional<SchemaReference>> reusableSchema;
+    private final SchemaWriter schemaWriter;
     private Optional<Duration> barrierStartTime = Optional.empty();
     /** Kept across rounds, so that a fault while a late node is being added cannot cost the status. */
     private Optional<BackupOutcome> finalOutcome = Optional.empty();
@@ -49,9 +47,7 @@ final class BackupProcedure {
         this.progress = progress;
         loop = context.loop;
         transactions = new TransactionBarrier(context);
-        reusableSchema = CompletableFuture.supplyAsync(
-                        context::findReusableSchema, context.dependencies.storeExecutor())
-                .exceptionally(failure -> Optional.empty());
+        schemaWriter = new SchemaWriter(context);
     }
 
     /** Returns what to commit. Every object that its manifest references is stored. */
@@ -163,15 +159,8 @@ final class BackupProcedure {
         } catch (IllegalArgumentException e) {
             throw new BackupFailedException(ReasonCode.NO_MATCHING_TABLES, String.valueOf(e.getMessage()));
         }
-        loop.runUntil(reusableSchema::isDone);
-        SchemaReference reference = context.dependencies
-                .schemas()
-                .write(
-                        context.writerId,
-                        proven.metadata().schema(),
-                        reusableSchema.join().orElse(null));
-        reusableSchema = CompletableFuture.completedFuture(Optional.of(reference));
-        return new FencedSnapshots.Proof(proven.barrier(), reference);
+        return new FencedSnapshots.Proof(
+                proven.barrier(), schemaWriter.startWrite(proven).awaitReference());
     }
 
     /** Returns empty if a node has taken a snapshot after the barrier began, which needs a new barrier. */

@@ -36,6 +36,7 @@ public final class BackupWarmUp {
                 real.taskQueues(),
                 new SchemaStore(store),
                 real.capturer(),
+                new AgentSchemas(),
                 new RootManifestCache(store),
                 new ClusterOwnership(real.cluster(), catalog, store));
         for (int index = 0; index < RUN_COUNT; index++) {

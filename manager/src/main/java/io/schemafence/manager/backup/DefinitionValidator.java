@@ -2,14 +2,16 @@ package io.schemafence.manager.backup;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Maps;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.schemafence.manager.cluster.AgentClient;
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.manager.eventloop.HedgedCall;
-import io.schemafence.protocol.format.ClusterSchema;
+import io.schemafence.protocol.format.IndexedSchema;
 import io.schemafence.protocol.format.KeyspaceDefinition;
+import io.schemafence.protocol.format.SchemaLayer;
+import io.schemafence.protocol.format.SchemaLayers;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
 import io.schemafence.protocol.schema.SchemaChange;
@@ -19,19 +21,24 @@ import io.schemafence.repository.cql.SystemKeyspaces;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Finds the tables and views that a restore could not create. A node applies the statements of each to a copy of its
  * schema in memory, under the name of a keyspace that does not exist. Only changed definitions are sent. Thread-safe.
  */
 final class DefinitionValidator {
-    private static final Duration HEDGE_DELAY = Duration.ofSeconds(2);
+    private static final Duration HEDGE_DELAY = Duration.ofMillis(100);
+    private static final Duration HEDGE_DELAY_PER_SUBJECT = Duration.ofMillis(10);
     private static final int BATCH_SIZE = 250;
     private static final String KEYSPACE_PREFIX = "schemafence_validation_";
     private static final String VIEW_NAME = "table_view";
@@ -43,10 +50,11 @@ final class DefinitionValidator {
     /** A table, or a view after its base table, with their keyspace. */
     private record Subject(KeyspaceDefinition keyspace, List<TableDefinition> tables) {}
 
+    private record Result(IndexedSchema schema, Map<ByteString, String> rejections) {}
+
     private final AgentClient agents;
 
-    /** The rejection of each subject of the last schema, which is empty if it was accepted. */
-    private volatile Map<Subject, String> lastResults = Map.of();
+    private volatile Result lastResult = new Result(IndexedSchema.EMPTY, Map.of());
 
     DefinitionValidator(AgentClient agents) {
         this.agents = agents;
@@ -54,37 +62,30 @@ final class DefinitionValidator {
 
     /** Returns Cassandra's reason for each definition of {@code schema} that it rejects, by table ID. */
     CompletableFuture<Map<ByteString, String>> findRejections(
-            EventLoop loop, List<String> endpoints, ClusterSchema schema) {
-        Map<Subject, String> known = lastResults;
-        Map<Subject, String> results = new HashMap<>();
-        ListMultimap<Subject, Subject> changed =
+            EventLoop loop, List<String> endpoints, IndexedSchema schema) {
+        Result known = lastResult;
+        SchemaLayer delta = schema.computeDelta(known.schema());
+        Map<ByteString, String> rejections = new HashMap<>(known.rejections());
+        delta.getRemovedTableIdsList().forEach(rejections::remove);
+        ListMultimap<Subject, TableDefinition> changed =
                 MultimapBuilder.linkedHashKeys().arrayListValues().build();
-        for (Subject subject : listSubjects(schema)) {
-            results.put(subject, known.getOrDefault(subject, ""));
-            if (!known.containsKey(subject)) {
-                changed.put(normalizeSubject(subject), subject);
-            }
+        for (TableDefinition table : listAffectedTables(schema, delta)) {
+            rejections.remove(table.getId());
+            findSubject(schema, table).ifPresent(subject -> changed.put(normalizeSubject(subject), table));
         }
-        CompletableFuture<Void> validation = CompletableFuture.allOf();
-        for (List<Subject> batch : Iterables.partition(changed.keySet(), BATCH_SIZE)) {
-            validation = validation.thenCompose(unused -> validateBatch(
-                    loop,
-                    endpoints,
-                    batch,
-                    (normalized, rejection) ->
-                            changed.get(normalized).forEach(subject -> results.put(subject, rejection))));
-        }
-        return validation.thenApply(unused -> {
-            lastResults = results;
-            Map<ByteString, String> rejections = new HashMap<>();
-            Maps.filterValues(results, rejection -> !rejection.isEmpty()).forEach((subject, rejection) -> {
-                TableDefinition table = subject.tables().get(subject.tables().size() - 1);
-                rejections.put(
+        BiConsumer<Subject, String> listener = (subject, rejection) -> changed.get(subject)
+                .forEach(table -> rejections.put(
                         table.getId(),
                         rejection.replace(
-                                "in view " + VIEW_NAME, "in view " + table.getKeyspace() + "." + table.getName()));
-            });
-            return rejections;
+                                "in view " + VIEW_NAME, "in view " + table.getKeyspace() + "." + table.getName())));
+        CompletableFuture<Void> validation = CompletableFuture.allOf();
+        for (List<Subject> batch : Iterables.partition(changed.keySet(), BATCH_SIZE)) {
+            validation = validation.thenCompose(unused -> validateBatch(loop, endpoints, batch, listener));
+        }
+        return validation.thenApply(unused -> {
+            Result result = new Result(schema, Map.copyOf(rejections));
+            lastResult = result;
+            return result.rejections();
         });
     }
 
@@ -103,7 +104,7 @@ final class DefinitionValidator {
         return HedgedCall.start(
                         loop,
                         endpoints,
-                        HEDGE_DELAY,
+                        HEDGE_DELAY.plus(HEDGE_DELAY_PER_SUBJECT.multipliedBy(batch.size())),
                         endpoint -> agents.validateSchemaChanges(endpoint, request.build()))
                 .thenAccept(response -> response.getRejectionsList().forEach(rejection -> {
                     Matcher name = KEYSPACE_NAME.matcher(rejection);
@@ -117,20 +118,32 @@ final class DefinitionValidator {
                 }));
     }
 
-    private static List<Subject> listSubjects(ClusterSchema schema) {
-        Map<String, KeyspaceDefinition> keyspaces =
-                Maps.uniqueIndex(schema.getKeyspacesList(), KeyspaceDefinition::getName);
-        Map<ByteString, TableDefinition> tables = new HashMap<>();
-        schema.getTablesList().forEach(table -> tables.put(table.getId(), table));
-        List<Subject> subjects = new ArrayList<>();
-        for (TableDefinition table : schema.getTablesList()) {
-            KeyspaceDefinition keyspace = keyspaces.get(table.getKeyspace());
-            TableDefinition base = table.hasView() ? tables.get(table.getView().getBaseTableId()) : null;
-            if (keyspace != null && !SystemKeyspaces.contains(table.getKeyspace())) {
-                subjects.add(new Subject(keyspace, base == null ? List.of(table) : List.of(base, table)));
-            }
-        }
-        return subjects;
+    /** Returns the tables of {@code schema} whose own definition, base table or keyspace {@code delta} changes. */
+    private static List<TableDefinition> listAffectedTables(IndexedSchema schema, SchemaLayer delta) {
+        Set<ByteString> changedIds = new HashSet<>(delta.getRemovedTableIdsList());
+        delta.getSchema().getTablesList().forEach(table -> changedIds.add(table.getId()));
+        Set<String> keyspaces = new HashSet<>(delta.getRemovedKeyspacesList());
+        delta.getSchema().getKeyspacesList().forEach(keyspace -> keyspaces.add(keyspace.getName()));
+        return Streams.concat(
+                        delta.getSchema().getTablesList().stream(),
+                        schema.listViews().stream()
+                                .filter(view ->
+                                        changedIds.contains(view.getView().getBaseTableId())),
+                        keyspaces.isEmpty()
+                                ? Stream.<TableDefinition>empty()
+                                : schema.streamTables().filter(table -> keyspaces.contains(table.getKeyspace())))
+                .distinct()
+                .sorted(SchemaLayers.TABLE_ORDER)
+                .toList();
+    }
+
+    private static Optional<Subject> findSubject(IndexedSchema schema, TableDefinition table) {
+        Optional<TableDefinition> base =
+                table.hasView() ? schema.findTable(table.getView().getBaseTableId()) : Optional.empty();
+        return schema.findKeyspace(table.getKeyspace())
+                .filter(keyspace -> !SystemKeyspaces.contains(keyspace.getName()))
+                .map(keyspace -> new Subject(
+                        keyspace, base.map(value -> List.of(value, table)).orElse(List.of(table))));
     }
 
     /** Removes names and IDs, so that equal definitions are validated once, and what depends on the target's installation. */

@@ -3,7 +3,7 @@ package io.schemafence.manager.backup;
 import io.schemafence.manager.restore.plan.RestorePlanner;
 import io.schemafence.manager.restore.plan.TableName;
 import io.schemafence.manager.restore.plan.TablePlans;
-import io.schemafence.protocol.format.ClusterSchema;
+import io.schemafence.protocol.format.IndexedSchema;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TablePlan;
 import io.schemafence.protocol.format.TableProblem;
@@ -32,7 +32,7 @@ record DroppedByRestore(
         TableName name, RestoreId restoreId, @Nullable BackupId safetyBackupId) {
     /** Finds those of {@code selection} that {@code schema} lacks. It was captured between {@code start} and {@code current}. */
     static List<DroppedByRestore> findTables(
-            CatalogState start, CatalogState current, ClusterSchema schema, TableSelection selection) {
+            CatalogState start, CatalogState current, IndexedSchema schema, TableSelection selection) {
         Map<RestoreId, RestoreEntry> restores = new TreeMap<>(current.restores());
         // An entry loses its plan when it is released.
         restores.putAll(start.restores());
@@ -50,7 +50,7 @@ record DroppedByRestore(
             restores.values().stream()
                     .flatMap(restore -> listUnreleasedReplacements(restore, start))
                     .forEach(plan -> plans.put(TableName.of(plan.getTarget()), plan));
-            for (TableDefinition table : schema.getTablesList()) {
+            for (TableDefinition table : schema.streamTables().toList()) {
                 // The release marks a table that a client has created in place of a replaced one.
                 TablePlan plan = plans.get(TableName.of(table));
                 if (plan == null || !TablePlans.isRecreatedByClient(plan, table)) {

@@ -123,7 +123,10 @@ public final class PointLifecycle {
 
     private boolean omitsAllTables(RootManifest root, TableSelection selection) {
         Set<TableId> omittedIds = TableProblems.findUncoveredTableIds(root);
-        return dependencies.schemas().read(root.getSchema()).getTablesList().stream()
+        return dependencies
+                .schemas()
+                .readIndexed(root.getSchema())
+                .streamTables()
                 .filter(table -> !SystemKeyspaces.contains(table.getKeyspace()) && selection.matchesDefinition(table))
                 .allMatch(table -> omittedIds.contains(TableId.fromBytes(table.getId())));
     }

@@ -1,6 +1,7 @@
 package io.schemafence.manager.backup;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TablePlan;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The tables that a restore may have been filling at any time between a backup's first snapshot and its capture.
@@ -47,7 +49,11 @@ record RestoreOverlap(Map<ByteString, String> restoreIdsByTable, boolean needsNe
                 .forEach(table -> markedTables.put(table.getTableId(), table.getRestoreId()));
         Map<ByteString, String> restoreIds = new HashMap<>();
         boolean needsNewSnapshots = false;
-        for (TableDefinition table : metadata.streamTables(selection).toList()) {
+        Stream<TableDefinition> candidates = hasHistory
+                ? Sets.union(markedTables.keySet(), plannedTables.keySet()).stream()
+                        .flatMap(tableId -> metadata.findTable(tableId, selection).stream())
+                : metadata.streamTables(selection);
+        for (TableDefinition table : candidates.toList()) {
             String markingId = markedTables.getOrDefault(table.getId(), hasHistory ? "" : FillMark.UNKNOWN_RESTORE_ID);
             String restoreId = plannedTables.getOrDefault(table.getId(), markingId);
             if (!restoreId.isEmpty()) {

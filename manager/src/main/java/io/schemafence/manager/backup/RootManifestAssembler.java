@@ -1,18 +1,22 @@
 package io.schemafence.manager.backup;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import io.schemafence.manager.coverage.CoverageCheck;
 import io.schemafence.manager.coverage.LossCheck;
 import io.schemafence.manager.coverage.PendingFills;
 import io.schemafence.manager.coverage.SavedReplica;
+import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.CoverageLevel;
+import io.schemafence.protocol.format.IndexedSchema;
 import io.schemafence.protocol.format.MissingNode;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.RingNode;
 import io.schemafence.protocol.format.RoleCopy;
 import io.schemafence.protocol.format.RootManifest;
+import io.schemafence.protocol.format.SchemaLayers;
 import io.schemafence.protocol.format.StandaloneTable;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TableProblem;
@@ -27,17 +31,16 @@ import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.repository.cql.ViewFilter;
 import io.schemafence.repository.manifest.RootManifests;
+import io.schemafence.repository.schema.SchemaStore;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -51,7 +54,6 @@ final class RootManifestAssembler {
     private final TableSelection selection;
     private final FencedSnapshots fenced;
     private final List<TableProblem> omissions;
-    private final List<TableDefinition> liveTables;
     private final List<String> keyspaces;
     private final CoverageCheck coverageCheck;
     private final SortedMap<HostId, ClusterMember> members = new TreeMap<>();
@@ -64,9 +66,7 @@ final class RootManifestAssembler {
         this.id = id;
         this.selection = selection;
         this.fenced = fenced;
-        liveTables = fenced.metadata().streamTables(selection).toList();
-        keyspaces =
-                liveTables.stream().map(TableDefinition::getKeyspace).distinct().toList();
+        keyspaces = fenced.metadata().listKeyspaces(selection);
         coverageCheck = new CoverageCheck(fenced.metadata().response().getPlacementHistory());
         fenced.metadata()
                 .response()
@@ -94,56 +94,64 @@ final class RootManifestAssembler {
                 .addAllExcludes(selection.excludes());
         fenced.proof().ifPresent(proof -> root.setBarrier(proof.barrier()).setSchema(proof.schema()));
         addNodes(root, nodes, missingReasons);
-        Collection<StandaloneTable> droppedTables = collectDroppedTables(nodes);
-        List<TableDefinition> tables = Stream.concat(
-                        liveTables.stream(), droppedTables.stream().map(StandaloneTable::getTable))
+        root.addAllDroppedTables(collectDroppedTables(nodes));
+        List<TableDefinition> droppedTables = root.getDroppedTablesList().stream()
+                .map(StandaloneTable::getTable)
                 .toList();
-        root.addAllDroppedTables(droppedTables)
-                .addAllTableProblems(filterProblems(TableProblems.findProblems(tables, fenced, nodes)));
+        BackupTables tables =
+                new BackupTables(fenced.metadata(), selection, Maps.uniqueIndex(droppedTables, TableDefinition::getId));
+        root.addAllTableProblems(filterProblems(TableProblems.findProblems(id, tables, fenced, nodes)));
 
         addRejectedDefinitions(root);
         addCoverage(
                 root,
                 nodes,
-                tables.stream().map(TableDefinition::getKeyspace).distinct().toList());
+                Stream.concat(keyspaces.stream(), droppedTables.stream().map(TableDefinition::getKeyspace))
+                        .distinct()
+                        .toList());
         return root.addAllTableProblems(omissions).build();
     }
 
-    /** A restore also creates the unselected views of a table, so it must know which of them to skip. */
     /** The nodes and the checks of a point also report on the tables of its series that {@link #selection} lacks. */
     private List<TableProblem> filterProblems(List<TableProblem> problems) {
-        if (!id.isPoint() || problems.isEmpty()) {
-            return problems;
-        }
-        Set<TableId> unselectedIds = new HashSet<>();
-        fenced.metadata()
-                .schema()
-                .getTablesList()
-                .forEach(table -> unselectedIds.add(TableId.fromBytes(table.getId())));
-        liveTables.forEach(table -> unselectedIds.remove(TableId.fromBytes(table.getId())));
         return problems.stream()
-                .filter(problem -> !problem.getKeyspace().isEmpty()
-                        || !unselectedIds.contains(TableId.fromBytes(problem.getTableId())))
+                .filter(problem -> !id.isPoint()
+                        || !problem.getKeyspace().isEmpty()
+                        || isLive(problem.getTableId())
+                        || fenced.metadata()
+                                .schema()
+                                .findTable(problem.getTableId())
+                                .isEmpty())
                 .toList();
     }
 
+    private boolean isLive(ByteString tableId) {
+        return fenced.metadata().findTable(tableId, selection).isPresent();
+    }
+
+    /** A restore also creates the unselected views of a table, so it must know which of them to skip. */
     private void addRejectedDefinitions(RootManifest.Builder root) {
-        Set<ByteString> liveIds =
-                liveTables.stream().map(TableDefinition::getId).collect(Collectors.toSet());
-        for (TableDefinition table : fenced.metadata().schema().getTablesList()) {
-            Optional<String> rejection = ViewFilter.findAmbiguity(
-                            fenced.metadata().schema(), table)
+        IndexedSchema schema = fenced.metadata().schema();
+        List<TableDefinition> candidates = Stream.concat(
+                        schema.listViews().stream(),
+                        fenced.metadata().rejections().keySet().stream()
+                                .flatMap(tableId -> schema.findTable(tableId).stream()))
+                .distinct()
+                .sorted(SchemaLayers.TABLE_ORDER)
+                .toList();
+        for (TableDefinition table : candidates) {
+            ClusterSchema.Builder keyspace = ClusterSchema.newBuilder();
+            schema.findKeyspace(table.getKeyspace()).ifPresent(keyspace::addKeyspaces);
+            Optional<String> rejection = ViewFilter.findAmbiguity(keyspace.build(), table)
                     .map(ambiguity -> ambiguity
                             + (table.getView().getWhereClauseEscaped()
                                     ? "; create the view again"
                                     : "; upgrade the agents and their plugins"))
                     .or(() -> Optional.ofNullable(fenced.metadata().rejections().get(table.getId()))
                             .map(reason -> "Cassandra rejects the statements that create it: " + reason));
-            boolean isSelected = liveIds.contains(table.getId());
+            boolean isSelected = isLive(table.getId());
             if (rejection.isPresent()
-                    && (isSelected
-                            || (table.hasView()
-                                    && liveIds.contains(table.getView().getBaseTableId())))) {
+                    && (isSelected || (table.hasView() && isLive(table.getView().getBaseTableId())))) {
                 root.addTableProblemsBuilder()
                         .setTableId(table.getId())
                         .setKeyspace(table.getKeyspace())
@@ -192,11 +200,15 @@ final class RootManifestAssembler {
                 .setReason(missingReasons.getOrDefault(hostId, "the node had not joined the ring"))));
     }
 
+    /** Compares hashes, because an agent can finish before a retry stores the new layer under another key. */
     private boolean isCheckedAgainstSchema(NodeManifest manifest) {
         return manifest.getBackupId().equals(id.value())
                 && fenced.proof().stream()
                         .map(FencedSnapshots.Proof::schema)
-                        .allMatch(schema -> schema.equals(manifest.getCheckedSchema())
+                        .allMatch(schema -> SchemaStore.listHashes(schema)
+                                        .equals(SchemaStore.listHashes(manifest.getCheckedSchema()))
+                                && schema.getEpoch()
+                                        == manifest.getCheckedSchema().getEpoch()
                                 && schema.getEpoch() >= manifest.getSnapshotEpoch());
     }
 
@@ -229,12 +241,12 @@ final class RootManifestAssembler {
         // The coverage of a recovery point is that of the tables which it holds.
         Set<TableId> omittedIds =
                 id.isPoint() ? TableProblems.findUncoveredTableIds(root) : RootManifests.getOmittedTableIds(root);
-        liveTables.stream()
-                .filter(table -> !SystemKeyspaces.contains(table.getKeyspace()))
-                .filter(table -> !omittedIds.contains(TableId.fromBytes(table.getId())))
-                .map(table -> tableLevels.get(table.getId()))
-                .filter(Objects::nonNull)
-                .forEach(levels::add);
+        tableLevels.forEach((tableId, level) -> {
+            if (fenced.metadata().findUserTable(tableId, selection).isPresent()
+                    && !omittedIds.contains(TableId.fromBytes(tableId))) {
+                levels.add(level);
+            }
+        });
         addDroppedTableProblems(root, nodes, saved);
         root.setCoverage(Collections.min(levels))
                 .addAllKeyspaceCoverage(coverageCheck.computeCoverage(

@@ -6,10 +6,10 @@ import io.schemafence.protocol.format.RootManifestOrBuilder;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TableProblem;
 import io.schemafence.protocol.format.TableProblem.Kind;
+import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +18,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Derives the result of every per-table check. Its cost follows the number of tables plus the number of findings. */
+/** Derives the result of every per-table check. Its cost follows the number of findings. */
 final class TableProblems {
     /** With one of these, only the reporting node does not count toward the table's coverage. */
     static final Set<Kind> REPLICA_KINDS =
@@ -28,10 +28,10 @@ final class TableProblems {
     private record ProblemKey(ByteString tableId, Kind kind, String detail) {}
 
     private final Map<ProblemKey, TableProblem> problems = new LinkedHashMap<>();
-    private final Map<ByteString, TableDefinition> tablesById;
+    private final BackupTables tables;
 
-    private TableProblems(Map<ByteString, TableDefinition> tablesById) {
-        this.tablesById = tablesById;
+    private TableProblems(BackupTables tables) {
+        this.tables = tables;
     }
 
     /**
@@ -39,17 +39,14 @@ final class TableProblems {
      * depends on the coverage of the other replicas.
      */
     static List<TableProblem> findProblems(
-            List<TableDefinition> tables, FencedSnapshots fenced, List<StoredNode> nodes) {
-        Map<ByteString, TableDefinition> tablesById = new HashMap<>(tables.size() * 2);
-        tables.forEach(table -> tablesById.put(table.getId(), table));
-        TableProblems found = new TableProblems(tablesById);
+            BackupId id, BackupTables tables, FencedSnapshots fenced, List<StoredNode> nodes) {
+        TableProblems found = new TableProblems(tables);
         for (StoredNode node : nodes) {
             found.addFindings(node.manifest());
         }
-        tables.stream()
-                .filter(table -> !table.getFillingRestoreId().isEmpty())
+        tables.streamFillingTables()
                 .forEach(table -> found.addFillingTable(table.getId(), table.getFillingRestoreId()));
-        found.addOmissions(nodes);
+        found.addOmissions(nodes, id.isPoint());
         fenced.restoreIdsByTable().forEach(found::addFillingTable);
         fenced.tablesDroppedByRestores().stream()
                 .map(DroppedByRestore::toProblem)
@@ -64,7 +61,7 @@ final class TableProblems {
                         ByteString.EMPTY));
         return Stream.concat(
                         found.problems.values().stream(),
-                        new TransactionProblems(tablesById, fenced, nodes).findProblems().stream())
+                        new TransactionProblems(tables, fenced, nodes).findProblems().stream())
                 .toList();
     }
 
@@ -91,7 +88,7 @@ final class TableProblems {
     }
 
     /** A table that was dropped before the capture, and that no node saved, has no definition and is not part of the point. */
-    private void addOmissions(List<StoredNode> nodes) {
+    private void addOmissions(List<StoredNode> nodes, boolean isPoint) {
         Map<TableId, BitSet> nodeIndexesByTable = new TreeMap<>();
         for (int index = 0; index < nodes.size(); index++) {
             for (ByteString id : nodes.get(index).manifest().getUnsavedTableIdsList()) {
@@ -101,10 +98,11 @@ final class TableProblems {
             }
         }
         nodeIndexesByTable.forEach((id, nodeIndexes) -> {
-            TableDefinition table = tablesById.get(id.toBytes());
+            TableDefinition table = tables.findTable(id.toBytes()).orElse(null);
             if (table != null) {
-                String detail = "the recovery point omits it on " + nodeIndexes.cardinality() + " of " + nodes.size()
-                        + " nodes, where it has no base";
+                String detail = (isPoint ? "the recovery point" : "the backup") + " omits it on "
+                        + nodeIndexes.cardinality() + " of " + nodes.size()
+                        + (isPoint ? " nodes, where it has no base" : " nodes, which had begun to drop it");
                 problems.put(
                         new ProblemKey(table.getId(), Kind.OMITTED_FROM_POINT, detail),
                         TableProblem.newBuilder()
@@ -131,7 +129,7 @@ final class TableProblems {
     }
 
     private void addProblem(ByteString tableId, Kind kind, String detail, ByteString hostId) {
-        TableDefinition table = tablesById.getOrDefault(tableId, TableDefinition.getDefaultInstance());
+        TableDefinition table = tables.findTable(tableId).orElse(TableDefinition.getDefaultInstance());
         problems.computeIfAbsent(
                 new ProblemKey(tableId, kind, detail),
                 key -> TableProblem.newBuilder()

@@ -1,9 +1,7 @@
 package io.schemafence.manager.backup;
 
-import com.google.protobuf.ByteString;
 import io.schemafence.protocol.format.CoverageLevel;
 import io.schemafence.protocol.format.RootManifest;
-import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TableProblem;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.selection.TableSelection;
@@ -27,17 +25,16 @@ final class TableReasons {
 
     private final RootManifest manifest;
     private final boolean requireAllReplicas;
-    private final List<TableDefinition> userTables;
+    private final CapturedMetadata metadata;
+    private final TableSelection selection;
     private final List<Finding> findings = new ArrayList<>();
 
     /** Neither a table that was dropped during the backup nor a system table is considered. */
     TableReasons(RootManifest manifest, CapturedMetadata metadata, boolean requireAllReplicas) {
         this.manifest = manifest;
         this.requireAllReplicas = requireAllReplicas;
-        TableSelection selection = new TableSelection(manifest.getIncludesList(), manifest.getExcludesList());
-        userTables = metadata.streamTables(selection)
-                .filter(table -> !SystemKeyspaces.contains(table.getKeyspace()))
-                .toList();
+        this.metadata = metadata;
+        selection = new TableSelection(manifest.getIncludesList(), manifest.getExcludesList());
         addTableProblems();
         addCoverage();
         metadata.findUnmatchedIncludes(selection)
@@ -67,8 +64,9 @@ final class TableReasons {
                 .map(UnrestorableTables::new)
                 .reduce(UnrestorableTables.NONE, UnrestorableTables::merge);
         boolean affectsAll = !tables.isEmpty()
-                && userTables.stream()
+                && metadata.streamTables(selection)
                         .allMatch(table -> table.hasView()
+                                || SystemKeyspaces.contains(table.getKeyspace())
                                 || tables.findReason(table.getKeyspace() + "." + table.getName())
                                         .isPresent());
         return affectsAll ? tables.widenToAllTables() : tables;
@@ -80,14 +78,13 @@ final class TableReasons {
 
     /** A problem that does not prevent a restore removes one replica. */
     private void addTableProblems() {
-        Set<ByteString> tableIds =
-                userTables.stream().map(TableDefinition::getId).collect(Collectors.toSet());
         for (TableProblem problem : manifest.getTableProblemsList()) {
             boolean isUnknownTable = problem.getKeyspace().isEmpty();
             if ((problem.getPreventsRestore() || requireAllReplicas)
                     && (isUnknownTable
                             || problem.getKind() == TableProblem.Kind.DROPPED_BY_RESTORE
-                            || tableIds.contains(problem.getTableId()))) {
+                            || metadata.findUserTable(problem.getTableId(), selection)
+                                    .isPresent())) {
                 String name = isUnknownTable
                         ? TableId.fromBytes(problem.getTableId()).toString()
                         : problem.getKeyspace() + "." + problem.getTable();
@@ -123,8 +120,9 @@ final class TableReasons {
         if (manifest.getCoverage().compareTo(required) >= 0) {
             return;
         }
-        Set<String> userKeyspaces =
-                userTables.stream().map(TableDefinition::getKeyspace).collect(Collectors.toSet());
+        Set<String> userKeyspaces = metadata.listKeyspaces(selection).stream()
+                .filter(keyspace -> !SystemKeyspaces.contains(keyspace))
+                .collect(Collectors.toSet());
         List<String> keyspaces = manifest.getKeyspaceCoverageList().stream()
                 .filter(coverage -> coverage.getLevel().compareTo(required) < 0)
                 .flatMap(coverage -> coverage.getKeyspacesList().stream())

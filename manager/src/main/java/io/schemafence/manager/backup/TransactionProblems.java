@@ -30,12 +30,12 @@ final class TransactionProblems {
     private record Failure(TableDefinition table, Kind kind, StoredNode firstNode, String reason, BitSet nodeIndexes) {}
 
     private final Map<Key, Failure> failures = new LinkedHashMap<>();
-    private final Map<ByteString, TableDefinition> tablesById;
+    private final BackupTables tables;
     private final FencedSnapshots fenced;
     private final List<StoredNode> nodes;
 
-    TransactionProblems(Map<ByteString, TableDefinition> tablesById, FencedSnapshots fenced, List<StoredNode> nodes) {
-        this.tablesById = tablesById;
+    TransactionProblems(BackupTables tables, FencedSnapshots fenced, List<StoredNode> nodes) {
+        this.tables = tables;
         this.fenced = fenced;
         this.nodes = nodes;
     }
@@ -68,7 +68,7 @@ final class TransactionProblems {
         }
         if (!paxosFailures.isEmpty()) {
             addFailures(
-                    tablesById.keySet(),
+                    tables.listIds(),
                     Kind.UNFINISHED_TRANSACTIONS,
                     "the agent did not finish the Paxos proposals",
                     paxosFailures);
@@ -82,16 +82,16 @@ final class TransactionProblems {
         return fenced.transactionAnswers().getOrDefault(nodes.get(nodeIndex).getHostId(), NO_ANSWER);
     }
 
-    private void addUnfinishedTables(List<UnfinishedTable> tables, Kind kind, int nodeIndex) {
+    private void addUnfinishedTables(List<UnfinishedTable> unfinished, Kind kind, int nodeIndex) {
         BitSet nodeIndexes = new BitSet();
         nodeIndexes.set(nodeIndex);
-        tables.forEach(table -> addFailures(List.of(table.getTableId()), kind, table.getReason(), nodeIndexes));
+        unfinished.forEach(table -> addFailures(List.of(table.getTableId()), kind, table.getReason(), nodeIndexes));
     }
 
     private void addFailures(Collection<ByteString> tableIds, Kind kind, String reason, BitSet nodeIndexes) {
         StoredNode firstNode = nodes.get(nodeIndexes.nextSetBit(0));
         for (ByteString tableId : tableIds) {
-            TableDefinition table = tablesById.get(tableId);
+            TableDefinition table = tables.findTable(tableId).orElse(null);
             if (table != null) {
                 failures.computeIfAbsent(
                                 new Key(tableId, kind),

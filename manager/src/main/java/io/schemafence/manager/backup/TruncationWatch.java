@@ -70,11 +70,11 @@ final class TruncationWatch {
 
     /** Without a captured schema, any table may be selected. */
     private Set<TableId> retainSelectedTables(Set<TableId> tableIds, CapturedMetadata metadata) {
-        return tableIds.isEmpty() || metadata.schema().getTablesCount() == 0
+        return tableIds.isEmpty() || !metadata.hasSchema()
                 ? tableIds
-                : metadata.streamTables(context.parameters.selection())
-                        .map(table -> TableId.fromBytes(table.getId()))
-                        .filter(tableIds::contains)
+                : tableIds.stream()
+                        .filter(tableId -> metadata.findTable(tableId.toBytes(), context.parameters.selection())
+                                .isPresent())
                         .collect(Collectors.toCollection(TreeSet::new));
     }
 }

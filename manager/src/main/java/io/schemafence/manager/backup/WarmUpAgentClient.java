@@ -18,7 +18,6 @@ import io.schemafence.protocol.plugin.FinishTransactionsRequest;
 import io.schemafence.protocol.plugin.FinishTransactionsResponse;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.NodeStateRequest;
-import io.schemafence.protocol.plugin.ReadBarrierResult;
 import io.schemafence.protocol.plugin.ReadRolesRequest;
 import io.schemafence.protocol.plugin.ReadRolesResponse;
 import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
@@ -53,11 +52,6 @@ final class WarmUpAgentClient implements AgentClient {
     public CompletableFuture<FinishTransactionsResponse> finishTransactions(
             String endpoint, FinishTransactionsRequest request) {
         return CompletableFuture.completedFuture(FinishTransactionsResponse.getDefaultInstance());
-    }
-
-    @Override
-    public CompletableFuture<ReadBarrierResult> readBarrier(String endpoint) {
-        return agents.readBarrier(endpoint);
     }
 
     @Override

@@ -16,7 +16,6 @@ import io.schemafence.protocol.plugin.FinishTransactionsRequest;
 import io.schemafence.protocol.plugin.FinishTransactionsResponse;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.NodeStateRequest;
-import io.schemafence.protocol.plugin.ReadBarrierResult;
 import io.schemafence.protocol.plugin.ReadRolesRequest;
 import io.schemafence.protocol.plugin.ReadRolesResponse;
 import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
@@ -33,8 +32,6 @@ public interface AgentClient {
 
     CompletableFuture<FinishTransactionsResponse> finishTransactions(
             String endpoint, FinishTransactionsRequest request);
-
-    CompletableFuture<ReadBarrierResult> readBarrier(String endpoint);
 
     CompletableFuture<CaptureSchemaResponse> captureSchema(String endpoint, CaptureSchemaRequest request);
 

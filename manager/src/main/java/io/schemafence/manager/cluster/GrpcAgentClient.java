@@ -1,6 +1,5 @@
 package io.schemafence.manager.cluster;
 
-import com.google.protobuf.Empty;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -27,7 +26,6 @@ import io.schemafence.protocol.plugin.FinishTransactionsRequest;
 import io.schemafence.protocol.plugin.FinishTransactionsResponse;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.NodeStateRequest;
-import io.schemafence.protocol.plugin.ReadBarrierResult;
 import io.schemafence.protocol.plugin.ReadRolesRequest;
 import io.schemafence.protocol.plugin.ReadRolesResponse;
 import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
@@ -78,11 +76,6 @@ public final class GrpcAgentClient implements AgentClient {
                 NodeBackupGrpc.getFinishTransactionsMethod(),
                 request,
                 Duration.ofMillis(request.getTimeoutMillis()).plusSeconds(5));
-    }
-
-    @Override
-    public CompletableFuture<ReadBarrierResult> readBarrier(String endpoint) {
-        return callAgent(endpoint, NodeBackupGrpc.getReadBarrierMethod(), Empty.getDefaultInstance(), CALL_TIMEOUT);
     }
 
     @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TableProblem;
@@ -19,10 +20,10 @@ class CapturedMetadataTest {
     void selectsViewOnlyWithItsBaseTable() {
         assertThat(metadata.streamTables(excludeTables("shop.cards")))
                 .extracting(TableDefinition::getName)
-                .containsExactly("orders", "Orders");
+                .containsExactlyInAnyOrder("orders", "Orders");
         assertThat(metadata.streamTables(excludeTables("shop.?rders")))
                 .extracting(TableDefinition::getName)
-                .containsExactly("cards", "by_owner");
+                .containsExactlyInAnyOrder("cards", "by_owner");
     }
 
     @Test
@@ -37,7 +38,7 @@ class CapturedMetadataTest {
                 .doesNotThrowAnyException();
         assertThat(metadata.findTablesExcludedInOtherCase(excludeTables("shop.Cards")))
                 .extracting(TableProblem::getTable)
-                .containsExactly("cards", "by_owner");
+                .containsExactlyInAnyOrder("cards", "by_owner");
     }
 
     @Test
@@ -71,9 +72,13 @@ class CapturedMetadataTest {
     private static CapturedMetadata createMetadata() {
         ClusterSchema.Builder schema = ClusterSchema.newBuilder();
         for (String name : List.of("orders", "Orders", "cards")) {
-            schema.addTablesBuilder().setKeyspace("shop").setName(name);
+            schema.addTablesBuilder()
+                    .setId(ByteString.copyFromUtf8(name))
+                    .setKeyspace("shop")
+                    .setName(name);
         }
         schema.addTablesBuilder()
+                .setId(ByteString.copyFromUtf8("by_owner"))
                 .setKeyspace("shop")
                 .setName("by_owner")
                 .getViewBuilder()

@@ -45,7 +45,7 @@ class LargeRingOutcomeTest {
     private static final int TABLE_COUNT = 9_000;
 
     private final CaptureSchemaResponse capture = GeneratedRing.generateMetadata("node", NODE_COUNT, TABLE_COUNT);
-    private final ClusterSchema schema = capture.getSchemaLayer().getSchema();
+    private final ClusterSchema schema = capture.getSchemaDifference().getSchema();
     private final TableDefinition table = schema.getTables(100);
     private final Map<HostId, FinishTransactionsResponse> answers = new HashMap<>();
 

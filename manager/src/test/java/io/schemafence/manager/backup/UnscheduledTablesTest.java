@@ -2,6 +2,7 @@ package io.schemafence.manager.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.plugin.CaptureSchemaResponse;
@@ -16,8 +17,10 @@ class UnscheduledTablesTest {
     void pointExcludesMoreThanAThousandTablesThatNoScheduleSelects() {
         ClusterSchema.Builder schema = ClusterSchema.newBuilder();
         IntStream.rangeClosed(0, TableSelection.MAX_GLOB_COUNT)
-                .forEach(index ->
-                        schema.addTablesBuilder().setKeyspace("tenant" + index).setName("cache"));
+                .forEach(index -> schema.addTablesBuilder()
+                        .setId(ByteString.copyFromUtf8("table" + index))
+                        .setKeyspace("tenant" + index)
+                        .setName("cache"));
         CapturedMetadata metadata = new CapturedMetadata(schema.build(), CaptureSchemaResponse.getDefaultInstance());
 
         TableSelection selection = metadata.excludeUnscheduledTables(

@@ -17,7 +17,6 @@ import io.schemafence.protocol.plugin.FinishTransactionsRequest;
 import io.schemafence.protocol.plugin.FinishTransactionsResponse;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.NodeStateRequest;
-import io.schemafence.protocol.plugin.ReadBarrierResult;
 import io.schemafence.protocol.plugin.ReadRolesRequest;
 import io.schemafence.protocol.plugin.ReadRolesResponse;
 import io.schemafence.protocol.plugin.TransactionUse;
@@ -68,11 +67,6 @@ final class SimulatedNetwork implements AgentClient {
         CompletableFuture<T> answer = new CompletableFuture<>();
         environment.scheduler.schedule(delayMillis, () -> answer.complete(value));
         return answer;
-    }
-
-    @Override
-    public CompletableFuture<ReadBarrierResult> readBarrier(String endpoint) {
-        return sendCall(endpoint, node -> CompletableFuture.completedFuture(node.readBarrier()));
     }
 
     @Override

@@ -6,7 +6,7 @@ import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.fill.RestoreProtocol;
 import io.schemafence.protocol.format.DataGap;
 import io.schemafence.protocol.format.DataGapReport;
-import io.schemafence.protocol.format.SchemaLayer;
+import io.schemafence.protocol.format.IndexedSchema;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.plugin.CaptureSchemaRequest;
 import io.schemafence.protocol.plugin.CaptureSchemaResponse;
@@ -16,7 +16,6 @@ import io.schemafence.protocol.plugin.CoordinatedTruncations;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.NodeStateRequest;
 import io.schemafence.protocol.plugin.PlacementHistory;
-import io.schemafence.protocol.plugin.ReadBarrierResult;
 import io.schemafence.protocol.plugin.TruncationRecord;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -123,28 +122,28 @@ public final class SimulatedNode {
         return report.build();
     }
 
-    ReadBarrierResult readBarrier() {
+    private long readBarrier() {
         if (!environment.cluster.isCmsAvailable()) {
             throw new AgentException(AgentException.Kind.NODE_UNAVAILABLE, "The CMS has no quorum");
         }
-        return ReadBarrierResult.newBuilder()
-                .setEpoch(
-                        environment.bug == PlantedBug.BARRIER_BEFORE_SNAPSHOT
-                                ? epochBeforeSnapshot
-                                : environment.cluster.getEpoch())
-                .build();
+        return environment.bug == PlantedBug.BARRIER_BEFORE_SNAPSHOT
+                ? epochBeforeSnapshot
+                : environment.cluster.getEpoch();
     }
 
     /** Catches up no further than the request demands. */
     CaptureSchemaResponse captureSchema(CaptureSchemaRequest request) {
-        epoch = Math.max(epoch, request.getMinimumEpoch());
+        long barrierEpoch = request.getRunBarrier() ? readBarrier() : 0;
+        epoch = Math.max(epoch, Math.max(barrierEpoch, request.getMinimumEpoch()));
         long firstEpoch =
                 request.getPlacementHistoryFromEpoch() == 0 || environment.bug == PlantedBug.COVERAGE_FROM_ONE_PLACEMENT
                         ? epoch
-                        : request.getPlacementHistoryFromEpoch();
+                        : Math.min(request.getPlacementHistoryFromEpoch(), epoch);
         return CaptureSchemaResponse.newBuilder()
                 .setEpoch(epoch)
-                .setSchemaLayer(SchemaLayer.newBuilder().setSchema(environment.cluster.getSchema(epoch)))
+                .setBarrierEpoch(barrierEpoch)
+                .setSchemaDifference(IndexedSchema.of(environment.cluster.getSchema(epoch))
+                        .describeDifference(request.getKnownBucketDigests()))
                 .addAllMembers(environment.cluster.getMembers())
                 .setPlacementHistory(
                         environment.drawFault("unknown placement history")

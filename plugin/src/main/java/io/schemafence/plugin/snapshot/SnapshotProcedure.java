@@ -1,9 +1,9 @@
 package io.schemafence.plugin.snapshot;
 
+import com.google.common.collect.Collections2;
 import com.google.protobuf.ByteString;
 import io.schemafence.plugin.base.BasePlan;
 import io.schemafence.plugin.memtable.MemtableCapture;
-import io.schemafence.plugin.metadata.DecidedMetadata;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.plugin.CallStatus;
@@ -25,8 +25,6 @@ import org.apache.cassandra.tcm.ClusterMetadata;
 
 /** Pins every selected table that no valid base describes, and then reads the node's epoch. */
 final class SnapshotProcedure implements AutoCloseable {
-    private static final Duration DROP_TIMEOUT = Duration.ofMinutes(2);
-
     /** A cut's usual fallbacks end within this time. Only a larger capture is paced. */
     private static final Duration CUT_PACING_DELAY = Duration.ofSeconds(1);
 
@@ -52,13 +50,10 @@ final class SnapshotProcedure implements AutoCloseable {
         List<TableMetadata> tables = listRequestedTables(start, snapshot);
         Optional<BasePlan> plan = cuts.startCut(snapshot, tables);
         Set<TableId> droppedIds = pinData(snapshot, tables, plan);
-        long dropEpoch = droppedIds.stream()
-                .mapToLong(SnapshotProcedure::resolveDropEpoch)
-                .max()
-                .orElse(Long.MIN_VALUE);
         PinnedSnapshot.Builder result = PinnedSnapshot.newBuilder()
                 .setStartEpoch(start.epoch.getEpoch())
-                .setEpoch(Math.max(dropEpoch, ClusterMetadata.current().epoch.getEpoch()))
+                .setEpoch(ClusterMetadata.current().epoch.getEpoch())
+                .addAllDroppedTableIds(Collections2.transform(droppedIds, SchemaConverter::convertId))
                 .setReady(wasReady && NodeStateReader.isReady())
                 .addAllHandles(snapshot.getHandles());
         for (Snapshot.PinnedDefinition pinned : snapshot.getDefinitions()) {
@@ -158,17 +153,6 @@ final class SnapshotProcedure implements AutoCloseable {
             }
         }
         return tables;
-    }
-
-    /** Returns an epoch that lacks the table. A node removes a table's store before it publishes the epoch of the drop. */
-    private static long resolveDropEpoch(TableId tableId) {
-        long startNanos = System.nanoTime();
-        ClusterMetadata metadata = ClusterMetadata.current();
-        while (metadata.schema.getTableMetadata(tableId) != null) {
-            metadata = DecidedMetadata.resolveEpoch(
-                    metadata.epoch.getEpoch() + 1, DROP_TIMEOUT.minusNanos(System.nanoTime() - startNanos), next -> {});
-        }
-        return metadata.epoch.getEpoch();
     }
 
     @Override

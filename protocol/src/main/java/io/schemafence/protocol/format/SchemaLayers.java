@@ -12,34 +12,13 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
-/** Computes and applies the difference between two schemas, by keyspace and by table. */
+/** Reads stored schema layers. {@link IndexedSchema} computes them. */
 public final class SchemaLayers {
-    private static final Comparator<TableDefinition> TABLE_ORDER =
+    /** The order of the tables of a {@link ClusterSchema}. */
+    public static final Comparator<TableDefinition> TABLE_ORDER =
             Comparator.comparing(TableDefinition::getKeyspace).thenComparing(TableDefinition::getName);
 
     private SchemaLayers() {}
-
-    /** Returns the layer for which {@code applyDelta(base, layer)} equals {@code target}. */
-    public static SchemaLayer computeDelta(ClusterSchema base, ClusterSchema target) {
-        Map<String, KeyspaceDefinition> keyspaces = indexBy(base.getKeyspacesList(), KeyspaceDefinition::getName);
-        Map<ByteString, TableDefinition> tables = indexBy(base.getTablesList(), TableDefinition::getId);
-        ClusterSchema.Builder changed = target.toBuilder().clearKeyspaces().clearTables();
-        for (KeyspaceDefinition keyspace : target.getKeyspacesList()) {
-            if (!keyspace.equals(keyspaces.remove(keyspace.getName()))) {
-                changed.addKeyspaces(keyspace);
-            }
-        }
-        for (TableDefinition table : target.getTablesList()) {
-            if (!table.equals(tables.remove(table.getId()))) {
-                changed.addTables(table);
-            }
-        }
-        return SchemaLayer.newBuilder()
-                .setSchema(changed)
-                .addAllRemovedKeyspaces(keyspaces.keySet())
-                .addAllRemovedTableIds(tables.keySet())
-                .build();
-    }
 
     /** The result shares its unchanged definitions with {@code base}, so comparing the two is fast. */
     public static ClusterSchema applyDelta(ClusterSchema base, SchemaLayer delta) {
@@ -57,27 +36,6 @@ public final class SchemaLayers {
                 .clearTables()
                 .addAllTables(tables.values().stream().sorted(TABLE_ORDER).toList())
                 .build();
-    }
-
-    /**
-     * Returns a layer equal to {@code layer} that holds the instances of {@code source} for the tables that are equal in
-     * both, so that later comparisons are by identity.
-     */
-    @SuppressWarnings("ReferenceEquality")
-    public static SchemaLayer shareTables(SchemaLayer layer, ClusterSchema source) {
-        ClusterSchema.Builder shared = layer.getSchema().toBuilder().clearTables();
-        int index = 0;
-        for (TableDefinition table : layer.getSchema().getTablesList()) {
-            while (index < source.getTablesCount()
-                    && source.getTables(index) != table
-                    && TABLE_ORDER.compare(source.getTables(index), table) < 0) {
-                index++;
-            }
-            boolean isEqual =
-                    index < source.getTablesCount() && source.getTables(index).equals(table);
-            shared.addTables(isEqual ? source.getTables(index++) : table);
-        }
-        return layer.toBuilder().setSchema(shared).build();
     }
 
     /** Parses a serialized layer, but skips the tables of the keyspaces that {@code keyspaceFilter} rejects. */

@@ -51,13 +51,9 @@ public final class PluginMethods {
             new PluginMethod<>("DumpRawSchema", SnapshotAttemptRequest.parser(), RawSchema.parser());
 
     /**
-     * Tries the schema barrier once, which can take the node's range read timeout. Fails with {@code UNAVAILABLE}
-     * without a CMS quorum.
+     * Fails with {@code UNAVAILABLE} if the barrier finds no CMS quorum, and with {@code DEADLINE_EXCEEDED} if the node does not
+     * reach the epoch within the timeout.
      */
-    public static final PluginMethod<Empty, ReadBarrierResult> READ_BARRIER =
-            new PluginMethod<>("ReadBarrier", Empty.parser(), ReadBarrierResult.parser());
-
-    /** Fails with {@code DEADLINE_EXCEEDED} if the node does not reach the minimum epoch within the timeout. */
     public static final PluginMethod<CaptureSchemaRequest, CaptureSchemaResponse> CAPTURE_SCHEMA =
             new PluginMethod<>("CaptureSchema", CaptureSchemaRequest.parser(), CaptureSchemaResponse.parser());
 

@@ -118,6 +118,13 @@ public record TableSelection(List<String> includes, List<String> excludes) {
                         .anyMatch(globPrefix -> globPrefix.startsWith(namePrefix) || namePrefix.startsWith(globPrefix));
     }
 
+    /** Returns the include globs that match {@code qualifiedName}, a {@code keyspace.table}. */
+    public List<String> findMatchingIncludes(String qualifiedName) {
+        return includes.stream()
+                .filter(glob -> Globs.matchesGlob(glob, qualifiedName))
+                .toList();
+    }
+
     /** Returns the include globs that match none of {@code qualifiedNames}, each a {@code keyspace.table}. */
     public List<String> findUnmatchedIncludes(Collection<String> qualifiedNames) {
         return includes.stream()

@@ -185,7 +185,7 @@ class SchemaBarrierIT {
                 .build();
         return agents.captureSchema(cluster.getNode(nodeNumber).getAddress(), request)
                 .join()
-                .getSchemaLayer()
+                .getSchemaDifference()
                 .getSchema();
     }
 

@@ -12,6 +12,7 @@ import io.schemafence.acceptance.repository.Orders;
 import io.schemafence.agent.attach.AttachSettings;
 import io.schemafence.agent.attach.PluginAttacher;
 import io.schemafence.protocol.log.ReadLogRequest;
+import io.schemafence.protocol.plugin.CaptureSchemaRequest;
 import io.schemafence.protocol.plugin.PluginBuild;
 import io.schemafence.protocol.plugin.PluginMethods;
 import io.schemafence.protocol.plugin.SnapshotAttemptRequest;
@@ -76,8 +77,12 @@ class AttachIT {
             assertThat(plugin.awaitReady().getNodeFingerprint()).isEqualTo(fingerprint);
             long epoch = node.getEpoch();
             assertThat(plugin.client()
-                            .call(PluginMethods.READ_BARRIER, Empty.getDefaultInstance())
-                            .getEpoch())
+                            .call(
+                                    PluginMethods.CAPTURE_SCHEMA,
+                                    CaptureSchemaRequest.newBuilder()
+                                            .setRunBarrier(true)
+                                            .build())
+                            .getBarrierEpoch())
                     .isGreaterThanOrEqualTo(epoch);
         }
     }
@@ -106,7 +111,12 @@ class AttachIT {
                 assertThat(links).isNotEmptyDirectory();
                 cluster.executeDdl("ALTER TABLE shop.orders WITH comment = '" + index + "'");
                 Orders.writeRows(cluster, index, index + 1);
-                plugin.client().call(PluginMethods.READ_BARRIER, Empty.getDefaultInstance());
+                plugin.client()
+                        .call(
+                                PluginMethods.CAPTURE_SCHEMA,
+                                CaptureSchemaRequest.newBuilder()
+                                        .setRunBarrier(true)
+                                        .build());
                 plugin.openSnapshot("*.*").describeEntries();
             }
 

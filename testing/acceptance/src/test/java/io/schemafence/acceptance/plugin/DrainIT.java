@@ -3,9 +3,9 @@ package io.schemafence.acceptance.plugin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.Empty;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.protocol.plugin.CaptureSchemaRequest;
 import io.schemafence.protocol.plugin.PluginClient;
 import io.schemafence.protocol.plugin.PluginException;
 import io.schemafence.protocol.plugin.PluginMethods;
@@ -32,7 +32,11 @@ class DrainIT {
         // A manager repeats the barrier read of a backup or recovery point like this.
         CompletableFuture<CommandResult> drain = CompletableFuture.supplyAsync(() -> node.runNodetool("drain"));
         Polling.waitUntil("the drain ends", () -> {
-            assertThatThrownBy(() -> plugin.call(PluginMethods.READ_BARRIER, Empty.getDefaultInstance()))
+            assertThatThrownBy(() -> plugin.call(
+                            PluginMethods.CAPTURE_SCHEMA,
+                            CaptureSchemaRequest.newBuilder()
+                                    .setRunBarrier(true)
+                                    .build()))
                     .isInstanceOf(PluginException.class);
             return drain.isDone();
         });
