@@ -62,9 +62,12 @@ final class Attempt {
         this.initialRequestCount = context.storeRequestCount().getAsLong();
         this.id = new AttemptId(request.getAttemptId());
         this.backupId = BackupId.parse(request.getBackupId());
+        WriterId uploadWriterId = backupId.isPoint() || request.getStartUnconfirmed()
+                ? new SessionId(request.getLogConfiguration().getSessionId())
+                : backupId;
         this.scope = new ReuseScope(
                 HostId.fromBytes(request.getHostId()),
-                backupId.isPoint() ? new SessionId(request.getLogConfiguration().getSessionId()) : backupId,
+                backupId.isPoint() ? uploadWriterId : backupId,
                 request.getBaseManifestsList(),
                 Stream.<WriterId>concat(
                                 request.getResumableBackupIdsList().stream().map(BackupId::parse),
@@ -73,7 +76,8 @@ final class Attempt {
                 Set.copyOf(request.getDamagedKeysList()),
                 Duration.ofMillis(request.getRetentionMillis()),
                 request.getAllowPackCopies(),
-                backupId.isPoint());
+                backupId.isPoint(),
+                uploadWriterId);
     }
 
     void start() {
@@ -211,7 +215,7 @@ final class Attempt {
             pinned.complete(snapshot);
             long pinnedMillis = age.elapsed().toMillis();
             plan.prepareUpload(snapshot.pinned());
-            long listedMillis = age.elapsed().toMillis();
+            long indexedMillis = age.elapsed().toMillis();
             Throttle throttle = context.governor().getThrottle();
             Duration initialWaitTime = throttle.getWaitTime();
             UploadResult result = uploadSnapshot(snapshot.pinned(), plan);
@@ -220,12 +224,12 @@ final class Attempt {
             uploaded.complete(result);
             LOG.atLevel(backupId.isPoint() ? Level.DEBUG : Level.INFO)
                     .log(
-                            "Backup {}: pinned {} entries after {} ms, listed the repository after {} ms, uploaded {} and repacked {} bytes after {} ms"
+                            "Backup {}: pinned {} entries after {} ms, loaded the index after {} ms, uploaded {} and repacked {} bytes after {} ms"
                                     + " (workers waited {} ms for the rate limit, the slowest pack took {} ms)",
                             backupId,
                             snapshot.pinned().getHandlesCount(),
                             pinnedMillis,
-                            listedMillis,
+                            indexedMillis,
                             counters.uploadedBytes(),
                             counters.repackedBytes(),
                             age.elapsed().toMillis(),

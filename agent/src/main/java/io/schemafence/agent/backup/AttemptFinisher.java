@@ -5,8 +5,6 @@ import io.schemafence.agent.source.NodeSnapshot;
 import io.schemafence.agent.source.SnapshotClient;
 import io.schemafence.agent.upload.UploadResult;
 import io.schemafence.agent.upload.Uploader;
-import io.schemafence.protocol.agent.AuditRequest;
-import io.schemafence.protocol.agent.AuditResponse;
 import io.schemafence.protocol.agent.FinishAttemptRequest;
 import io.schemafence.protocol.agent.FinishAttemptResponse;
 import io.schemafence.protocol.format.BlobReference;
@@ -16,11 +14,8 @@ import io.schemafence.protocol.format.UnusableObjects;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
 import io.schemafence.repository.manifest.NodeManifests;
-import io.schemafence.repository.verify.LastBlockChecker;
-import io.schemafence.repository.verify.LostObjects;
 import io.schemafence.store.ObjectStore;
 import java.io.IOException;
-import java.util.List;
 import java.util.stream.Collectors;
 
 /** Checks an uploaded snapshot against a schema and writes its node manifest. Thread-safe. */
@@ -29,14 +24,14 @@ final class AttemptFinisher {
 
     private final SchemaCheck schemaCheck;
     private final Uploader uploader;
-    private final LastBlockChecker lastBlockChecker;
+    private final ManifestAuditor auditor;
 
-    AttemptFinisher(ObjectStore store, SnapshotClient snapshots, Uploader uploader) {
+    AttemptFinisher(ObjectStore store, SnapshotClient snapshots, Uploader uploader, ManifestAuditor auditor) {
         this.uploader = uploader;
         this.store = store;
 
         schemaCheck = new SchemaCheck(store, snapshots);
-        lastBlockChecker = new LastBlockChecker(store);
+        this.auditor = auditor;
     }
 
     /** Waits for the upload first, so that its buffers and the schema are not needed at the same time. */
@@ -45,7 +40,7 @@ final class AttemptFinisher {
         NodeManifest.Builder manifest = describeSnapshot(attempt, snapshot);
         UploadResult uploaded = attempt.awaitUpload();
         if (!schemaCheck.checkSnapshot(
-                attempt, request, snapshot.pinned(), List.of(uploaded.listDistinctHeaders()), manifest)) {
+                attempt, request, snapshot.pinned(), uploaded.entries().listHeaderGroups(), manifest)) {
             return FinishAttemptResponse.newBuilder().setSchemaUnknown(true).build();
         }
         UploadResult result = uploaded.omitTables(request.getOmittedTableIdsList().stream()
@@ -56,9 +51,8 @@ final class AttemptFinisher {
                 .setUploadedBytes(uploadedBytes)
                 .build();
         FinishAttemptResponse response = writeManifest(attempt, finished);
-        // The listing follows the write, so a later rollback of the store that takes an object also takes the manifest.
-        UnusableObjects unusable = LostObjects.findUnusableObjects(
-                store, finished, result.streamNeededLengths(), result.streamPackLengths(), lastBlockChecker);
+        UnusableObjects unusable =
+                uploader.getAudit().auditManifest(response.getManifest().getKey(), finished);
         if (unusable.getSeriesCount() == 0) {
             return response;
         }
@@ -67,22 +61,11 @@ final class AttemptFinisher {
         return writeManifest(attempt, manifest.build());
     }
 
-    /** A rollback that takes an object which the manifest needs also takes the manifest. */
-    AuditResponse auditManifest(AuditRequest request) {
-        String manifestKey = request.getManifest().getKey();
-        List<String> lostKeys = LostObjects.findLostKeys(store, List.of(request.getRootKey(), manifestKey));
-        AuditResponse.Builder response =
-                AuditResponse.newBuilder().setLacksRoot(lostKeys.contains(request.getRootKey()));
-        if (lostKeys.contains(manifestKey)) {
-            response.getLostObjectsBuilder().addManifestKeys(manifestKey);
-        }
-        return response.build();
-    }
-
     private FinishAttemptResponse writeManifest(Attempt attempt, NodeManifest finished) {
         BlobReference reference = attempt.findPointSeries()
                 .map(seriesId -> NodeManifests.writeForPoint(store, seriesId, finished))
                 .orElseGet(() -> uploader.writeManifest(finished));
+        auditor.recordManifest(reference, finished);
         return FinishAttemptResponse.newBuilder()
                 .setManifest(reference)
                 .setManifestContent(ByteString.copyFrom(NodeManifests.encodeManifest(finished)))

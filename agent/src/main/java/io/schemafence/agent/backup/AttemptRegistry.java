@@ -19,7 +19,7 @@ import java.util.Queue;
  * is committed, so losing this state at a restart is safe. Thread-safe.
  */
 final class AttemptRegistry {
-    /** Each running attempt holds one partly filled pack and one index of the stored entries. Recovery points are counted separately. */
+    /** Each running attempt holds one partly filled pack. Recovery points are counted separately. */
     private static final int MAX_RUNNING_ATTEMPTS = 3;
 
     /** An attempt that no manager has named for this long is ended, which releases its pins. */

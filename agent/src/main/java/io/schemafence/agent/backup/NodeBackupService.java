@@ -11,6 +11,8 @@ import io.grpc.Context;
 import io.grpc.Deadline;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import io.schemafence.agent.audit.AuditPasses;
+import io.schemafence.agent.audit.ObjectAudit;
 import io.schemafence.agent.base.ContinuousBackup;
 import io.schemafence.agent.base.RefreshKind;
 import io.schemafence.agent.log.LogShipper;
@@ -81,6 +83,10 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
     private static final Duration MAX_REFRESH_RETRY_DELAY = Duration.ofSeconds(30);
     private static final Duration DEFAULT_CALL_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
+    /** Tests shorten it. */
+    private static final Duration AUDIT_INTERVAL = Duration.ofMillis(
+            Long.getLong("schemafence.audit_interval_millis", AuditPasses.DEFAULT_INTERVAL.toMillis()));
+
     private static final String UNUSED_PREFIX = ObjectKeys.NODES_PREFIX + "warm-up/";
 
     private final PluginClient plugin;
@@ -94,6 +100,8 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
     private final ContinuousBackup continuousBackup;
     private final AttemptRegistry attempts;
     private final AttemptFinisher finisher;
+    private final ManifestAuditor auditor;
+    private final AuditPasses auditPasses;
 
     /** {@code attachProblem} tells why the plugin is not loaded, if that is known. */
     public NodeBackupService(
@@ -120,8 +128,15 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
         MeteredObjectStore meteredStore = new MeteredObjectStore(store);
         MeteredObjectStore meteredLogStore = new MeteredObjectStore(logStore);
         uploader = new Uploader(meteredStore, stateDirectory.resolve("cache"), executor);
+        ObjectAudit audit = uploader.getAudit();
         LogShipper log = new LogShipper(
-                meteredLogStore, plugin, governor, stateDirectory.resolve("log"), encryption, minFreeBytes, executor);
+                audit.observeWrites(meteredLogStore),
+                plugin,
+                governor,
+                stateDirectory.resolve("log"),
+                encryption,
+                minFreeBytes,
+                executor);
         continuousBackup = new ContinuousBackup(
                 log, snapshots, uploader, governor, executor, stateDirectory.resolve("bases"), Ticker.systemTicker());
         attempts = new AttemptRegistry(
@@ -133,7 +148,10 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
                         executor,
                         () -> meteredStore.getRequestCount() + meteredLogStore.getRequestCount()),
                 Ticker.systemTicker());
-        finisher = new AttemptFinisher(meteredStore, snapshots, uploader);
+        auditor = new ManifestAuditor(meteredStore, audit, executor);
+        finisher = new AttemptFinisher(audit.observeWrites(meteredStore), snapshots, uploader, auditor);
+        auditPasses = audit.createPasses(AUDIT_INTERVAL, Ticker.systemTicker());
+        backgroundTasks.startTask("object-audit", MAX_REFRESH_RETRY_DELAY, auditPasses::advancePass);
         scheduleTask("attempt-supervision", attempts::superviseAttempts, SUPERVISION_INTERVAL);
         scheduleTask("rate-control", governor::sampleIfDue, RateGovernor.UPLOAD_SAMPLE_INTERVAL);
         scheduleTask(
@@ -191,6 +209,7 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
                 .setAgentProtocolVersion(RestoreProtocol.VERSION)
                 .setAgentBackupProtocolVersion(BackupProtocol.VERSION)
                 .setAgentCertificateExpiryMillis(certificateExpiry.get().toEpochMilli())
+                .setAuditOverdueMillis(auditPasses.getOverdueTime().toMillis())
                 .addAllAgentTasks(backgroundTasks.listStates())
                 .setCatchingUp(continuousBackup.isCatchingUp());
     }
@@ -267,7 +286,7 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
 
     @Override
     public void audit(AuditRequest request, StreamObserver<AuditResponse> observer) {
-        CallErrors.answerCall(observer, () -> finisher.auditManifest(request));
+        CallErrors.answerCall(observer, () -> auditor.auditManifest(request));
     }
 
     @Override

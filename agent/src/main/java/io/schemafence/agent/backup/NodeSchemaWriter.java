@@ -1,8 +1,8 @@
 package io.schemafence.agent.backup;
 
-import io.schemafence.agent.reuse.KeySeries;
 import io.schemafence.agent.reuse.ReuseScope;
 import io.schemafence.agent.upload.ReplacedKeys;
+import io.schemafence.agent.upload.UploadKeys;
 import io.schemafence.protocol.format.Extent;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.NodeSchema;
@@ -22,13 +22,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Stores a node's own schema and its raw schema files, for a data-only backup. Each instance is used once. */
 final class NodeSchemaWriter {
     private static final int EXTENT_BYTES = 1 << 20;
 
     private final ObjectStore store;
-    private final KeySeries keys;
+    private final Supplier<String> keys;
     private final NodeManifest.Builder manifest;
     private final ReferencedObjects objects = new ReferencedObjects();
     private final ReplacedKeys replacedKeys = new ReplacedKeys();
@@ -38,9 +39,10 @@ final class NodeSchemaWriter {
 
     NodeSchemaWriter(ObjectStore store, ReuseScope scope, NodeManifest.Builder manifest) {
         this.store = store;
-        this.keys = new KeySeries(scope, "schema");
+        UploadKeys uploadKeys = new UploadKeys(scope.getWriterPrefix());
+        this.keys = () -> uploadKeys.createKey("schema");
         this.manifest = manifest;
-        this.key = keys.createKey();
+        this.key = keys.get();
     }
 
     /** Stores {@code rawSchema} and adds it and its objects to the manifest. */
@@ -87,14 +89,13 @@ final class NodeSchemaWriter {
 
     private void flushObject() {
         if (length > 0) {
-            String acknowledgedKey =
-                    ObjectWrites.writeObject(store, key, keys::createKey, ObjectContent.of(List.copyOf(frames)));
+            String acknowledgedKey = ObjectWrites.writeObject(store, key, keys, ObjectContent.of(List.copyOf(frames)));
             replacedKeys.recordWrite(key, acknowledgedKey);
             objects.add(acknowledgedKey);
             manifest.setUploadedBytes(manifest.getUploadedBytes() + length);
             frames.clear();
             length = 0;
-            key = keys.createKey();
+            key = keys.get();
         }
     }
 }

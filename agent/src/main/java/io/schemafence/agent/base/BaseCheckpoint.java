@@ -3,7 +3,6 @@ package io.schemafence.agent.base;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.schemafence.agent.reuse.LocalCache;
 import io.schemafence.agent.reuse.SegmentCache;
-import io.schemafence.agent.reuse.StoredEntry;
 import io.schemafence.protocol.format.LogCut;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.store.StoreException;
@@ -29,7 +28,7 @@ final class BaseCheckpoint {
                 KEY,
                 NodeManifest.newBuilder()
                         .setCut(LogCut.newBuilder().setLogId(state.logId()))
-                        .addAllSegments(StoredEntry.createReferences(state.listEntries()))
+                        .addAllSegments(state.entries().listReferences())
                         .build()
                         .toByteArray());
     }
@@ -40,10 +39,7 @@ final class BaseCheckpoint {
             NodeManifest checkpoint =
                     NodeManifest.parseFrom(files.findValue(KEY).orElse(new byte[0]));
             return new SavedState(
-                    checkpoint.getCut().getLogId(),
-                    SavedTable.groupEntries(checkpoint.getSegmentsList().stream()
-                            .flatMap(reference -> segments.listLiveEntries(reference).stream())
-                            .toList()));
+                    checkpoint.getCut().getLogId(), segments.readLiveEntries(checkpoint.getSegmentsList()));
         } catch (InvalidProtocolBufferException | StoreException e) {
             LOG.warn("Cannot read the checkpoint of the bases, which are stored again: {}", e.getMessage());
             return SavedState.EMPTY;

@@ -20,7 +20,6 @@ import io.schemafence.protocol.log.ConfigureLogRequest;
 import io.schemafence.protocol.log.ConfigureLogResponse;
 import io.schemafence.protocol.log.LogStatus;
 import io.schemafence.protocol.task.BackgroundTasks;
-import io.schemafence.repository.manifest.NumberedKey;
 import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.store.StoreException;
 import java.nio.file.Path;
@@ -29,7 +28,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutorService;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -165,7 +163,7 @@ public final class ContinuousBackup {
     public void discardBases(List<TableId> tableIds) {
         if (!tableIds.isEmpty()) {
             try (StoredBases.Lease lease = context.bases().leaseBases()) {
-                lease.saveState(lease.getState().discardBases(Set.copyOf(tableIds)::contains));
+                lease.saveState(lease.getState().discardBases(Set.copyOf(tableIds)));
             }
         }
     }
@@ -207,12 +205,8 @@ public final class ContinuousBackup {
             LOG.debug("Cannot read the manifests that session {} pins", configuration.getSessionId(), e);
             return configuration.getOpenSessionIdsList();
         }
-        Set<String> prefixes = lease.listObjects()
-                .collectKeys()
-                .streamNumberedKeys()
-                .filter(key -> !committed.contains(key))
-                .map(NumberedKey::prefix)
-                .collect(Collectors.toSet());
+        Set<String> prefixes =
+                lease.listObjects().collectKeys().subtract(committed).listPrefixes();
         return configuration.getOpenSessionIdsList().stream()
                 .filter(id -> id.equals(configuration.getSessionId())
                         || prefixes.stream().anyMatch(prefix -> prefix.contains("/" + id + "/")))

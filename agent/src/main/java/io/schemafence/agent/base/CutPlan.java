@@ -25,7 +25,6 @@ import io.schemafence.protocol.log.CutResult;
 import io.schemafence.protocol.log.LogPosition;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
 import java.io.IOException;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,7 +41,7 @@ import org.slf4j.event.Level;
 /**
  * A snapshot that uses a base and the log for each table that has them, and yields a base for each other one.
  *
- * <p>The cut does not wait for the listing. If that lacks an object which a reused base needs, or if the log ends, the
+ * <p>The cut waits for no listing. If the audit finds that an object is lost which a reused base needs, or if the log ends, the
  * base is discarded and the attempt fails, so that the manager's next attempt takes the table's snapshot. The agent cannot
  * repeat the snapshot by itself, because the manager may already have read its barrier (journal/bases.md).
  */
@@ -66,12 +65,12 @@ final class CutPlan implements SnapshotPlan {
         this.refresher = refresher;
         this.scope = scope;
         pinnedObjects = context.uploader().readPinnedObjects(scope);
-        // The listing starts after the lease, so it has every object of the leased bases and runs.
+
         lease = context.bases().leaseBases();
         SavedState state = lease.getState();
         finalState = lease::getState;
         reuseIndex = context.executor().submit(() -> context.uploader().loadReuseIndex(scope, lease.listObjects()));
-        offered = isLogPinned ? lease.selectUsableBases(pinnedObjects) : state.discardBases(tableId -> true);
+        offered = isLogPinned ? lease.selectUsableBases(pinnedObjects) : state.discardAllBases();
         refresher.suspendRefreshes();
     }
 
@@ -90,7 +89,7 @@ final class CutPlan implements SnapshotPlan {
     public void prepareUpload(PinnedSnapshot snapshot) throws ExecutionException, InterruptedException {
         CutResult result = snapshot.getCutResult();
         Set<TableId> reusedIds = parseTableIds(result.getReusedTableIdsList());
-        reused = offered.retainTables(reusedIds::contains);
+        reused = offered.selectTables(reusedIds);
         checkState(
                 reused.listBases().size() == reusedIds.size(), "the plugin reused a base that the agent did not offer");
         if (!reusedIds.isEmpty()) {
@@ -107,16 +106,11 @@ final class CutPlan implements SnapshotPlan {
                                 result.getFallbacksList(),
                                 summary -> summary.getCause() + "=" + summary.getTableCount()));
 
-        if (scope.isPoint()) {
-            // Only backups list the repository, and they record the damage that later points avoid.
-            return;
-        }
-        Set<TableId> lostIds = Sets.difference(
-                reusedIds,
-                lease.selectUsableBases(
-                                UsableObjects.fromListing(reuseIndex.get().getListing()))
-                        .listBases()
-                        .keySet());
+        ReuseIndex index = reuseIndex.get();
+        Set<TableId> lostIds = lease.findRuns()
+                .map(leased -> reused.listChangedTables(
+                        reused.discardUnusableBases(index, RunRanges.findUsableStart(leased, index))))
+                .orElse(Set.of());
         if (!lostIds.isEmpty()) {
             throw discardBases(lostIds, "an object that they need is missing, too short or archived");
         }
@@ -132,14 +126,13 @@ final class CutPlan implements SnapshotPlan {
             finalState = () -> lease.getState().addUpload(snapshot, upload);
             // Only now, because the backup may go on without this node and end the upload.
             refresher.cancelRedundantRefreshes(
-                    Sets.difference(
-                            parseTableIds(snapshot.getTableIdsList()),
-                            reused.tables().keySet()),
+                    selectFallbackTables(snapshot.getTableIdsList()),
                     parseTableIds(Lists.transform(entries.created(), DataEntry::getTableId)));
         }
         // A new base needs no log, so the manifest describes it as a plain snapshot.
-        UploadResult result = upload.retainBaseEntries(reused.tables().keySet());
-        return reused.tables().isEmpty()
+        UploadResult result =
+                upload.omitBases(selectFallbackTables(Lists.transform(entries.created(), DataEntry::getTableId)));
+        return reused.countBases() == 0
                 ? result
                 : result.withLog(awaitLog(snapshot.getCutResult().getCut()));
     }
@@ -161,14 +154,14 @@ final class CutPlan implements SnapshotPlan {
         List<StoredLog.StoredRun> needed;
         try {
             needed = RunRanges.selectRuns(
-                    runs.get(), Collections.min(positions.values()), new LogPosition(cut.getPosition()));
+                    runs.get(), reused.findEarliestReplayPosition().orElseThrow(), new LogPosition(cut.getPosition()));
         } catch (ExecutionException e) {
             if (e.getCause() instanceof IOException logEnd) {
                 throw discardBases(positions.keySet(), String.valueOf(logEnd.getMessage()));
             }
             throw e;
         }
-        if (!needed.stream().allMatch(run -> RunRanges.isUsable(run, pinnedObjects))) {
+        if (!RunRanges.areUsable(needed, pinnedObjects)) {
             throw discardBases(positions.keySet(), "the log was stored under a session that the backup has not pinned");
         }
         Set<TableId> incompleteIds = Set.copyOf(Maps.filterEntries(
@@ -190,11 +183,16 @@ final class CutPlan implements SnapshotPlan {
             // A session can open during a point, and the bases then still serve the next one.
             return new AgentException(AgentException.Kind.REFUSED, reason);
         }
-        lease.saveState(lease.getState().discardBases(tableIds::contains));
+        lease.saveState(lease.getState().discardBases(tableIds));
         return new AgentException(
                 AgentException.Kind.FAILED,
                 "the bases of " + tableIds.size()
                         + " tables are discarded, and the next attempt takes their snapshots: " + reason);
+    }
+
+    private Set<TableId> selectFallbackTables(List<ByteString> ids) {
+        return Set.copyOf(Sets.filter(
+                parseTableIds(ids), tableId -> reused.findBase(tableId).isEmpty()));
     }
 
     private static Set<TableId> parseTableIds(List<ByteString> ids) {

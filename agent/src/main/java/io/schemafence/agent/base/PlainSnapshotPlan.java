@@ -23,7 +23,7 @@ public final class PlainSnapshotPlan implements SnapshotPlan {
     private final ReuseScope scope;
     private final Future<ReuseIndex> reuseIndex;
 
-    /** Starts to list the repository. */
+    /** Starts to load the index. */
     public PlainSnapshotPlan(Uploader uploader, ReuseScope scope, ExecutorService executor) {
         this.uploader = uploader;
         this.scope = scope;

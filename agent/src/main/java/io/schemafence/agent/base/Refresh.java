@@ -6,6 +6,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.UncheckedExecutionException;
 import io.schemafence.agent.rate.RequiredRate;
 import io.schemafence.agent.reuse.ReuseIndex;
@@ -52,8 +53,7 @@ final class Refresh {
     private final FutureTask<Result> task = new FutureTask<>(this::storeTables);
     private volatile boolean pinned;
 
-    /** {@code listingTime} is zero if the snapshot had nothing new. */
-    record Result(PinnedSnapshot snapshot, Duration listingTime) {}
+    record Result(PinnedSnapshot snapshot) {}
 
     /** Nothing is stored if the snapshot yields no base and has only handles of the stored snapshot {@code previous}. */
     Refresh(
@@ -136,7 +136,7 @@ final class Refresh {
     private Result storeTables() throws IOException, InterruptedException {
         try (StoredBases.Lease lease = context.bases().leaseBases()) {
             SavedState state = lease.getState();
-            SavedState offered = state.retainTables(tableId -> extendsBases() && tableIds.contains(tableId));
+            SavedState offered = state.selectTables(extendsBases() ? tableIds : Set.of());
             PinnedSnapshot snapshot = context.snapshots()
                     .createSnapshot(
                             scope.hostId(),
@@ -147,19 +147,19 @@ final class Refresh {
                     .pinned();
             pinned = true;
             if (!snapshot.hasCutResult()) {
-                return new Result(previous, Duration.ZERO);
+                return new Result(previous);
             }
             if (!hasNewEntries(snapshot)) {
-                return new Result(snapshot, Duration.ZERO);
+                return new Result(snapshot);
             }
             Duration pinnedTime = age.elapsed();
             ReuseIndex reuseIndex = context.uploader().loadReuseIndex(scope, lease.listObjects());
-            Duration listingTime = age.elapsed().minus(pinnedTime);
+
             Set<TableId> reusedIds =
                     Set.copyOf(Lists.transform(snapshot.getCutResult().getReusedTableIdsList(), TableId::fromBytes));
             // The other tables' entries take part, so that their segments are merged here and not at a cut.
             SavedState retained =
-                    state.retainTables(tableId -> !tableIds.contains(tableId) || reusedIds.contains(tableId));
+                    state.removeTables(Sets.difference(tableIds, reusedIds).immutableCopy());
             UploadResult upload =
                     uploadSnapshot(snapshot, reuseIndex, retained.createBaseEntries(snapshot.getCutResult()));
             lease.saveState(retained.addUpload(snapshot, upload));
@@ -172,7 +172,7 @@ final class Refresh {
                     pinnedTime.toMillis(),
                     getUploadedBytes(),
                     age.elapsed().toMillis());
-            return new Result(snapshot, listingTime);
+            return new Result(snapshot);
         }
     }
 

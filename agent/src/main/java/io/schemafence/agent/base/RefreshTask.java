@@ -12,13 +12,7 @@ import java.util.Set;
 
 /** Selects the tables for the refreshes of one {@link RefreshKind}, and runs these one at a time. For one thread. */
 final class RefreshTask {
-    private static final Duration MIN_INELIGIBLE_INTERVAL = Duration.ofSeconds(5);
-
-    /** Listings for ineligible tables take at most 1% of the time. */
-    private static final int LISTING_INTERVAL_FACTOR = 100;
-
-    /** During a repair, listings for added SSTables take at most 10% of the time. */
-    private static final int ADDITION_INTERVAL_FACTOR = 10;
+    private static final Duration INELIGIBLE_INTERVAL = Duration.ofSeconds(5);
 
     /** Bounds the time for which a snapshot pins files, and the work that a failure loses. */
     private static final int MAX_BATCH_TABLE_COUNT = 1024;
@@ -96,9 +90,8 @@ final class RefreshTask {
     }
 
     private Duration storeAddedSstables(List<TableId> tableIds) throws InterruptedException {
-        return storeBatch(batches.selectBatch(tableIds), PinnedSnapshot.getDefaultInstance())
-                .map(result -> result.listingTime().multipliedBy(ADDITION_INTERVAL_FACTOR))
-                .orElse(Duration.ZERO);
+        var unused = storeBatch(batches.selectBatch(tableIds), PinnedSnapshot.getDefaultInstance());
+        return Duration.ZERO;
     }
 
     private Duration storeSstables(List<TableId> tableIds) throws InterruptedException {
@@ -114,10 +107,8 @@ final class RefreshTask {
         }
         passIds.removeAll(Set.copyOf(batch));
         storedSnapshot = result.get().snapshot();
-        Duration interval = Comparators.max(
-                MIN_INELIGIBLE_INTERVAL, result.get().listingTime().multipliedBy(LISTING_INTERVAL_FACTOR));
-        nextPassNanos = context.ticker().read() + interval.toNanos();
-        return passIds.isEmpty() ? interval : Duration.ZERO;
+        nextPassNanos = context.ticker().read() + INELIGIBLE_INTERVAL.toNanos();
+        return passIds.isEmpty() ? INELIGIBLE_INTERVAL : Duration.ZERO;
     }
 
     private Optional<Refresh.Result> storeBatch(List<TableId> batch, PinnedSnapshot previous)

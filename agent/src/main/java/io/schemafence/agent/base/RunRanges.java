@@ -4,9 +4,7 @@ import com.google.common.collect.Lists;
 import io.schemafence.agent.log.RunObjects;
 import io.schemafence.agent.log.StoredLog;
 import io.schemafence.agent.reuse.UsableObjects;
-import io.schemafence.protocol.format.ObjectSeries;
 import io.schemafence.protocol.log.LogPosition;
-import io.schemafence.protocol.log.SizedSeries;
 import java.util.List;
 
 /** Selects from the contiguous runs of one log. */
@@ -15,8 +13,11 @@ final class RunRanges {
 
     /** Returns the position after which every run of {@code lease} has only usable {@code objects}. */
     static LogPosition findUsableStart(StoredLog.RunLease lease, UsableObjects objects) {
+        if (areUsable(lease.listRuns(), objects)) {
+            return lease.getStart();
+        }
         return Lists.reverse(lease.listRuns()).stream()
-                .filter(run -> !isUsable(run, objects))
+                .filter(run -> !areUsable(List.of(run), objects))
                 .findFirst()
                 .map(run -> new LogPosition(run.run().getEnd()))
                 .orElse(lease.getStart());
@@ -36,14 +37,8 @@ final class RunRanges {
                 .toList();
     }
 
-    static List<ObjectSeries> listKeys(List<StoredLog.StoredRun> runs) {
-        return runs.stream()
-                .flatMap(run -> run.objects().stream())
-                .map(SizedSeries::getKeys)
-                .toList();
-    }
-
-    static boolean isUsable(StoredLog.StoredRun run, UsableObjects objects) {
-        return RunObjects.areUsable(run.objects(), objects);
+    static boolean areUsable(List<StoredLog.StoredRun> runs, UsableObjects objects) {
+        return RunObjects.areUsable(
+                runs.stream().flatMap(run -> run.objects().stream()).toList(), objects);
     }
 }

@@ -1,15 +1,16 @@
 package io.schemafence.agent.base;
 
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
+import io.schemafence.agent.reuse.EntrySet;
 import io.schemafence.agent.reuse.StoredEntry;
 import io.schemafence.agent.reuse.UsableObjects;
 import io.schemafence.agent.upload.BaseEntries;
 import io.schemafence.agent.upload.UploadResult;
+import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.TableBase;
 import io.schemafence.protocol.format.TableFinding;
 import io.schemafence.protocol.id.TableId;
@@ -18,57 +19,72 @@ import io.schemafence.protocol.log.CutResult;
 import io.schemafence.protocol.log.KnownBase;
 import io.schemafence.protocol.log.LogPosition;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
-import java.util.HashMap;
+import java.util.AbstractMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the node has stored of each table. Immutable. It is only a candidate for a cut, which has the plugin check each
- * generation, and checks each object against its own pins and listing. So an outdated state is safe.
+ * generation, and checks each object against its own pins and the audit. So an outdated state is safe. Unless noted, an
+ * operation costs a step for each segment and for each entry that it changes.
  *
  * @param logId the log to which the bases refer
- * @param bases the bases of {@code tables}, which each cut reads several times
+ * @param entries of each table, those of one snapshot. A later snapshot can reuse them even if they are no base
  */
-record SavedState(String logId, ImmutableMap<TableId, SavedTable> tables, ImmutableMap<TableId, TableBase> bases) {
-    static final SavedState EMPTY = new SavedState("", Map.of());
-
-    SavedState(String logId, Map<TableId, SavedTable> tables) {
-        this(logId, ImmutableMap.copyOf(tables), collectBases(tables));
-    }
-
-    private static ImmutableMap<TableId, TableBase> collectBases(Map<TableId, SavedTable> tables) {
-        ImmutableMap.Builder<TableId, TableBase> bases = ImmutableMap.builderWithExpectedSize(tables.size());
-        tables.forEach((tableId, table) -> table.findBase().ifPresent(base -> bases.put(tableId, base)));
-        return bases.buildOrThrow();
-    }
+record SavedState(String logId, EntrySet entries) {
+    static final SavedState EMPTY = new SavedState("", EntrySet.EMPTY);
 
     SavedTable getTable(TableId tableId) {
-        return tables.getOrDefault(tableId, SavedTable.EMPTY);
+        return new SavedTable(entries.streamEntries(tableId).collect(Collectors.toSet()));
     }
 
+    Optional<TableBase> findBase(TableId tableId) {
+        return entries.findBase(tableId);
+    }
+
+    int countBases() {
+        return entries.countBases();
+    }
+
+    /** Returns a view. Only an iteration costs a step for each table. */
     Map<TableId, TableBase> listBases() {
-        return bases;
+        return new BaseMap(entries);
     }
 
+    /** Returns a view, like {@link #listBases}. */
     Map<TableId, LogPosition> listReplayPositions() {
-        return Maps.transformValues(bases, base -> new LogPosition(base.getReplayFrom()));
+        return Maps.transformValues(listBases(), base -> new LogPosition(base.getReplayFrom()));
     }
 
-    List<StoredEntry> listEntries() {
-        return tables.values().stream().flatMap(SavedTable::streamEntries).toList();
+    Optional<LogPosition> findEarliestReplayPosition() {
+        return entries.findEarliestReplayBase().map(base -> new LogPosition(base.getReplayFrom()));
+    }
+
+    /** Returns the base that was pinned first. */
+    Optional<TableBase> findOldestBase() {
+        return entries.findOldestBase();
+    }
+
+    /** Returns the tables that have entries and no base. It costs a step for each table whose entries are in several segments. */
+    Set<TableId> listTablesWithoutBase() {
+        return entries.listTablesWithoutBase();
+    }
+
+    /** Returns the tables whose entries differ from those in {@code other}, if only in their segments. */
+    Set<TableId> listChangedTables(SavedState other) {
+        return entries.listChangedTables(other.entries);
     }
 
     /** Returns this state's entries for an upload. The entries of {@code result} replace those of kind {@code TABLE_BASE}. */
     BaseEntries createBaseEntries(CutResult result) {
-        Set<TableId> createdIds = Set.copyOf(
-                Lists.transform(result.getBaseEntriesList(), entry -> TableId.fromBytes(entry.getTableId())));
-        return new BaseEntries(discardBases(createdIds::contains).listEntries(), result.getBaseEntriesList());
+        return new BaseEntries(
+                entries.removeBases(parseTableIds(Lists.transform(result.getBaseEntriesList(), DataEntry::getTableId))),
+                result.getBaseEntriesList());
     }
 
     CutRequest createCutRequest() {
@@ -81,52 +97,47 @@ record SavedState(String logId, ImmutableMap<TableId, SavedTable> tables, Immuta
 
     /** Returns this state for the log {@code currentLogId}, in which the bases of another log are invalid. */
     SavedState switchLog(String currentLogId) {
-        return logId.equals(currentLogId)
-                ? this
-                : new SavedState(currentLogId, Maps.transformValues(tables, SavedTable::discardBase));
+        return logId.equals(currentLogId) ? this : new SavedState(currentLogId, discardAllBases().entries);
     }
 
-    SavedState retainTables(Predicate<TableId> filter) {
-        return Iterables.all(tables.keySet(), filter::test)
-                ? this
-                : new SavedState(
-                        logId,
-                        ImmutableMap.copyOf(Maps.filterKeys(tables, filter::test)),
-                        ImmutableMap.copyOf(Maps.filterKeys(bases, filter::test)));
+    SavedState selectTables(Set<TableId> tableIds) {
+        return new SavedState(logId, entries.selectTables(tableIds));
     }
 
-    SavedState discardBases(Predicate<TableId> filter) {
-        List<TableId> discardedIds = bases.keySet().stream().filter(filter).toList();
-        if (discardedIds.isEmpty()) {
-            return this;
-        }
-        Map<TableId, SavedTable> changed = new LinkedHashMap<>(tables);
-        discardedIds.forEach(tableId -> changed.put(tableId, getTable(tableId).discardBase()));
-        return new SavedState(logId, changed);
+    SavedState removeTables(Set<TableId> tableIds) {
+        return new SavedState(logId, entries.removeTables(tableIds));
+    }
+
+    /** Removes the tables that have no base. */
+    SavedState selectTablesWithBase() {
+        return removeTables(listTablesWithoutBase());
+    }
+
+    SavedState discardBases(Set<TableId> tableIds) {
+        return new SavedState(logId, entries.removeBases(tableIds));
+    }
+
+    SavedState discardAllBases() {
+        return discardBases(Set.copyOf(listBases().keySet()));
     }
 
     /** Discards each base that needs a pack outside {@code objects}, or a record at or before {@code logStart}. */
     SavedState discardUnusableBases(UsableObjects objects, LogPosition logStart) {
-        return discardBases(tableId -> getTable(tableId)
-                .findBase()
-                .filter(base -> base.getReplayFrom() < logStart.value()
-                        || !Iterables.all(getTable(tableId).dataEntries(), objects::containsPacks))
-                .isPresent());
+        Set<TableId> unusableIds =
+                new HashSet<>(objects.selectUnusableEntries(entries).listTableIds());
+        if (findEarliestReplayPosition()
+                .filter(position -> position.value() < logStart.value())
+                .isPresent()) {
+            unusableIds.addAll(Maps.filterValues(listBases(), base -> base.getReplayFrom() < logStart.value())
+                    .keySet());
+        }
+        return discardBases(unusableIds);
     }
 
     /** Discards each entry that needs a pack outside {@code objects}, and its table's base. */
     SavedState discardUnusableEntries(UsableObjects objects) {
-        return new SavedState(
-                logId,
-                ImmutableMap.copyOf(Maps.transformValues(
-                        tables,
-                        table -> Iterables.all(table.dataEntries(), objects::containsPacks)
-                                ? table
-                                : new SavedTable(
-                                        table.dataEntries().stream()
-                                                .filter(objects::containsPacks)
-                                                .toList(),
-                                        Optional.empty()))));
+        EntrySet unusable = objects.selectUnusableEntries(entries);
+        return new SavedState(logId, entries.subtract(unusable)).discardBases(unusable.listTableIds());
     }
 
     /**
@@ -134,20 +145,18 @@ record SavedState(String logId, ImmutableMap<TableId, SavedTable> tables, Immuta
      * A table with a corrupt file gets no base, and neither does any table of a node that was not ready.
      */
     SavedState addUpload(PinnedSnapshot snapshot, UploadResult upload) {
-        Map<TableId, SavedTable> uploaded = SavedTable.groupEntries(upload.entries());
-        // Cassandra assigns consecutive table IDs, whose hash codes as ByteString collide.
-        Set<TableId> reusedIds =
-                new HashSet<>(Lists.transform(snapshot.getCutResult().getReusedTableIdsList(), TableId::fromBytes));
-        Set<ByteString> corruptIds =
-                upload.corruptSstables().stream().map(TableFinding::getTableId).collect(Collectors.toSet());
-        for (ByteString id : snapshot.getTableIdsList()) {
-            TableId tableId = TableId.fromBytes(id);
-            SavedTable table = uploaded.getOrDefault(tableId, SavedTable.EMPTY);
-            boolean isComplete = (reusedIds.contains(tableId) || snapshot.getReady()) && !corruptIds.contains(id);
-            uploaded.put(tableId, isComplete ? table : table.discardBase());
+        Set<TableId> snapshotIds = parseTableIds(snapshot.getTableIdsList());
+        Set<TableId> incompleteIds = parseTableIds(Lists.transform(upload.corruptSstables(), TableFinding::getTableId));
+        if (!snapshot.getReady()) {
+            incompleteIds.addAll(Sets.difference(
+                    snapshotIds, parseTableIds(snapshot.getCutResult().getReusedTableIdsList())));
         }
-        tables.forEach(uploaded::putIfAbsent);
-        return new SavedState(logId, uploaded);
+        EntrySet others = entries.subtract(upload.entries());
+        Set<TableId> replacedIds = Set.copyOf(Sets.filter(
+                others.listTableIds(),
+                tableId -> snapshotIds.contains(tableId) || upload.entries().containsTable(tableId)));
+        return new SavedState(
+                logId, upload.entries().removeBases(incompleteIds).unite(others.removeTables(replacedIds)));
     }
 
     /**
@@ -155,22 +164,54 @@ record SavedState(String logId, ImmutableMap<TableId, SavedTable> tables, Immuta
      * replaced only as a whole.
      */
     SavedState mergeChange(SavedState before, SavedState after) {
-        Map<TableId, SavedTable> merged = new HashMap<>(tables);
         SavedState expected = before.switchLog(logId);
         SavedState changed = after.switchLog(logId);
-        for (TableId tableId : Sets.union(before.tables.keySet(), after.tables.keySet())) {
-            SavedTable table = changed.getTable(tableId);
-            if (isApplicable(expected.getTable(tableId), table, getTable(tableId))) {
-                merged.put(tableId, table);
-            }
-        }
-        merged.values().removeIf(SavedTable.EMPTY::equals);
-        return new SavedState(logId, merged);
+        Set<TableId> concurrentIds = listChangedTables(expected);
+        Set<TableId> appliedIds = Set.copyOf(Sets.filter(
+                changed.listChangedTables(expected),
+                tableId -> !concurrentIds.contains(tableId)
+                        || isApplicable(expected.getTable(tableId), changed.getTable(tableId), getTable(tableId))));
+        return new SavedState(logId, entries.removeTables(appliedIds).unite(changed.entries.selectTables(appliedIds)));
     }
 
     /** Of concurrent changes, new content takes precedence over moved entries, and a newer base over other new content. */
     private static boolean isApplicable(SavedTable before, SavedTable after, SavedTable current) {
-        return current.equals(before)
-                || (!after.hasSameContent(before) && (current.hasSameContent(before) || after.isNewerThan(current)));
+        return !after.hasSameContent(before) && (current.hasSameContent(before) || after.isNewerThan(current));
+    }
+
+    /** Cassandra assigns consecutive table IDs, whose hash codes as ByteString collide. */
+    private static Set<TableId> parseTableIds(List<ByteString> ids) {
+        return new HashSet<>(Lists.transform(ids, TableId::fromBytes));
+    }
+
+    private static final class BaseMap extends AbstractMap<TableId, TableBase> {
+        private final EntrySet entries;
+
+        BaseMap(EntrySet entries) {
+            this.entries = entries;
+        }
+
+        @Override
+        public @Nullable TableBase get(@Nullable Object key) {
+            return key instanceof TableId tableId ? entries.findBase(tableId).orElse(null) : null;
+        }
+
+        @Override
+        public boolean containsKey(@Nullable Object key) {
+            return get(key) != null;
+        }
+
+        @Override
+        public int size() {
+            return entries.countBases();
+        }
+
+        @Override
+        public Set<Map.Entry<TableId, TableBase>> entrySet() {
+            return entries.streamBases()
+                    .collect(ImmutableMap.toImmutableMap(
+                            StoredEntry::getTableId, entry -> entry.findBase().orElseThrow()))
+                    .entrySet();
+        }
     }
 }

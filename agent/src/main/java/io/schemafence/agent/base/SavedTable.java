@@ -5,50 +5,18 @@ import com.google.common.collect.MoreCollectors;
 import io.schemafence.agent.reuse.StoredEntry;
 import io.schemafence.agent.source.Fingerprint;
 import io.schemafence.protocol.format.TableBase;
-import io.schemafence.protocol.id.TableId;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
-/**
- * The stored entries of one snapshot of a table.
- *
- * @param dataEntries its SSTables and memtable images, which a later snapshot can reuse even if they are no base
- * @param baseEntry the entry of kind {@code TABLE_BASE}, if {@code dataEntries} are a complete base
- */
-record SavedTable(List<StoredEntry> dataEntries, Optional<StoredEntry> baseEntry) {
-    static final SavedTable EMPTY = new SavedTable(List.of(), Optional.empty());
-
+/** The stored entries of one snapshot of a table: SSTables and memtable images, and a base's entry if they are a complete base. */
+record SavedTable(Set<StoredEntry> entries) {
     private static final Comparator<Optional<TableBase>> BASE_ORDER = Comparators.emptiesFirst(
             Comparator.comparingLong(TableBase::getReplayFrom).thenComparingInt(TableBase::getAddedSstableCount));
 
-    static Map<TableId, SavedTable> groupEntries(List<StoredEntry> entries) {
-        return entries.stream()
-                .collect(Collectors.groupingBy(
-                        entry -> entry.getSummary().tableHeader().tableId(),
-                        HashMap::new,
-                        Collectors.collectingAndThen(Collectors.toList(), SavedTable::fromEntries)));
-    }
-
-    private static SavedTable fromEntries(List<StoredEntry> entries) {
-        Predicate<StoredEntry> isBase = entry -> entry.getSummary().base().isPresent();
-        return new SavedTable(
-                entries.stream().filter(isBase.negate()).toList(),
-                entries.stream().filter(isBase).collect(MoreCollectors.toOptional()));
-    }
-
     Optional<TableBase> findBase() {
-        return baseEntry.flatMap(entry -> entry.getSummary().base());
-    }
-
-    SavedTable discardBase() {
-        return baseEntry.isPresent() ? new SavedTable(dataEntries, Optional.empty()) : this;
+        return entries.stream().flatMap(entry -> entry.findBase().stream()).collect(MoreCollectors.toOptional());
     }
 
     /** Returns whether this has a base that needs less of their common log or fewer added SSTables than that of {@code other}. */
@@ -62,18 +30,10 @@ record SavedTable(List<StoredEntry> dataEntries, Optional<StoredEntry> baseEntry
     }
 
     private Set<Fingerprint> listFingerprints() {
-        return dataEntries.stream()
-                .map(entry -> entry.getSummary().fingerprint())
-                .collect(Collectors.toSet());
-    }
-
-    Stream<StoredEntry> streamEntries() {
-        return Stream.concat(dataEntries.stream(), baseEntry.stream());
+        return entries.stream().map(entry -> entry.getSummary().fingerprint()).collect(Collectors.toSet());
     }
 
     long getSize() {
-        return dataEntries.stream()
-                .mapToLong(entry -> entry.getSummary().size())
-                .sum();
+        return entries.stream().mapToLong(entry -> entry.getSummary().size()).sum();
     }
 }

@@ -15,7 +15,7 @@ public interface SnapshotPlan extends AutoCloseable {
     /** Returns empty for a plain snapshot. */
     Optional<CutRequest> findCutRequest();
 
-    /** Starts the work that {@code snapshot} permits, and waits for the listing of the repository. */
+    /** Starts the work that {@code snapshot} permits, and waits for any listing that the audit requires. */
     void prepareUpload(PinnedSnapshot snapshot) throws ExecutionException, InterruptedException;
 
     UploadResult uploadSnapshot(

@@ -1,9 +1,13 @@
 package io.schemafence.agent.base;
 
+import com.google.common.collect.Lists;
+import io.schemafence.agent.log.RunObjects;
 import io.schemafence.agent.log.StoredLog;
 import io.schemafence.agent.reuse.SavedObjects;
 import io.schemafence.agent.reuse.UsableObjects;
 import io.schemafence.protocol.log.LogPosition;
+import io.schemafence.protocol.log.SizedSeries;
+import io.schemafence.repository.manifest.ReferencedObjects;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -45,16 +49,21 @@ final class StoredBases {
         }
 
         SavedObjects listObjects() {
+            List<SizedSeries> runObjects = runs.stream()
+                    .flatMap(lease -> lease.listRuns().stream())
+                    .flatMap(run -> run.objects().stream())
+                    .toList();
             return new SavedObjects(
-                    initialState.listEntries(),
-                    RunRanges.listKeys(runs.map(StoredLog.RunLease::listRuns).orElse(List.of())));
+                    initialState.entries(),
+                    ReferencedObjects.ofSeries(Lists.transform(runObjects, SizedSeries::getKeys)),
+                    () -> RunObjects.streamLengths(runObjects));
         }
 
         /** Returns {@link #getState} with only the bases whose packs and stored runs are among {@code objects}. */
         SavedState selectUsableBases(UsableObjects objects) {
             return runs.map(lease ->
                             initialState.discardUnusableBases(objects, RunRanges.findUsableStart(lease, objects)))
-                    .orElseGet(() -> initialState.discardBases(tableId -> true));
+                    .orElseGet(initialState::discardAllBases);
         }
 
         /** Applies the difference between {@link #getState} and {@code changed} to the current state. */
@@ -113,7 +122,7 @@ final class StoredBases {
                             Stream.of(ended), leases.stream().flatMap(lease -> lease.runs.stream()))
                     .filter(lease -> lease.getLogId().equals(current.logId()))
                     .map(RunRanges::getStoredEnd);
-            Stream.concat(earliestNewBases, current.listReplayPositions().values().stream())
+            Stream.concat(earliestNewBases, current.findEarliestReplayPosition().stream())
                     .min(Comparator.naturalOrder())
                     .ifPresent(position -> log.dropRunsBefore(current.logId(), position));
         }

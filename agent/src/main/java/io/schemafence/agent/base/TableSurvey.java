@@ -1,6 +1,8 @@
 package io.schemafence.agent.base;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.schemafence.agent.source.SnapshotClient;
 import io.schemafence.protocol.format.TableBase;
 import io.schemafence.protocol.id.TableId;
@@ -37,9 +39,12 @@ record TableSurvey(SavedState state, FallbackTables fallbacks) {
     SavedState pruneState(Duration maxAge) {
         Map<TableId, TableBase> valid = listValidBases();
         Set<TableId> fallbackIds = Set.copyOf(listTables(cause -> cause != FallbackCause.FALLBACK_CAUSE_NOT_SELECTED));
-        return state.retainTables(tableId -> valid.containsKey(tableId) || fallbackIds.contains(tableId))
-                .discardBases(tableId ->
-                        !valid.containsKey(tableId) || RefreshPolicy.isExpired(valid.get(tableId), getNanos(), maxAge));
+        return state.selectTables(Sets.union(valid.keySet(), fallbackIds).immutableCopy())
+                .discardBases(Set.copyOf(Maps.filterKeys(
+                                state.listBases(),
+                                tableId -> !valid.containsKey(tableId)
+                                        || RefreshPolicy.isExpired(valid.get(tableId), getNanos(), maxAge))
+                        .keySet()));
     }
 
     List<TableId> listTablesWithoutBase() {

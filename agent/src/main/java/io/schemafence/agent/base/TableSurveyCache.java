@@ -22,8 +22,7 @@ final class TableSurveyCache {
     }
 
     static Duration computePollInterval(SavedState state) {
-        return MIN_POLL_INTERVAL.plus(
-                POLL_INTERVAL_PER_TABLE.multipliedBy(state.tables().size()));
+        return MIN_POLL_INTERVAL.plus(POLL_INTERVAL_PER_TABLE.multipliedBy(state.countBases()));
     }
 
     /** Calls {@link TableSurvey#read}, and caches the result. */

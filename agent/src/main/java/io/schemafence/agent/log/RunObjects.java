@@ -1,11 +1,13 @@
 package io.schemafence.agent.log;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.schemafence.agent.reuse.UsableObjects;
 import io.schemafence.protocol.format.ObjectSeries;
 import io.schemafence.protocol.log.SizedSeries;
 import io.schemafence.repository.manifest.NumberedKey;
+import io.schemafence.repository.manifest.ReferencedObjects;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -39,7 +41,8 @@ public final class RunObjects {
     }
 
     public static boolean areUsable(List<SizedSeries> objects, UsableObjects usable) {
-        return streamLengths(objects).allMatch(object -> usable.containsObject(object.getKey(), object.getValue()));
+        return usable.findUnusable(ReferencedObjects.ofSeries(Lists.transform(objects, SizedSeries::getKeys)))
+                .isEmpty();
     }
 
     public static Stream<Map.Entry<NumberedKey, Long>> streamLengths(List<SizedSeries> objects) {

@@ -1,8 +1,10 @@
 package io.schemafence.agent.reuse;
 
+import io.schemafence.repository.manifest.NumberedKey;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -20,6 +22,7 @@ final class AcknowledgedPacks {
     private static final Duration MAX_UNUSED_AGE = Duration.ofDays(7);
 
     private final LocalCache cache;
+    private volatile Map<NumberedKey, long[]> slotPrefixes = Map.of();
 
     AcknowledgedPacks(LocalCache cache) {
         this.cache = cache;
@@ -27,6 +30,15 @@ final class AcknowledgedPacks {
 
     void recordPack(String key, byte[] indexFrame) {
         cache.putValue(key + SUFFIX, indexFrame);
+    }
+
+    /** Returns what the last {@link ResumableExtents} has derived from the indexes. */
+    Map<NumberedKey, long[]> getSlotPrefixes() {
+        return slotPrefixes;
+    }
+
+    void setSlotPrefixes(Map<NumberedKey, long[]> prefixes) {
+        slotPrefixes = prefixes;
     }
 
     Optional<byte[]> findIndexFrame(String key) {

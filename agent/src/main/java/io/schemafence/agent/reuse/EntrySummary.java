@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** What change detection keeps in memory of a stored entry: about 150 bytes, and 36 more for each further pack. */
+/** What change detection keeps in memory of a stored entry. A {@link Segment} holds it in about 70 bytes, and 16 for each pack. */
 public record EntrySummary(
         Fingerprint fingerprint,
         long nameHash,
@@ -39,7 +39,7 @@ public record EntrySummary(
             return endOffset == Extents.MAX_LENGTH && byteCount == Extents.MAX_LENGTH + INDEX_BYTES_PER_EXTENT;
         }
 
-        PackUsage merge(PackUsage other) {
+        public PackUsage merge(PackUsage other) {
             return new PackUsage(
                     packPrefix, packNumber, byteCount + other.byteCount, Math.max(endOffset, other.endOffset));
         }

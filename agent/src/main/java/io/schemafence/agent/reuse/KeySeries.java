@@ -15,11 +15,6 @@ public final class KeySeries {
     private final IntFunction<NumberedKey> keyFactory;
     private final AtomicInteger nextIndex = new AtomicInteger();
 
-    public KeySeries(ReuseScope scope, String kind) {
-        String prefix = scope.getOwnPrefix() + createName(kind);
-        keyFactory = index -> new NumberedKey(prefix, index);
-    }
-
     private KeySeries(IntFunction<NumberedKey> keyFactory) {
         this.keyFactory = keyFactory;
     }

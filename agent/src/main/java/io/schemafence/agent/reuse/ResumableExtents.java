@@ -1,9 +1,10 @@
 package io.schemafence.agent.reuse;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
-import com.google.common.collect.Lists;
 import io.schemafence.agent.source.FilePosition;
 import io.schemafence.agent.source.Fingerprint;
 import io.schemafence.protocol.format.Extent;
@@ -11,15 +12,17 @@ import io.schemafence.protocol.format.PackIndex;
 import io.schemafence.repository.manifest.NumberedKey;
 import io.schemafence.repository.pack.Blobs;
 import io.schemafence.repository.pack.Extents;
+import io.schemafence.store.StoreTasks;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 
 /**
  * Finds extents in the acknowledged packs that no manifest references. It keeps eight bytes for each extent: a
@@ -28,14 +31,13 @@ import java.util.stream.LongStream;
 final class ResumableExtents {
     private static final long PACK_INDEX_MASK = (1L << 24) - 1;
     private static final int MAX_PARSED_EXTENTS = 50_000;
-    private static final int CONCURRENT_READS = 16;
 
     private final Function<NumberedKey, Optional<byte[]>> frameReader;
     private final List<NumberedKey> packs;
     private final long[] sortedSlots;
     private final LoadingCache<NumberedKey, Map<FilePosition, Extent>> parsedIndexes;
 
-    /** Ignores those of the listed {@code packs} that {@code acknowledgedPacks} lacks. */
+    /** Ignores those of {@code packs} that {@code acknowledgedPacks} lacks. */
     ResumableExtents(AcknowledgedPacks acknowledgedPacks, List<NumberedKey> packs, Executor executor) {
         this.packs = packs;
         this.frameReader = pack -> acknowledgedPacks.findIndexFrame(pack.toString());
@@ -44,22 +46,26 @@ final class ResumableExtents {
                 .maximumWeight(MAX_PARSED_EXTENTS)
                 .weigher((NumberedKey pack, Map<FilePosition, Extent> extents) -> extents.size() + 100)
                 .build(CacheLoader.from(pack -> parseIndex(pack, frameReader.apply(pack))));
-        LongStream.Builder slots = LongStream.builder();
-        int packIndex = 0;
-        for (List<NumberedKey> batch : Lists.partition(packs, CONCURRENT_READS)) {
-            List<CompletableFuture<Optional<byte[]>>> frames = batch.stream()
-                    .map(pack -> CompletableFuture.supplyAsync(() -> frameReader.apply(pack), executor))
-                    .toList();
-            for (CompletableFuture<Optional<byte[]>> frame : frames) {
-                for (FilePosition position :
-                        parseIndex(packs.get(packIndex), frame.join()).keySet()) {
-                    slots.add(computeSlotPrefix(position) | packIndex);
-                }
-                packIndex++;
-            }
+        // Each backup during a long renewal sees that renewal's packs, and parses only the new ones.
+        Map<NumberedKey, long[]> prefixesByPack = new ConcurrentHashMap<>(acknowledgedPacks.getSlotPrefixes());
+        prefixesByPack.keySet().retainAll(new HashSet<>(packs));
+        StoreTasks.runConcurrently(
+                executor,
+                packs.stream().filter(pack -> !prefixesByPack.containsKey(pack)).toList(),
+                pack -> prefixesByPack.put(
+                        pack,
+                        parseIndex(pack, frameReader.apply(pack)).keySet().stream()
+                                .mapToLong(ResumableExtents::computeSlotPrefix)
+                                .toArray()));
+        if (!packs.isEmpty()) {
+            acknowledgedPacks.setSlotPrefixes(prefixesByPack);
         }
-        this.sortedSlots = slots.build().toArray();
-        Arrays.sort(sortedSlots);
+        sortedSlots = IntStream.range(0, packs.size())
+                .boxed()
+                .flatMapToLong(packIndex -> Arrays.stream(requireNonNull(prefixesByPack.get(packs.get(packIndex))))
+                        .map(prefix -> prefix | packIndex))
+                .sorted()
+                .toArray();
     }
 
     /** Returns a stored extent that starts at {@code position}. */

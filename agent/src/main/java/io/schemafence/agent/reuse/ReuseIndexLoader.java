@@ -1,20 +1,20 @@
 package io.schemafence.agent.reuse;
 
-import com.google.common.collect.Streams;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import io.schemafence.agent.audit.ObjectAudit;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.PackCopy;
+import io.schemafence.protocol.format.UnusableObjects;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.manifest.NumberedKey;
-import io.schemafence.repository.manifest.ObjectListing;
 import io.schemafence.repository.manifest.ReferencedObjects;
-import io.schemafence.repository.pack.Extents;
-import io.schemafence.repository.pack.PackIndexes;
 import io.schemafence.store.CorruptObjectException;
 import io.schemafence.store.ObjectNotFoundException;
 import io.schemafence.store.ObjectStore;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,21 +29,29 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Builds a {@link ReuseIndex} from the repository. Manifests and the listing are always read from there, so an old or
- * empty local cache cannot make a backup reference something that is gone. Thread-safe.
+ * Creates each upload's {@link ReuseIndex} from cached segments and the {@link ObjectAudit}, in one step for each segment
+ * and key series. An old or empty local cache cannot make a backup reference something that is gone, because the audit
+ * lists whatever this process has not written. Thread-safe.
  */
 public final class ReuseIndexLoader {
     private static final Logger LOG = LoggerFactory.getLogger(ReuseIndexLoader.class);
 
     private final ObjectStore store;
+    private final ObjectAudit audit;
     private final SegmentCache segmentCache;
     private final AcknowledgedPacks acknowledgedPacks;
     private final ManifestCache manifestCache;
     private final Executor executor;
 
+    /** {@code audit} must observe the writes to {@code store}. */
     public ReuseIndexLoader(
-            ObjectStore store, SegmentCache segmentCache, LocalCache packIndexCache, Executor executor) {
+            ObjectStore store,
+            ObjectAudit audit,
+            SegmentCache segmentCache,
+            LocalCache packIndexCache,
+            Executor executor) {
         this.store = store;
+        this.audit = audit;
         this.segmentCache = segmentCache;
         this.acknowledgedPacks = new AcknowledgedPacks(packIndexCache);
         this.manifestCache = new ManifestCache(store);
@@ -53,36 +61,14 @@ public final class ReuseIndexLoader {
     /** A missing or corrupt manifest or segment is skipped, so that its files are uploaded again. */
     public ReuseIndex loadIndex(ReuseScope scope, SavedObjects savedObjects) {
         List<CompletableFuture<Boolean>> confirmations =
-                manifestCache.confirmManifests(scope.baseManifests(), executor);
+                manifestCache.confirmManifests(scope.isBackground() ? List.of() : scope.baseManifests(), executor);
         ReuseIndex index = buildIndex(scope, savedObjects);
         return confirmations.stream().allMatch(CompletableFuture::join) ? index : loadIndex(scope, savedObjects);
     }
 
-    /** Returns the index of a recovery point, which trusts the acknowledged writes of {@code savedEntries} and lists nothing. */
-    public ReuseIndex createPointIndex(ReuseScope scope, List<StoredEntry> savedEntries) {
-        UsableObjects pinned = readPinnedObjects(scope);
-        List<StoredEntry> entries =
-                savedEntries.stream().filter(pinned::containsPacks).toList();
-        Map<NumberedKey, Long> sizes = new HashMap<>();
-        entries.forEach(entry -> entry.getSummary()
-                .packs()
-                .forEach(usage -> sizes.merge(usage.getPack(), (long) usage.endOffset(), Math::max)));
-        StoredEntry.groupBySegment(entries).keySet().stream()
-                .map(Segment::getIndex)
-                .forEach(index -> sizes.put(NumberedKey.parse(index.getKey()), Extents.getEndOffset(index)));
-        sizes.entrySet().removeIf(object -> !pinned.containsObject(object.getKey(), object.getValue()));
-        return new ReuseIndex(
-                List.of(),
-                entries,
-                ObjectListing.ofSizes(sizes),
-                new ResumableExtents(acknowledgedPacks, List.of(), executor),
-                List.of(),
-                List.of());
-    }
-
-    /** Returns the undamaged objects that the pins of {@code scope} protect from cleanup, whether or not they exist. */
+    /** Returns the objects that the pins of {@code scope} protect from cleanup, except those that are known to be damaged or lost. */
     public UsableObjects readPinnedObjects(ReuseScope scope) {
-        return new PinnedObjects(scope, readNodeManifests(scope, new ArrayList<>()));
+        return new PinnedObjects(scope, readNodeManifests(scope, new ArrayList<>()), audit);
     }
 
     /** Returns what the readable ones of {@code manifests} reference or reserve. */
@@ -104,42 +90,101 @@ public final class ReuseIndexLoader {
         acknowledgedPacks.recordPack(packKey, frame);
     }
 
+    /** Has the audit compare the sizes of segments and packs with what those of {@code entries} need that are new to it. */
+    public void checkLengths(EntrySet entries) {
+        for (SegmentSelection selection : entries.listSelections()) {
+            Segment segment = selection.getSegment();
+            BitSet unchecked = selection.copyEntries();
+            unchecked.andNot(segment.getCheckedEntries());
+            if (!unchecked.isEmpty()) {
+                List<Map.Entry<NumberedKey, Long>> endOffsets = unchecked.stream()
+                        .mapToObj(segment::getSummary)
+                        .flatMap(summary -> summary.packs().stream())
+                        .map(usage -> Map.entry(usage.getPack(), (long) usage.endOffset()))
+                        .toList();
+                audit.expectLengths(
+                        Stream.concat(endOffsets.stream(), Stream.of(Map.entry(segment.getKey(), segment.getSize()))));
+                audit.checkLastBlocks(endOffsets.stream());
+                segment.setCheckedEntries(selection.getEntries());
+            }
+        }
+    }
+
     private ReuseIndex buildIndex(ReuseScope scope, SavedObjects savedObjects) {
         List<BlobReference> unreadable = new CopyOnWriteArrayList<>();
-        List<NodeManifest> bases = readNodeManifests(scope, unreadable);
-        CompletableFuture<List<StoredEntry>> baseEntries =
-                CompletableFuture.supplyAsync(() -> listLiveEntries(bases, unreadable), executor);
-        PinnedObjects pinned = new PinnedObjects(scope, bases);
+        List<NodeManifest> pinnedManifests = readNodeManifests(scope, unreadable);
+        PinnedObjects pinned = new PinnedObjects(scope, pinnedManifests, audit);
+        // A point takes only small snapshots, so the saved state suffices for it.
+        List<NodeManifest> manifests = scope.isPoint() ? List.of() : pinnedManifests;
+        CompletableFuture<List<EntrySet>> committedEntries = CompletableFuture.supplyAsync(
+                () -> manifests.stream()
+                        .map(manifest -> readLiveEntries(manifest, unreadable))
+                        .toList(),
+                executor);
+        ReferencedObjects committed = ReferencedObjects.unite(Lists.transform(manifests, ReferencedObjects::of));
         ReferencedObjects saved = savedObjects.collectKeys();
-        ObjectListing listing = pinned.listObjects(store, saved, executor);
-        List<PackCopy> storedCopies = bases.stream()
+        List<PackCopy> copies = manifests.stream()
                 .flatMap(manifest -> manifest.getPackCopiesList().stream())
-                .filter(copy -> listing.getSize(NumberedKey.parse(copy.getKey())) > 0)
-                .filter(copy -> acknowledgedPacks.findIndexFrame(copy.getKey()).isPresent())
                 .toList();
-        List<String> copyKeys = storedCopies.stream().map(PackCopy::getKey).toList();
-        Set<String> resumablePrefixes = scope.getResumablePrefixes();
-        Set<String> recordedKeys = acknowledgedPacks.pruneRecords(
-                key -> (resumablePrefixes.contains(ObjectListing.getDirectory(key)) && !saved.contains(key))
-                        || copyKeys.contains(key),
-                key -> pinned.isCommitted(key) || saved.contains(key));
+        ReferencedObjects resumable =
+                scope.isPoint() ? new ReferencedObjects() : listResumablePacks(scope, pinned, saved, copies);
+
+        ReferencedObjects offered = ReferencedObjects.unite(List.of(committed, saved, resumable));
+        ReferencedObjects needed = scope.isRefresh() ? pinned.removeDamaged(offered) : pinned.selectPinned(offered);
+        auditObjects(scope, needed, savedObjects);
+        List<EntrySet> candidates = Stream.concat(Stream.of(savedObjects.entries()), committedEntries.join().stream())
+                .toList();
+        checkLengths(candidates.stream().reduce(EntrySet.EMPTY, EntrySet::unite));
+
+        ReferencedObjects usable = needed.subtract(audit.findUnusable(needed));
+        List<NumberedKey> packs =
+                resumable.intersect(usable).streamNumberedKeys().toList();
+        return new ReuseIndex(
+                candidates,
+                usable,
+                audit,
+                () -> new ResumableExtents(acknowledgedPacks, packs, executor),
+                copies.stream()
+                        .filter(copy -> resumable.contains(copy.getKey()) && usable.contains(copy.getKey()))
+                        .toList(),
+                describeFindings(scope, pinned.removeDamaged(audit.listFindings(committed)), unreadable));
+    }
+
+    /** Returns the acknowledged packs that no segment describes, and deletes the records of the others. */
+    private ReferencedObjects listResumablePacks(
+            ReuseScope scope, PinnedObjects pinned, ReferencedObjects saved, List<PackCopy> copies) {
+        Set<String> copyKeys = Set.copyOf(Lists.transform(copies, PackCopy::getKey));
+        Predicate<String> isDescribed = key -> pinned.isCommitted(key) || saved.contains(key);
+        Set<String> keys = acknowledgedPacks.pruneRecords(
+                scope.createResumableFilter().and(isDescribed.negate()).or(copyKeys::contains), isDescribed);
         // A session's manifests can be older than the next backup's, which would then not protect their copies.
-        List<PackCopy> adoptedCopies = scope.isBackground() ? List.of() : storedCopies;
-        List<NumberedKey> packs = Stream.concat(
-                        adoptedCopies.stream().map(copy -> NumberedKey.parse(copy.getKey())),
-                        resumablePrefixes.stream()
-                                .flatMap(prefix -> listing.streamKeys(prefix + PackIndexes.PACK_KIND))
-                                .filter(pack -> recordedKeys.contains(pack.toString())))
-                .toList();
-        ResumableExtents resumableExtents = new ResumableExtents(acknowledgedPacks, packs, executor);
-        // A saved entry that lacks a pack must not hide an equal, intact one.
-        Predicate<StoredEntry> isIntact = UsableObjects.fromListing(listing)::containsPacks;
-        List<StoredEntry> entries = Streams.concat(
-                        savedObjects.entries().stream().filter(isIntact),
-                        baseEntries.join().stream(),
-                        savedObjects.entries().stream().filter(isIntact.negate()))
-                .toList();
-        return new ReuseIndex(bases, entries, listing, resumableExtents, adoptedCopies, unreadable);
+        return ReferencedObjects.ofKeys(scope.isBackground() ? Sets.difference(keys, copyKeys) : keys);
+    }
+
+    private void auditObjects(ReuseScope scope, ReferencedObjects needed, SavedObjects savedObjects) {
+        if (!scope.isRefresh()) {
+            audit.addReferences(needed);
+        }
+        if (audit.hasUnknownObjects(savedObjects.runKeys().intersect(needed))) {
+            audit.expectLengths(savedObjects.runLengths().get());
+        }
+        // A point is only listed after its manifest: the next one follows soon, whereas a backup would be repeated.
+        if (!scope.isBackground()) {
+            audit.listWithinBudget(needed);
+        }
+        audit.listUnknownObjects(needed, scope.getOwnPrefix());
+    }
+
+    private static UnusableObjects describeFindings(
+            ReuseScope scope, ReferencedObjects lost, List<BlobReference> unreadable) {
+        UnusableObjects.Builder findings = UnusableObjects.newBuilder();
+        for (BlobReference blob : scope.isPoint() ? List.<BlobReference>of() : unreadable) {
+            if (!scope.damagedKeys().contains(blob.getKey())) {
+                NumberedKey.tryParse(blob.getKey())
+                        .ifPresentOrElse(lost::add, () -> findings.addManifestKeys(blob.getKey()));
+            }
+        }
+        return findings.addAllSeries(lost.toSeries()).build();
     }
 
     private List<NodeManifest> readNodeManifests(ReuseScope scope, List<BlobReference> unreadable) {
@@ -154,15 +199,11 @@ public final class ReuseIndexLoader {
                 .flatMap(reference -> readUnlessDamaged(reference, manifestCache::getManifest, unreadable).stream());
     }
 
-    private List<StoredEntry> listLiveEntries(List<NodeManifest> bases, List<BlobReference> unreadable) {
-        List<StoredEntry> entries = new ArrayList<>();
-        bases.stream()
-                .flatMap(manifest -> manifest.getSegmentsList().stream())
-                .distinct()
-                .forEach(reference -> readUnlessDamaged(
-                                reference.getIndex(), index -> segmentCache.listLiveEntries(reference), unreadable)
-                        .ifPresent(entries::addAll));
-        return entries;
+    private EntrySet readLiveEntries(NodeManifest manifest, List<BlobReference> unreadable) {
+        return segmentCache.readLiveEntries(manifest.getSegmentsList().stream()
+                .filter(reference -> readUnlessDamaged(reference.getIndex(), segmentCache::getSegment, unreadable)
+                        .isPresent())
+                .toList());
     }
 
     private static <T> Optional<T> readUnlessDamaged(

@@ -1,5 +1,8 @@
 package io.schemafence.agent.reuse;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Iterables;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.SessionId;
@@ -8,7 +11,7 @@ import io.schemafence.store.ObjectKeys;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -20,6 +23,8 @@ import java.util.stream.Stream;
  * @param retention about how long a backup is retained
  * @param allowsPackCopies whether the manifest may reserve keys for repacking
  * @param isPoint whether the upload is that of a recovery point, whose {@code writerId} is one of its pinned sessions
+ * @param uploadWriterId the writer of new packs and segments: {@code writerId}, or a pinned session while nothing may be
+ *     written under a backup, because the catalog may still refuse its start record
  */
 public record ReuseScope(
         HostId hostId,
@@ -29,7 +34,17 @@ public record ReuseScope(
         Set<String> damagedKeys,
         Duration retention,
         boolean allowsPackCopies,
-        boolean isPoint) {
+        boolean isPoint,
+        WriterId uploadWriterId) {
+    public ReuseScope {
+        checkArgument(
+                uploadWriterId.equals(writerId) || resumableWriters.contains(uploadWriterId),
+                "uploadWriterId %s is neither writerId %s nor among resumableWriters %s",
+                uploadWriterId,
+                writerId,
+                resumableWriters);
+    }
+
     /** Creates the scope of a backup or of a session's own upload. */
     public ReuseScope(
             HostId hostId,
@@ -39,35 +54,52 @@ public record ReuseScope(
             Set<String> damagedKeys,
             Duration retention,
             boolean allowsPackCopies) {
-        this(hostId, writerId, baseManifests, resumableWriters, damagedKeys, retention, allowsPackCopies, false);
+        this(
+                hostId,
+                writerId,
+                baseManifests,
+                resumableWriters,
+                damagedKeys,
+                retention,
+                allowsPackCopies,
+                false,
+                writerId);
     }
 
-    /** Returns whether the upload belongs to no backup. A later cut checks what it references. */
+    /** Returns whether the upload belongs to no backup. */
     public boolean isBackground() {
         return writerId instanceof SessionId;
+    }
+
+    /** Returns whether the upload belongs to neither a backup nor a point. A later cut checks what it references. */
+    public boolean isRefresh() {
+        return isBackground() && !isPoint;
+    }
+
+    /** Returns whether the upload belongs to a backup whose start record may not be stored. */
+    public boolean isStartUnconfirmed() {
+        return !uploadWriterId.equals(writerId);
     }
 
     public boolean hasSessions() {
         return resumableWriters.stream().anyMatch(SessionId.class::isInstance);
     }
 
-    /** Returns the prefix of the upload's own objects. */
+    /** Returns the prefix of the upload's new packs and segments. */
     public String getOwnPrefix() {
-        return getUploadPrefix(writerId);
+        return ObjectKeys.getNodePrefix(hostId, uploadWriterId);
     }
 
-    /** Returns the writers of which every object may be referenced. */
-    Stream<WriterId> streamWriters() {
-        return Stream.concat(resumableWriters.stream(), Stream.of(writerId));
+    /** Returns the prefix of {@code writerId}. */
+    public String getWriterPrefix() {
+        return ObjectKeys.getNodePrefix(hostId, writerId);
     }
 
-    /** Returns the prefixes under which those writers have stored snapshots. */
-    Set<String> getResumablePrefixes() {
-        return streamWriters().map(this::getUploadPrefix).collect(Collectors.toSet());
-    }
-
-    /** A session's bases outlive its runs, so they are listed separately. */
-    private String getUploadPrefix(WriterId writer) {
-        return ObjectKeys.getNodePrefix(hostId, writer) + (writer instanceof SessionId ? "bases/" : "");
+    /** Returns a test of whether a key belongs to a writer of which every object may be referenced. */
+    Predicate<String> createResumableFilter() {
+        List<String> prefixes = Stream.concat(resumableWriters.stream(), Stream.of(writerId))
+                .map(writer -> ObjectKeys.getNodePrefix(hostId, writer))
+                .toList();
+        return key -> Iterables.any(prefixes, key::startsWith);
     }
 }

@@ -1,17 +1,24 @@
 package io.schemafence.agent.reuse;
 
-import io.schemafence.protocol.format.ObjectSeries;
+import io.schemafence.repository.manifest.NumberedKey;
 import io.schemafence.repository.manifest.ReferencedObjects;
-import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
-/** What continuous backup has stored, and no manifest may reference yet: {@code entries}, and the packs and segments of runs. */
-public record SavedObjects(List<StoredEntry> entries, List<ObjectSeries> runKeys) {
-    public static final SavedObjects NONE = new SavedObjects(List.of(), List.of());
+/**
+ * What continuous backup has stored, and no manifest may reference yet.
+ *
+ * @param runKeys the packs and segments of runs
+ * @param runLengths returns the lengths of {@code runKeys}
+ */
+public record SavedObjects(
+        EntrySet entries, ReferencedObjects runKeys, Supplier<Stream<Map.Entry<NumberedKey, Long>>> runLengths) {
+    public static final SavedObjects NONE = new SavedObjects(EntrySet.EMPTY, new ReferencedObjects(), Stream::empty);
 
     public ReferencedObjects collectKeys() {
-        ReferencedObjects keys = new ReferencedObjects();
-        StoredEntry.streamObjects(entries).forEach(keys::add);
-        keys.addSeries(runKeys);
+        ReferencedObjects keys = entries.collectObjects();
+        keys.addAll(runKeys);
         return keys;
     }
 }

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -54,14 +55,17 @@ public final class SegmentCache {
         return entries;
     }
 
-    public List<StoredEntry> listLiveEntries(SegmentReference reference) {
-        Segment segment = getSegment(reference.getIndex());
-        return SegmentReader.getLiveEntries(reference, segment.getEntries().size()).stream()
-                .mapToObj(index -> new StoredEntry(segment, index))
-                .toList();
+    /** Returns the live entries of {@code references}, which name distinct segments. */
+    public EntrySet readLiveEntries(List<SegmentReference> references) {
+        Map<Segment, BitSet> bitmaps = new LinkedHashMap<>();
+        for (SegmentReference reference : references) {
+            Segment segment = getSegment(reference.getIndex());
+            bitmaps.put(segment, SegmentReader.getLiveEntries(reference, segment.getEntryCount()));
+        }
+        return EntrySet.ofBitmaps(bitmaps);
     }
 
-    private Segment getSegment(BlobReference index) {
+    Segment getSegment(BlobReference index) {
         return segments.computeIfAbsent(index, unused -> {
             SegmentReader reader = openReader(index);
             BitSet allEntries = new BitSet();

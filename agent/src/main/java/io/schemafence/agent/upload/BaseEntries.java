@@ -1,6 +1,6 @@
 package io.schemafence.agent.upload;
 
-import io.schemafence.agent.reuse.StoredEntry;
+import io.schemafence.agent.reuse.EntrySet;
 import io.schemafence.protocol.format.DataEntry;
 import java.util.List;
 
@@ -10,6 +10,6 @@ import java.util.List;
  * @param reused stored entries, whose packs the caller has checked; the upload may move them to other segments and to pack copies
  * @param created new entries of kind {@code TABLE_BASE}
  */
-public record BaseEntries(List<StoredEntry> reused, List<DataEntry> created) {
-    public static final BaseEntries NONE = new BaseEntries(List.of(), List.of());
+public record BaseEntries(EntrySet reused, List<DataEntry> created) {
+    public static final BaseEntries NONE = new BaseEntries(EntrySet.EMPTY, List.of());
 }

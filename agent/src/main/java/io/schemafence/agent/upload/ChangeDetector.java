@@ -1,40 +1,31 @@
 package io.schemafence.agent.upload;
 
-import com.google.common.base.Suppliers;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import io.schemafence.agent.reuse.EntrySummary;
+import io.schemafence.agent.reuse.EntrySet;
 import io.schemafence.agent.reuse.ReuseIndex;
-import io.schemafence.agent.reuse.Segment;
 import io.schemafence.agent.reuse.StoredEntry;
 import io.schemafence.agent.source.Fingerprint;
 import io.schemafence.agent.source.SnapshotSource;
 import io.schemafence.agent.source.SourceEntry;
 import io.schemafence.agent.validation.EntryValidator;
-import io.schemafence.protocol.id.TableId;
-import io.schemafence.repository.manifest.NumberedKey;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * Compares one snapshot with the repository, and releases the pins of what is stored. An entry whose handle is known
- * costs two hash lookups; any other costs one {@code stat} for each file. No file is read.
+ * costs a hash lookup in each segment; any other costs one {@code stat} for each file. No file is read.
  */
 final class ChangeDetector {
     static final int DESCRIBE_BATCH_SIZE = 512;
     private static final int MAX_DESCRIBED_ENTRIES = 4096;
 
     private final SnapshotSource snapshot;
-    private final List<StoredEntry> reusedEntries;
+    private final EntrySet reusedEntries;
     private final ReuseIndex reuseIndex;
     private final Map<Long, Fingerprint> knownHandles;
     private final Map<Long, StoredEntry> storedEntries = new HashMap<>();
@@ -46,7 +37,7 @@ final class ChangeDetector {
     /** {@code knownHandles} holds the fingerprints that earlier snapshots found, and receives the new ones. */
     ChangeDetector(
             SnapshotSource snapshot,
-            List<StoredEntry> reusedEntries,
+            EntrySet reusedEntries,
             ReuseIndex reuseIndex,
             Map<Long, Fingerprint> knownHandles) {
         this.snapshot = snapshot;
@@ -60,8 +51,7 @@ final class ChangeDetector {
             snapshot.describeEntries(batch).forEach(this::matchEntry);
         }
         long newBytes = changedBytes;
-        markChanged(reuseIndex.getVanishedPacks());
-        Map<NumberedKey, Integer> liveBytesByPack = measurePacks();
+        markEntriesWithUnusablePacks();
 
         for (Long handle : revalidatedHandles) {
             StoredEntry stored = storedEntries.remove(handle);
@@ -72,12 +62,11 @@ final class ChangeDetector {
                 .filter(handle -> !storedEntries.containsKey(handle))
                 .toList();
         return new ChangeSet(
-                listUnchangedEntries(), changedHandles, changedBytes, newBytes, describedEntries, liveBytesByPack);
-    }
-
-    private List<StoredEntry> listUnchangedEntries() {
-        return Stream.concat(storedEntries.values().stream(), reusedEntries.stream())
-                .toList();
+                reusedEntries.unite(EntrySet.copyOf(storedEntries.values())),
+                changedHandles,
+                changedBytes,
+                newBytes,
+                describedEntries);
     }
 
     /** Returns the handles that need a description. */
@@ -125,44 +114,13 @@ final class ChangeDetector {
         storedEntries.put(entry.handle(), stored);
     }
 
-    private void markChanged(Set<NumberedKey> unusablePacks) {
-        if (unusablePacks.isEmpty()) {
-            return;
-        }
+    private void markEntriesWithUnusablePacks() {
         for (Iterator<StoredEntry> entries = storedEntries.values().iterator(); entries.hasNext(); ) {
-            EntrySummary summary = entries.next().getSummary();
-            if (Iterables.any(summary.packs(), usage -> unusablePacks.contains(usage.getPack()))) {
+            StoredEntry entry = entries.next();
+            if (!reuseIndex.containsPacks(entry)) {
                 entries.remove();
-                changedBytes += summary.size();
+                changedBytes += entry.getSummary().size();
             }
         }
-    }
-
-    /** The entries of tables that are not selected stay live, or backing up one table would repack all of it. */
-    private List<EntrySummary> listDeadEntries() {
-        Map<Segment, BitSet> liveEntries = StoredEntry.groupBySegment(listUnchangedEntries());
-        Supplier<Set<TableId>> selectedTables = Suppliers.memoize(snapshot::listTableIds);
-        List<EntrySummary> deadEntries = new ArrayList<>();
-        for (StoredEntry entry : reuseIndex.listBaseEntries()) {
-            BitSet liveIndexes = liveEntries.get(entry.segment());
-            if ((liveIndexes == null || !liveIndexes.get(entry.index()))
-                    && selectedTables
-                            .get()
-                            .contains(entry.getSummary().tableHeader().tableId())) {
-                deadEntries.add(entry.getSummary());
-            }
-        }
-        return deadEntries;
-    }
-
-    private Map<NumberedKey, Integer> measurePacks() {
-        Map<NumberedKey, Integer> liveBytes = new HashMap<>();
-        reuseIndex.listPackUsages().forEach(usage -> liveBytes.put(usage.getPack(), usage.byteCount()));
-        listDeadEntries()
-                .forEach(entry -> entry.packs()
-                        .forEach(usage -> liveBytes.computeIfPresent(
-                                usage.getPack(),
-                                (pack, bytes) -> usage.fillsPack() ? bytes : bytes - usage.byteCount())));
-        return liveBytes;
     }
 }

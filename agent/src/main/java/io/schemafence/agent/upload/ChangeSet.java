@@ -1,8 +1,7 @@
 package io.schemafence.agent.upload;
 
-import io.schemafence.agent.reuse.StoredEntry;
+import io.schemafence.agent.reuse.EntrySet;
 import io.schemafence.agent.source.SourceEntry;
-import io.schemafence.repository.manifest.NumberedKey;
 import java.util.List;
 import java.util.Map;
 
@@ -14,12 +13,10 @@ import java.util.Map;
  * @param changedBytes the size of their files, some of which may be stored already
  * @param newBytes the part of {@code changedBytes} that is not due to vanished packs
  * @param describedEntries some of those entries by handle, which saves describing them again
- * @param liveBytesByPack what the unchanged entries, and those of tables that are not selected, use of each shared pack
  */
 record ChangeSet(
-        List<StoredEntry> unchanged,
+        EntrySet unchanged,
         List<Long> changedHandles,
         long changedBytes,
         long newBytes,
-        Map<Long, SourceEntry> describedEntries,
-        Map<NumberedKey, Integer> liveBytesByPack) {}
+        Map<Long, SourceEntry> describedEntries) {}

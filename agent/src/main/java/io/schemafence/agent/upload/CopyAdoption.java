@@ -1,7 +1,7 @@
 package io.schemafence.agent.upload;
 
+import io.schemafence.agent.reuse.EntrySet;
 import io.schemafence.agent.reuse.ReuseIndex;
-import io.schemafence.agent.reuse.StoredEntry;
 import io.schemafence.agent.source.FilePosition;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.DataEntry;
@@ -20,8 +20,8 @@ final class CopyAdoption {
         this.reuseIndex = reuseIndex;
     }
 
-    boolean affectsEntry(StoredEntry entry) {
-        return entry.referencesAny(reuseIndex.getCopiedPacks());
+    EntrySet selectAffectedEntries(EntrySet entries) {
+        return entries.selectReferencing(reuseIndex.getCopiedPacks());
     }
 
     /** Returns {@code entry} with each extent that has a copy of the same SHA-256 replaced by that copy. */
@@ -33,7 +33,7 @@ final class CopyAdoption {
     long getAdoptedBytes() {
         return adoptedKeys.stream()
                 .map(NumberedKey::parse)
-                .mapToLong(reuseIndex.getListing()::getSize)
+                .mapToLong(reuseIndex::getSize)
                 .sum();
     }
 

@@ -1,7 +1,6 @@
 package io.schemafence.agent.upload;
 
 import io.schemafence.agent.rate.Throttle;
-import io.schemafence.agent.reuse.KeySeries;
 import io.schemafence.agent.reuse.ReuseScope;
 import io.schemafence.agent.source.SourceEntry;
 import io.schemafence.agent.source.SourceFile;
@@ -62,7 +61,11 @@ final class EntryUploader {
         this.throttle = throttle;
         this.listener = listener;
         this.packWriter = new PackWriter(
-                resources, new KeySeries(scope, PackIndexes.PACK_KIND), throttle, counters, this::releasePins);
+                resources,
+                resources.getKeyFactory(scope.getOwnPrefix(), PackIndexes.PACK_KIND),
+                throttle,
+                counters,
+                this::releasePins);
     }
 
     /** Starts to store the ranges of {@code entry} for which {@code storedExtents} has no extent. */

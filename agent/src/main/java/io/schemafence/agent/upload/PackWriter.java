@@ -2,7 +2,6 @@ package io.schemafence.agent.upload;
 
 import com.google.common.base.Stopwatch;
 import io.schemafence.agent.rate.Throttle;
-import io.schemafence.agent.reuse.KeySeries;
 import io.schemafence.agent.source.SourceReader;
 import io.schemafence.protocol.format.Extent;
 import io.schemafence.repository.pack.Blobs;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns file ranges into stored packs. A full pack is uploaded by the worker that filled it. Thread-safe. */
@@ -29,7 +29,7 @@ final class PackWriter {
     private static final int MAX_EXTENT_COUNT = 24_000;
 
     private final UploadResources resources;
-    private final KeySeries keys;
+    private final Supplier<String> keys;
     private final Throttle throttle;
     private final UploadCounters counters;
     private final Consumer<List<PendingEntry.Pin>> storedListener;
@@ -42,7 +42,7 @@ final class PackWriter {
     /** {@code storedListener} receives one pin for each extent of a buffered pack, once the pack is stored. */
     PackWriter(
             UploadResources resources,
-            KeySeries keys,
+            Supplier<String> keys,
             Throttle throttle,
             UploadCounters counters,
             Consumer<List<PendingEntry.Pin>> storedListener) {
@@ -96,7 +96,7 @@ final class PackWriter {
     private void streamDedicatedPack(FileRange range, SourceReader reader) throws IOException, InterruptedException {
         throttle.acquireRead(range.length());
         try (StreamedPack pack = new StreamedPack(range, reader)) {
-            String key = writePack(keys.createKey(), pack);
+            String key = writePack(keys.get(), pack);
             resources
                     .reuseIndexLoader()
                     .recordAcknowledgedPack(key, Blobs.compress(range.serializeIndexEntry(pack.getExtent())));
@@ -112,7 +112,7 @@ final class PackWriter {
     /** Reads the whole range before it sends it, since a request that waited for a slow read would time out. */
     private void bufferDedicatedPack(FileRange range, SourceReader reader) throws IOException, InterruptedException {
         try (PagePool.Reservation reservation = resources.pagePool().reservePack()) {
-            PackBuffer pack = new PackBuffer(keys.createKey(), resources.pagePool());
+            PackBuffer pack = new PackBuffer(keys.get(), resources.pagePool());
             Optional<Extent> extent;
             // Workers that shared a low rate would finish their packs together and send them in one burst.
             sequentialRead.acquire();
@@ -138,7 +138,7 @@ final class PackWriter {
             return Optional.empty();
         }
         if (sharedPack == null) {
-            sharedPack = new PackBuffer(keys.createKey(), resources.pagePool());
+            sharedPack = new PackBuffer(keys.get(), resources.pagePool());
             sharedPackCount++;
         }
         for (ExtentEncoder.EncodedRange encoded : batch) {
@@ -169,10 +169,7 @@ final class PackWriter {
     private String writePack(String firstKey, ObjectContent content) {
         Stopwatch stopwatch = Stopwatch.createStarted();
         String key = ObjectWrites.writeObject(
-                resources.store(),
-                firstKey,
-                keys::createKey,
-                new ObservedContent(content, counters.sentBytes()::addAndGet));
+                resources.store(), firstKey, keys, new ObservedContent(content, counters.sentBytes()::addAndGet));
         counters.slowestPutMillis().accumulateAndGet(stopwatch.elapsed().toMillis(), Math::max);
         return key;
     }

@@ -8,18 +8,13 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 final class PagePool {
     static final int PAGE_BYTES = 256 << 10;
 
-    /** The index of this many entries takes about as much memory as a pack. */
-    private static final int ENTRIES_PER_PACK_BUFFER = 30_000;
-
     private final Deque<byte[]> freePages = new ConcurrentLinkedDeque<>();
 
     private final int packCapacity;
     private int reservedPackCount;
-    private int maxPackCount;
 
     PagePool(int packCapacity) {
         this.packCapacity = packCapacity;
-        this.maxPackCount = packCapacity;
     }
 
     /** The right to hold one full pack. */
@@ -28,13 +23,8 @@ final class PagePool {
         void close();
     }
 
-    /** Leaves room in the heap for the index of a node with {@code entryCount} entries. */
-    synchronized void adaptToEntryCount(int entryCount) {
-        maxPackCount = entryCount < ENTRIES_PER_PACK_BUFFER ? packCapacity : packCapacity / 2;
-    }
-
     synchronized Reservation reservePack() throws InterruptedException {
-        while (reservedPackCount >= maxPackCount) {
+        while (reservedPackCount >= packCapacity) {
             wait();
         }
         reservedPackCount++;

@@ -1,16 +1,15 @@
 package io.schemafence.agent.upload;
 
-import io.schemafence.agent.reuse.KeySeries;
+import com.google.common.collect.Sets;
+import io.schemafence.agent.reuse.EntrySet;
 import io.schemafence.agent.reuse.ReuseIndex;
-import io.schemafence.agent.reuse.ReuseScope;
-import io.schemafence.agent.reuse.StoredEntry;
 import io.schemafence.agent.upload.RepackPolicy.Occupancy;
 import io.schemafence.protocol.format.PackCopy;
+import io.schemafence.protocol.id.TableId;
 import io.schemafence.repository.manifest.NumberedKey;
-import io.schemafence.repository.manifest.ObjectListing;
 import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.pack.Extents;
-import io.schemafence.repository.pack.PackIndexes;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,45 +17,59 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Assigns sparse packs to the keys that a node manifest reserves for {@link Repacker}. */
 final class RepackPlan {
     private RepackPlan() {}
 
-    /** Returns the copies to write after the backup. {@code newEntries} count too, because they can reuse stored extents. */
+    /** Returns the copies to write after the backup of {@code entries}, which has pinned the tables {@code pinnedIds}. */
     static List<PackCopy> planCopies(
-            ReuseScope scope,
             ReuseIndex reuseIndex,
-            Map<NumberedKey, Integer> unchangedBytesByPack,
-            List<StoredEntry> newEntries) {
-        if (!scope.allowsPackCopies()) {
-            return List.of();
-        }
-        Map<NumberedKey, Integer> liveBytes = new HashMap<>(unchangedBytesByPack);
-        newEntries.forEach(entry -> entry.getSummary()
-                .packs()
-                .forEach(usage ->
-                        liveBytes.computeIfPresent(usage.getPack(), (pack, bytes) -> bytes + usage.byteCount())));
-        liveBytes
-                .keySet()
-                .removeIf(pack -> reuseIndex.getCopiedPacks().contains(pack)
-                        || reuseIndex.getVanishedPacks().contains(pack));
-        ObjectListing listing = reuseIndex.getListing();
+            EntrySet entries,
+            Set<TableId> pinnedIds,
+            Duration retention,
+            Supplier<String> keys) {
+        Map<NumberedKey, Integer> liveBytes = new HashMap<>();
+        addUnselectedEntries(reuseIndex, entries, pinnedIds)
+                .streamSharedPacks()
+                .forEach(usage -> liveBytes.merge(usage.getPack(), usage.byteCount(), Integer::sum));
+        // The index has no size of a pack that is new or unusable.
         List<Occupancy<NumberedKey>> packs = liveBytes.entrySet().stream()
-                .filter(pack -> pack.getValue() > 0)
-                .map(pack -> new Occupancy<>(pack.getKey(), listing.getSize(pack.getKey()), pack.getValue()))
-                .sorted(Comparator.comparingDouble(Occupancy::getLiveFraction))
+                .filter(pack -> !reuseIndex.getCopiedPacks().contains(pack.getKey()))
+                .map(pack -> new Occupancy<>(pack.getKey(), reuseIndex.getSize(pack.getKey()), pack.getValue()))
+                .filter(pack -> pack.size() > 0)
                 .toList();
         Instant now = Instant.now();
         Set<NumberedKey> selected =
-                RepackPolicy.selectPacks(packs, pack -> listing.computeAge(pack, now), scope.retention());
+                RepackPolicy.selectPacks(packs, pack -> reuseIndex.computeAge(pack, now), retention);
         return groupPacks(
-                packs.stream().filter(pack -> selected.contains(pack.object())).toList(),
-                new KeySeries(scope, PackIndexes.PACK_KIND));
+                packs.stream()
+                        .filter(pack -> selected.contains(pack.object()))
+                        .sorted(Comparator.comparingDouble(Occupancy::getLiveFraction))
+                        .toList(),
+                keys);
+    }
+
+    /** The entries of tables that are not selected stay live, or backing up one table would repack all of it. */
+    private static EntrySet addUnselectedEntries(ReuseIndex reuseIndex, EntrySet entries, Set<TableId> pinnedIds) {
+        EntrySet live = entries;
+        for (EntrySet candidates : reuseIndex.listCandidates()) {
+            EntrySet counted = live;
+            EntrySet others = candidates.subtract(counted);
+            Set<TableId> unselectedIds = Set.copyOf(Sets.filter(
+                    others.listTableIds(), tableId -> !pinnedIds.contains(tableId) && !entries.containsTable(tableId)));
+            live = counted.unite(EntrySet.copyOf(others.selectTables(unselectedIds)
+                    .streamEntries()
+                    .filter(entry ->
+                            counted.findEntry(entry.getSummary().fingerprint()).isEmpty())
+                    .toList()));
+        }
+        return live;
     }
 
     /** Groups {@code sparsePacks}, in their order, into copies of at most one pack's size. */
-    private static List<PackCopy> groupPacks(List<Occupancy<NumberedKey>> sparsePacks, KeySeries keys) {
+    private static List<PackCopy> groupPacks(List<Occupancy<NumberedKey>> sparsePacks, Supplier<String> keys) {
         List<ReferencedObjects> groups = new ArrayList<>();
         long freeBytes = 0;
         for (Occupancy<NumberedKey> pack : sparsePacks) {
@@ -69,7 +82,7 @@ final class RepackPlan {
         }
         return groups.stream()
                 .map(sources -> PackCopy.newBuilder()
-                        .setKey(keys.createKey())
+                        .setKey(keys.get())
                         .addAllSources(sources.toSeries())
                         .build())
                 .toList();

@@ -4,6 +4,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import io.schemafence.agent.rate.Throttle;
+import io.schemafence.agent.reuse.EntrySet;
 import io.schemafence.agent.reuse.StoredEntry;
 import io.schemafence.agent.source.FilePosition;
 import io.schemafence.protocol.format.Extent;
@@ -32,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * Between backups, copies the live extents of sparse packs to the keys that the last manifest reserved. Thread-safe.
  *
  * <p>It reads from the store, so it pins no file. Nothing depends on a copy until {@link CopyAdoption} has found it
- * acknowledged and listed, and a later backup plans any other again (journal/background-repacking.md).
+ * acknowledged, and a later backup plans any other again (journal/background-repacking.md).
  */
 final class Repacker {
     private static final Logger LOG = LoggerFactory.getLogger(Repacker.class);
@@ -81,10 +82,10 @@ final class Repacker {
 
     /** Returns the extents in {@code sources}, keyed by the extent that reads their stored bytes without decompression. */
     private ListMultimap<Extent, Map.Entry<FilePosition, Extent>> collectExtents(
-            ReferencedObjects sources, List<StoredEntry> entries) {
+            ReferencedObjects sources, EntrySet entries) {
         ListMultimap<Extent, Map.Entry<FilePosition, Extent>> extents = ArrayListMultimap.create();
         List<StoredEntry> affected =
-                entries.stream().filter(entry -> entry.referencesAny(sources)).toList();
+                entries.selectReferencing(sources).streamEntries().toList();
         for (List<StoredEntry> batch : Lists.partition(affected, SegmentMerger.BATCH_SIZE)) {
             resources.segmentCache().readEntries(batch).values().stream()
                     .flatMap(entry -> EntryExtents.indexExtents(entry).entrySet().stream())

@@ -1,6 +1,6 @@
 package io.schemafence.agent.upload;
 
-import io.schemafence.agent.reuse.StoredEntry;
+import io.schemafence.agent.reuse.EntrySet;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.Extent;
 import io.schemafence.repository.manifest.ReferencedObjects;
@@ -30,8 +30,8 @@ public final class ReplacedKeys {
         return key == null ? extent : Extents.withKey(extent, key);
     }
 
-    synchronized boolean affectsEntry(StoredEntry entry) {
-        return entry.referencesAny(plannedKeys);
+    synchronized EntrySet selectAffectedEntries(EntrySet entries) {
+        return entries.selectReferencing(plannedKeys);
     }
 
     DataEntry relocateEntry(DataEntry entry) {

@@ -3,20 +3,19 @@ package io.schemafence.agent.upload;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import io.schemafence.agent.reuse.EntrySet;
+import io.schemafence.agent.reuse.ReuseIndex;
 import io.schemafence.agent.reuse.Segment;
 import io.schemafence.agent.reuse.SegmentCache;
 import io.schemafence.agent.reuse.StoredEntry;
 import io.schemafence.protocol.format.DataEntry;
-import io.schemafence.repository.manifest.ObjectListing;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 
 /** Rewrites the unchanged entries of segments that are sparse, too many, or not in the repository twice, and the entries whose packs were copied. */
 final class SegmentMerger {
@@ -25,51 +24,45 @@ final class SegmentMerger {
     private SegmentMerger() {}
 
     /** Returns the positions that {@code entries} have afterwards. No file is uploaded again. */
-    static List<StoredEntry> mergeSegments(
-            List<StoredEntry> entries,
-            ObjectListing listing,
+    static EntrySet mergeSegments(
+            EntrySet entries,
+            ReuseIndex reuseIndex,
             SegmentCache segmentCache,
             CopyAdoption adoption,
             SegmentSink sink) {
-        Set<Segment> rewritten = selectSegments(entries, listing);
         return rewriteEntries(
                 entries,
-                entry -> rewritten.contains(entry.segment()) || adoption.affectsEntry(entry),
+                entries.selectSegments(selectSegments(entries, reuseIndex))
+                        .unite(adoption.selectAffectedEntries(entries)),
                 adoption::relocateEntry,
                 segmentCache,
                 sink);
     }
 
-    /** Writes the result of {@code relocation} for each entry that passes {@code filter}, and returns all entries' positions. */
-    static List<StoredEntry> rewriteEntries(
-            List<StoredEntry> entries,
-            Predicate<StoredEntry> filter,
+    /** Writes the result of {@code relocation} for each of {@code moved}, and returns the positions of all {@code entries}. */
+    static EntrySet rewriteEntries(
+            EntrySet entries,
+            EntrySet moved,
             UnaryOperator<DataEntry> relocation,
             SegmentCache segmentCache,
             SegmentSink sink) {
-        Map<Boolean, List<StoredEntry>> byRewritten = entries.stream().collect(Collectors.partitioningBy(filter));
-        List<StoredEntry> moved = new ArrayList<>(requireNonNull(byRewritten.get(true)));
-        moved.sort(
-                Comparator.comparing(entry -> entry.getSummary().tableHeader().tableId()));
-        for (List<StoredEntry> batch : Lists.partition(moved, BATCH_SIZE)) {
+        List<StoredEntry> sorted = moved.streamEntries()
+                .sorted(Comparator.comparing(StoredEntry::getTableId))
+                .toList();
+        for (List<StoredEntry> batch : Lists.partition(sorted, BATCH_SIZE)) {
             Map<StoredEntry, DataEntry> wholeEntries = segmentCache.readEntries(batch);
             batch.forEach(entry -> sink.addEntry(relocation.apply(requireNonNull(wholeEntries.get(entry)))));
         }
         sink.flush();
-        List<StoredEntry> positions = new ArrayList<>(requireNonNull(byRewritten.get(false)));
-        positions.addAll(sink.getStoredEntries());
-        return positions;
+        return entries.subtract(moved).unite(sink.getStoredEntries());
     }
 
-    private static Set<Segment> selectSegments(List<StoredEntry> entries, ObjectListing listing) {
+    private static Set<Segment> selectSegments(EntrySet entries, ReuseIndex reuseIndex) {
         Set<Segment> selected = new HashSet<>();
         List<RepackPolicy.Occupancy<Segment>> present = new ArrayList<>();
-        StoredEntry.groupBySegment(entries).forEach((segment, liveEntries) -> {
-            if (listing.containsBlob(segment.getIndex())
-                    && listing.hasCopy(segment.getIndex().getKey())) {
-                long liveBytes = segment.getSize()
-                        * liveEntries.cardinality()
-                        / segment.getEntries().size();
+        entries.countEntriesBySegment().forEach((segment, liveCount) -> {
+            if (reuseIndex.containsBlob(segment.getIndex())) {
+                long liveBytes = segment.getSize() * liveCount / segment.getEntryCount();
                 present.add(new RepackPolicy.Occupancy<>(segment, segment.getSize(), liveBytes));
             } else {
                 selected.add(segment);

@@ -1,16 +1,15 @@
 package io.schemafence.agent.upload;
 
+import io.schemafence.agent.reuse.EntrySet;
 import io.schemafence.agent.reuse.EntrySummary;
-import io.schemafence.agent.reuse.KeySeries;
 import io.schemafence.agent.reuse.Segment;
 import io.schemafence.agent.reuse.SegmentCache;
-import io.schemafence.agent.reuse.StoredEntry;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.repository.manifest.SegmentWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writes entries into new segments of bounded size. Thread-safe. */
@@ -18,13 +17,13 @@ final class SegmentSink {
     private static final int MAX_SEGMENT_BYTES = 4 << 20;
 
     private final SegmentCache segmentCache;
-    private final KeySeries keys;
+    private final Supplier<String> keys;
     private final AtomicLong writtenBytes;
     private final List<EntrySummary> summaries = new ArrayList<>();
-    private final List<StoredEntry> storedEntries = new ArrayList<>();
+    private EntrySet storedEntries = EntrySet.EMPTY;
     private @Nullable SegmentWriter writer;
 
-    SegmentSink(SegmentCache segmentCache, KeySeries keys, AtomicLong writtenBytes) {
+    SegmentSink(SegmentCache segmentCache, Supplier<String> keys, AtomicLong writtenBytes) {
         this.segmentCache = segmentCache;
         this.keys = keys;
         this.writtenBytes = writtenBytes;
@@ -43,17 +42,17 @@ final class SegmentSink {
 
     synchronized void flush() {
         if (writer != null) {
-            Segment segment = segmentCache.writeSegment(writer, keys::createKey, summaries);
+            Segment segment = segmentCache.writeSegment(writer, keys, summaries);
             // The segment and its copy.
             writtenBytes.addAndGet(2 * segment.getSize());
-            IntStream.range(0, summaries.size()).forEach(index -> storedEntries.add(new StoredEntry(segment, index)));
+            storedEntries = storedEntries.unite(EntrySet.ofSegment(segment));
             summaries.clear();
             writer = null;
         }
     }
 
     /** Returns the entries that were added before the last {@link #flush}. */
-    synchronized List<StoredEntry> getStoredEntries() {
-        return List.copyOf(storedEntries);
+    synchronized EntrySet getStoredEntries() {
+        return storedEntries;
     }
 }

@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
 import io.schemafence.agent.rate.Throttle;
-import io.schemafence.agent.reuse.KeySeries;
+import io.schemafence.agent.reuse.EntrySet;
 import io.schemafence.agent.reuse.ReuseIndex;
 import io.schemafence.agent.reuse.ReuseScope;
 import io.schemafence.agent.reuse.StoredEntry;
@@ -13,7 +13,9 @@ import io.schemafence.agent.source.SnapshotSource;
 import io.schemafence.agent.source.SourceEntry;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.Extent;
+import io.schemafence.protocol.format.PackCopy;
 import io.schemafence.protocol.format.TableFinding;
+import io.schemafence.repository.pack.PackIndexes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,6 +25,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +41,7 @@ final class SnapshotUpload implements EntryUploader.Listener {
     private final ChangeSet changes;
     private final UploadCounters counters;
     private final CopyAdoption adoption;
-    private final KeySeries segmentKeys;
+    private final Supplier<String> segmentKeys;
     private final SegmentSink newEntries;
     private final Queue<TableFinding> corruptSstables = new ConcurrentLinkedQueue<>();
     private final Map<Long, DataEntry> retriedEntries = new ConcurrentHashMap<>();
@@ -57,7 +60,7 @@ final class SnapshotUpload implements EntryUploader.Listener {
         this.changes = changes;
         this.counters = counters;
         this.adoption = new CopyAdoption(reuseIndex);
-        this.segmentKeys = new KeySeries(scope, "segment");
+        this.segmentKeys = resources.getKeyFactory(scope.getOwnPrefix(), "segment");
         this.newEntries = new SegmentSink(resources.segmentCache(), segmentKeys, counters.uploadedBytes());
     }
 
@@ -69,39 +72,51 @@ final class SnapshotUpload implements EntryUploader.Listener {
             // The last pack and the segments are stored concurrently: only the node manifest must come after them.
             workers.submitTask(reader -> uploader.flushPacks());
             workers.submitTask(reader -> newEntries.flush());
-            List<StoredEntry> entries = new ArrayList<>(SegmentMerger.mergeSegments(
+            EntrySet unchangedEntries = SegmentMerger.mergeSegments(
                     changes.unchanged(),
-                    reuseIndex.getListing(),
+                    reuseIndex,
                     resources.segmentCache(),
                     adoption,
-                    new SegmentSink(resources.segmentCache(), segmentKeys, counters.repackedBytes())));
+                    new SegmentSink(resources.segmentCache(), segmentKeys, counters.repackedBytes()));
             workers.awaitTasks();
-            List<StoredEntry> changedEntries = correctNewEntries(uploader.getReplacedKeys());
-            entries.addAll(changedEntries);
-            int expectedCount = snapshot.listHandles().size()
-                    + baseEntries.reused().size()
+            EntrySet changedEntries = correctNewEntries(uploader.getReplacedKeys());
+            resources.reuseIndexLoader().checkLengths(changedEntries);
+            EntrySet entries = unchangedEntries.unite(changedEntries);
+            int expectedCount = changes.unchanged().countEntries()
+                    + changes.changedHandles().size()
                     + baseEntries.created().size();
             checkState(
-                    entries.size() + corruptSstables.size() == expectedCount,
+                    entries.countEntries() + corruptSstables.size() == expectedCount,
                     "the snapshot has %s entries, but %s were stored",
                     expectedCount,
-                    entries.size());
+                    entries.countEntries());
             return new UploadResult(
                     entries,
                     List.copyOf(corruptSstables),
                     counters.uploadedBytes().get(),
                     counters.repackedBytes().get() + adoption.getAdoptedBytes(),
-                    RepackPlan.planCopies(scope, reuseIndex, changes.liveBytesByPack(), changedEntries),
-                    reuseIndex.findUnusableObjects(scope.damagedKeys()),
+                    planCopies(entries),
+                    reuseIndex.getFindings(),
                     Optional.empty());
         }
     }
 
+    private List<PackCopy> planCopies(EntrySet entries) {
+        return scope.allowsPackCopies()
+                ? RepackPlan.planCopies(
+                        reuseIndex,
+                        entries,
+                        snapshot.listTableIds(),
+                        scope.retention(),
+                        resources.getKeyFactory(scope.getWriterPrefix(), PackIndexes.PACK_KIND))
+                : List.of();
+    }
+
     /** Returns the new entries, of which those that name an unacknowledged pack key are written again. */
-    private List<StoredEntry> correctNewEntries(ReplacedKeys replacedKeys) {
+    private EntrySet correctNewEntries(ReplacedKeys replacedKeys) {
         return SegmentMerger.rewriteEntries(
                 newEntries.getStoredEntries(),
-                replacedKeys::affectsEntry,
+                replacedKeys.selectAffectedEntries(newEntries.getStoredEntries()),
                 replacedKeys::relocateEntry,
                 resources.segmentCache(),
                 new SegmentSink(resources.segmentCache(), segmentKeys, counters.uploadedBytes()));
@@ -160,7 +175,7 @@ final class SnapshotUpload implements EntryUploader.Listener {
                     .map(adoption::relocateEntry)
                     .map(EntryExtents::indexExtents)
                     .ifPresent(extents::putAll);
-            extents.values().removeIf(extent -> !reuseIndex.getListing().containsBlob(extent.getBlob()));
+            extents.values().removeIf(extent -> !reuseIndex.containsBlob(extent.getBlob()));
 
             DataEntry earlierRound = retriedEntries.remove(entry.handle());
             if (earlierRound != null) {

@@ -1,5 +1,6 @@
 package io.schemafence.agent.upload;
 
+import io.schemafence.agent.reuse.EntrySet;
 import io.schemafence.protocol.format.LogCut;
 import io.schemafence.protocol.format.LogRun;
 import io.schemafence.protocol.id.TableId;
@@ -14,9 +15,11 @@ import java.util.Map;
  * @param bytesByTable the uncompressed bytes of each table in the runs that end after its base
  */
 public record UploadedLog(LogCut cut, List<LogRun> runs, List<SizedSeries> objects, Map<TableId, Long> bytesByTable) {
-    long sumBytes(List<TableId> tableIds) {
-        return tableIds.stream()
-                .mapToLong(tableId -> bytesByTable.getOrDefault(tableId, 0L))
+    /** Returns the bytes of the tables that have a base in {@code entries}. */
+    long sumBytes(EntrySet entries) {
+        return bytesByTable.entrySet().stream()
+                .filter(table -> entries.findBase(table.getKey()).isPresent())
+                .mapToLong(Map.Entry::getValue)
                 .sum();
     }
 }

@@ -2,8 +2,12 @@ package io.schemafence.agent.upload;
 
 import com.google.common.base.Suppliers;
 import com.google.common.base.Ticker;
-import com.google.common.collect.Lists;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Maps;
+import io.schemafence.agent.audit.ObjectAudit;
 import io.schemafence.agent.rate.LowPriorityStore;
 import io.schemafence.agent.rate.Throttle;
 import io.schemafence.agent.reuse.LocalCache;
@@ -18,15 +22,13 @@ import io.schemafence.agent.source.SnapshotSource;
 import io.schemafence.agent.source.SourceReader;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.NodeManifest;
-import io.schemafence.repository.manifest.ObjectListing;
+import io.schemafence.protocol.id.WriterId;
 import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -49,6 +51,12 @@ public final class Uploader {
     /** Background uploads hold their buffers while they are paced, so they have their own, fewer by this divisor. */
     private static final int BACKGROUND_DIVISOR = 2;
 
+    /** The number of recent backups and sessions for which the current directory and the uploaded bytes are kept. */
+    private static final int MAX_WRITER_COUNT = 32;
+
+    private final ObjectAudit audit;
+    private final Cache<WriterId, AtomicLong> uploadedBytesByBackup =
+            CacheBuilder.newBuilder().maximumSize(MAX_WRITER_COUNT).build();
     private final ObjectStore lowPriorityStore;
     private final UploadResources resources;
     private final Supplier<UploadResources> backgroundResources;
@@ -64,17 +72,27 @@ public final class Uploader {
     }
 
     Uploader(
-            ObjectStore store,
+            ObjectStore unobservedStore,
             Path cacheDirectory,
             Executor executor,
             BlockingDeque<SourceReader> readers,
             BlockingDeque<ExtentEncoder> encoders) {
+        audit = new ObjectAudit(unobservedStore, executor);
+        ObjectStore store = audit.observeWrites(unobservedStore);
         SegmentCache segmentCache = new SegmentCache(store, new LocalCache(cacheDirectory.resolve("segments")));
         ReuseIndexLoader loader = new ReuseIndexLoader(
-                store, segmentCache, new LocalCache(cacheDirectory.resolve("pack-indexes")), executor);
-
+                store, audit, segmentCache, new LocalCache(cacheDirectory.resolve("pack-indexes")), executor);
+        LoadingCache<String, UploadKeys> keys =
+                CacheBuilder.newBuilder().maximumSize(MAX_WRITER_COUNT).build(CacheLoader.from(UploadKeys::new));
         resources = new UploadResources(
-                store, segmentCache, loader, new PagePool(PACK_COUNT), new ChecksumFailures(), readers, encoders);
+                store,
+                segmentCache,
+                loader,
+                keys::getUnchecked,
+                new PagePool(PACK_COUNT),
+                new ChecksumFailures(),
+                readers,
+                encoders);
         backgroundResources = Suppliers.memoize(() -> resources.withBuffers(
                 new PagePool(PACK_COUNT / BACKGROUND_DIVISOR),
                 createPool(SourceReader::new, WORKER_COUNT / BACKGROUND_DIVISOR),
@@ -101,20 +119,17 @@ public final class Uploader {
     }
 
     /**
-     * Reads what the repository holds, and for a backup stops any repacking. This needs no snapshot, so it can run while
-     * one is taken.
+     * Determines what an upload may reuse, and for a backup stops any repacking. This needs no snapshot, so it can run while
+     * one is taken. It waits for any listing that {@link ObjectAudit} requires.
      */
     public ReuseIndex loadReuseIndex(ReuseScope scope, SavedObjects savedObjects) {
-        if (scope.isPoint()) {
-            return resources.reuseIndexLoader().createPointIndex(scope, savedObjects.entries());
-        }
         if (!scope.isBackground()) {
             repacker.cancelCopies();
         }
         long endedCount = endedUploadCount.get();
         ReuseIndex reuseIndex = resources.reuseIndexLoader().loadIndex(scope, savedObjects);
-        // The index lacks the segments of a concurrent upload.
-        if (startedUploadCount.get() == endedCount) {
+        // The index lacks the segments of a concurrent upload, and that of a point lacks those of backups.
+        if (startedUploadCount.get() == endedCount && !scope.isPoint()) {
             resources.segmentCache().retainSegments(reuseIndex);
         }
         return reuseIndex;
@@ -133,6 +148,11 @@ public final class Uploader {
     /** See {@link ReuseIndexLoader#writeManifest}. */
     public BlobReference writeManifest(NodeManifest manifest) {
         return resources.reuseIndexLoader().writeManifest(manifest);
+    }
+
+    /** Returns the audit of this uploader's store, which must observe every other write of a pack or segment too. */
+    public ObjectAudit getAudit() {
+        return audit;
     }
 
     public SegmentCache getSegmentCache() {
@@ -156,28 +176,19 @@ public final class Uploader {
             Throttle throttle,
             UploadCounters counters)
             throws IOException, InterruptedException {
-        boolean isRefresh = scope.isBackground() && !scope.isPoint();
-        UploadResources buffers = isRefresh ? backgroundResources.get().withStore(lowPriorityStore) : resources;
-        buffers.pagePool()
-                .adaptToEntryCount(
-                        snapshot.listHandles().size() + baseEntries.reused().size());
-        ObjectListing listing = reuseIndex.getListing();
+        UploadResources buffers = scope.isRefresh() ? backgroundResources.get().withStore(lowPriorityStore) : resources;
         if (!scope.isBackground()) {
+            // An earlier attempt may have written under a session, or in another process.
+            AtomicLong earlierBytes = uploadedBytesByBackup.asMap().put(scope.writerId(), counters.uploadedBytes());
             counters.uploadedBytes()
-                    .set(listing.streamKeys(scope.getOwnPrefix())
-                            .mapToLong(listing::getSize)
-                            .sum());
+                    .set(earlierBytes == null ? audit.sumSizes(scope.getWriterPrefix()) : earlierBytes.get());
         }
         ChangeSet changes = new ChangeDetector(
                         snapshot, baseEntries.reused(), reuseIndex, retainKnownHandles(snapshot, baseEntries))
                 .detectChanges();
         counters.newBytes().set(changes.newBytes());
         counters.pendingBytes().set(changes.changedBytes());
-        counters.totalBytes()
-                .set(changes.changedBytes()
-                        + changes.unchanged().stream()
-                                .mapToLong(entry -> entry.getSummary().size())
-                                .sum());
+        counters.totalBytes().set(changes.changedBytes() + changes.unchanged().getSize());
         startedUploadCount.incrementAndGet();
         try {
             return new SnapshotUpload(buffers, scope, reuseIndex, snapshot, changes, counters)
@@ -194,7 +205,7 @@ public final class Uploader {
      */
     private synchronized Map<Long, Fingerprint> retainKnownHandles(SnapshotSource snapshot, BaseEntries baseEntries) {
         if (handleScope.equals(snapshot.getHandleScope())
-                && knownHandles.size() < 2 * baseEntries.reused().size()) {
+                && knownHandles.size() < 2 * baseEntries.reused().countEntries()) {
             return knownHandles;
         }
         Map<Long, Fingerprint> retained =
@@ -206,9 +217,9 @@ public final class Uploader {
                     retained.put(handle, fingerprint);
                 }
             }
-            Set<Fingerprint> reused = new HashSet<>(Lists.transform(
-                    baseEntries.reused(), entry -> entry.getSummary().fingerprint()));
-            retained.putAll(Maps.filterValues(knownHandles, reused::contains));
+            retained.putAll(Maps.filterValues(
+                    knownHandles,
+                    fingerprint -> baseEntries.reused().findEntry(fingerprint).isPresent()));
         }
         handleScope = snapshot.getHandleScope();
         knownHandles = retained;

@@ -11,6 +11,7 @@ import io.schemafence.agent.source.SnapshotClient;
 import io.schemafence.agent.upload.Uploader;
 import io.schemafence.protocol.agent.StartAttemptRequest;
 import io.schemafence.protocol.agent.UploadProgress;
+import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
@@ -28,8 +29,8 @@ import io.schemafence.protocol.plugin.PluginServer;
 import io.schemafence.store.ForwardingObjectStore;
 import io.schemafence.store.MemoryObjectStore;
 import io.schemafence.store.ObjectStore;
-import io.schemafence.store.StoredObject;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -55,7 +56,7 @@ class AttemptRegistryTest {
     private final AttemptId attemptId = AttemptId.generate();
     private final AtomicLong nanos = new AtomicLong();
     private final CompletableFuture<String> endedSnapshot = new CompletableFuture<>();
-    private final CompletableFuture<Stream<StoredObject>> listing = new CompletableFuture<>();
+    private final CompletableFuture<InputStream> storeResponse = new CompletableFuture<>();
     private final ExecutorService executor = Executors.newCachedThreadPool();
     private final MethodTable methods = new MethodTable();
     private PluginServer server;
@@ -80,8 +81,8 @@ class AttemptRegistryTest {
         server = PluginServer.start(socket, methods, Thread::new, (message, error) -> {});
         ObjectStore store = new ForwardingObjectStore(new MemoryObjectStore()) {
             @Override
-            public Stream<StoredObject> list(String prefix) {
-                return listing.join();
+            public InputStream openRange(String key, long offset, long length) {
+                return storeResponse.join();
             }
         };
         Uploader uploader = new Uploader(store, directory, executor);
@@ -101,6 +102,7 @@ class AttemptRegistryTest {
         attempt = registry.startAttempt(StartAttemptRequest.newBuilder()
                 .setBackupId(backupId.value())
                 .setAttemptId(attemptId.value())
+                .addBaseManifests(BlobReference.newBuilder().setKey("manifest").setLength(1))
                 .setHostId(HOST_ID.toBytes())
                 .build());
         attempt.awaitSnapshot();
@@ -108,7 +110,7 @@ class AttemptRegistryTest {
 
     @AfterEach
     void stopServer() throws IOException {
-        listing.cancel(true);
+        storeResponse.cancel(true);
         executor.shutdownNow();
         server.close();
     }
@@ -144,7 +146,8 @@ class AttemptRegistryTest {
         SessionId sessionId = new SessionId("session-20270108T020000Z-7f3a9c");
         methods.register(
                 PluginMethods.CREATE_SNAPSHOT,
-                request -> listing.thenApply(objects -> PinnedSnapshot.getDefaultInstance())
+                request -> storeResponse
+                        .thenApply(response -> PinnedSnapshot.getDefaultInstance())
                         .join());
         StartAttemptRequest.Builder request = StartAttemptRequest.newBuilder().setHostId(HOST_ID.toBytes());
         request.getLogConfigurationBuilder().setSessionId(sessionId.value());

@@ -120,6 +120,7 @@ final class BaseFixture implements AutoCloseable {
             }
         };
         uploader = new Uploader(archivingStore, stateDirectory, executor);
+        log.store = uploader.getAudit().observeWrites(store);
         RateGovernor governor = new RateGovernor(ClientLatencySample::getDefaultInstance, nanos::get);
         agent = new ContinuousBackup(
                 log,
@@ -228,7 +229,8 @@ final class BaseFixture implements AutoCloseable {
                 Set.copyOf(configuration.getDamagedKeysList()),
                 Duration.ZERO,
                 false,
-                true);
+                true,
+                new SessionId(configuration.getSessionId()));
         List<ModelNode.Table> tables = List.of(node.first, node.second);
         NodeManifest manifest = runAttempt(scope, tables).toManifest();
         cleanUp();

@@ -29,7 +29,7 @@ import java.util.stream.Stream;
 
 /** A log whose record at each position is one row, named after that position. Each run is a pack and a segment in the store. */
 final class ModelLog implements StoredLog {
-    private final ObjectStore store;
+
     private final NavigableMap<Long, TableId> records = new TreeMap<>();
     private final NavigableMap<Long, TableId> skippedRecords = new TreeMap<>();
     private final List<StoredRun> runs = new ArrayList<>();
@@ -39,6 +39,7 @@ final class ModelLog implements StoredLog {
     private long end;
     private long storedEnd;
 
+    ObjectStore store;
     long bytesPerRecord = 1;
     boolean refused;
 
@@ -72,6 +73,7 @@ final class ModelLog implements StoredLog {
         byte[] pack = Joiner.on('\n')
                 .withKeyValueSeparator(' ')
                 .join(records.tailMap(storedEnd, false))
+                .concat("\n")
                 .getBytes(StandardCharsets.UTF_8);
         String packKey = createKey("pack");
         String segmentKey = createKey("segment");

@@ -141,6 +141,21 @@ final class StatusProblems {
                 .forEach(replica -> addProblem("replica_lacks_data", replica.message(), replica.remedy()));
     }
 
+    void checkAudits(List<NodeState> states) {
+        List<String> addresses = states.stream()
+                .filter(state -> state.getAuditOverdueMillis() > 0)
+                .map(NodeState::getAddress)
+                .sorted()
+                .toList();
+        if (!addresses.isEmpty()) {
+            addProblem(
+                    "audit_late",
+                    "The agents of these nodes have not finished listing their objects in time, so a deleted object can go unnoticed: "
+                            + String.join(", ", addresses),
+                    "Check the agents' logs and the latency of the store's listings, and run `schemafence verify latest`");
+        }
+    }
+
     void checkProtocolVersions(List<NodeState> states) {
         List<String> addresses = states.stream()
                 .filter(state -> !RestoreProtocol.isSupportedBy(state))

@@ -317,6 +317,7 @@ public final class StatusService {
             return Optional.empty();
         }
         problems.checkProtocolVersions(view.getStates());
+        problems.checkAudits(view.getStates());
         problems.checkReplicas(view.getStates());
 
         for (ClusterView.Node node : view.nodes()) {

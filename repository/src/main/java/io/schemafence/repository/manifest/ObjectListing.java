@@ -13,7 +13,6 @@ import io.schemafence.store.MetadataCopies;
 import io.schemafence.store.ObjectKeys;
 import io.schemafence.store.ObjectStore;
 import io.schemafence.store.StoredObject;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -22,6 +21,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -93,15 +93,9 @@ public final class ObjectListing {
         return listing;
     }
 
-    /** Returns a listing of the objects in {@code sizes} and the copies of its segments, without a request. */
-    public static ObjectListing ofSizes(Map<NumberedKey, Long> sizes) {
+    public static ObjectListing collectObjects(Stream<StoredObject> objects) {
         ObjectListing listing = new ObjectListing();
-        sizes.forEach((key, size) -> {
-            listing.putSize(key, size);
-            if (MetadataCopies.isCopiedKind(key.prefix())) {
-                listing.copySizesByKey.put(key.toString(), size);
-            }
-        });
+        objects.forEach(listing::addObject);
         return listing;
     }
 
@@ -151,10 +145,13 @@ public final class ObjectListing {
         return key.number() < sizes.length ? sizes[key.number()] : 0;
     }
 
-    /** Returns the time between the first write of {@code key}'s series and {@code now}. It is positive with a wrong clock too. */
-    public Duration computeAge(NumberedKey key, Instant now) {
-        return Duration.between(firstWritesByPrefix.getOrDefault(key.prefix(), now), now)
-                .abs();
+    /** Returns the size of the copy of the segment {@code key}, or 0. */
+    public int getCopySize(NumberedKey key) {
+        return Ints.saturatedCast(copySizesByKey.getOrDefault(key.toString(), 0L));
+    }
+
+    public Optional<Instant> findFirstWriteTime(String seriesPrefix) {
+        return Optional.ofNullable(firstWritesByPrefix.get(seriesPrefix));
     }
 
     /** Returns whether the object of {@code blob} may be reused and is long enough to hold it. */

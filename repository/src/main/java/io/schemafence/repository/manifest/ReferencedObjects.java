@@ -1,21 +1,27 @@
 package io.schemafence.repository.manifest;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.ObjectSeries;
 import io.schemafence.protocol.format.PackCopy;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** A set of object keys that takes one bit for each pack or segment. Not thread-safe. */
+/** A set of object keys that takes one bit for each pack or segment. Several threads may read it while none changes it. */
 public final class ReferencedObjects {
+    private static final BitSet NO_NUMBERS = new BitSet(0);
+
     private final Map<String, BitSet> numbersByPrefix = new HashMap<>();
     private final Set<String> otherKeys = new HashSet<>();
 
@@ -37,9 +43,68 @@ public final class ReferencedObjects {
 
     /** Returns the sparse packs that {@code copy} replaces. */
     public static ReferencedObjects ofSources(PackCopy copy) {
+        return ofSeries(copy.getSourcesList());
+    }
+
+    public static ReferencedObjects ofSeries(List<ObjectSeries> seriesList) {
         ReferencedObjects objects = new ReferencedObjects();
-        objects.addSeries(copy.getSourcesList());
+        objects.addSeries(seriesList);
         return objects;
+    }
+
+    /** Returns a new set of the keys of all {@code sets}. */
+    public static ReferencedObjects unite(Iterable<ReferencedObjects> sets) {
+        ReferencedObjects objects = new ReferencedObjects();
+        sets.forEach(objects::addAll);
+        return objects;
+    }
+
+    public void addAll(ReferencedObjects other) {
+        other.numbersByPrefix.forEach(this::addNumbers);
+        otherKeys.addAll(other.otherKeys);
+    }
+
+    public void addNumbers(String prefix, BitSet numbers) {
+        if (!numbers.isEmpty()) {
+            getNumbers(prefix).or(numbers);
+        }
+    }
+
+    /** Returns a new set of the packs and segments that {@code other} lacks. */
+    public ReferencedObjects subtract(ReferencedObjects other) {
+        return combineNumbers(other, BitSet::andNot);
+    }
+
+    /** Returns a new set of the packs and segments that {@code other} has too. */
+    public ReferencedObjects intersect(ReferencedObjects other) {
+        return combineNumbers(other, BitSet::and);
+    }
+
+    /** Returns a new set of the packs and segments whose series' prefix passes {@code filter}. */
+    public ReferencedObjects filterSeries(Predicate<String> filter) {
+        ReferencedObjects result = new ReferencedObjects();
+        Maps.filterKeys(numbersByPrefix, filter::test).forEach(result::addNumbers);
+        return result;
+    }
+
+    public boolean isEmpty() {
+        return otherKeys.isEmpty() && numbersByPrefix.values().stream().allMatch(BitSet::isEmpty);
+    }
+
+    public long countNumberedKeys() {
+        return numbersByPrefix.values().stream().mapToLong(BitSet::cardinality).sum();
+    }
+
+    /** Returns the prefixes of the series, some of which may have no key. */
+    public Set<String> listPrefixes() {
+        return Collections.unmodifiableSet(numbersByPrefix.keySet());
+    }
+
+    public BitSet copyNumbers(String prefix) {
+        // BitSet.clone can modify its receiver.
+        BitSet copy = new BitSet(0);
+        copy.or(numbersByPrefix.getOrDefault(prefix, NO_NUMBERS));
+        return copy;
     }
 
     /** Adds the packs and segments that {@code manifest} references or reserves. */
@@ -73,11 +138,7 @@ public final class ReferencedObjects {
 
     /** Returns the packs and segments that {@code manifest} needs and this set lacks. */
     public List<ObjectSeries> findMissing(NodeManifest manifest) {
-        ReferencedObjects missing = of(manifest);
-        missing.numbersByPrefix.forEach(
-                (prefix, numbers) -> numbers.andNot(numbersByPrefix.getOrDefault(prefix, new BitSet())));
-        missing.numbersByPrefix.values().removeIf(BitSet::isEmpty);
-        return missing.toSeries();
+        return of(manifest).subtract(this).toSeries();
     }
 
     public Stream<String> streamKeys() {
@@ -100,6 +161,18 @@ public final class ReferencedObjects {
                                         ByteString.copyFrom(series.getValue().toByteArray()))
                                 .build())
                         .toList();
+    }
+
+    private ReferencedObjects combineNumbers(ReferencedObjects other, BiConsumer<BitSet, BitSet> operation) {
+        ReferencedObjects result = new ReferencedObjects();
+        for (String prefix : numbersByPrefix.keySet()) {
+            BitSet numbers = copyNumbers(prefix);
+            operation.accept(numbers, other.numbersByPrefix.getOrDefault(prefix, NO_NUMBERS));
+            if (!numbers.isEmpty()) {
+                result.numbersByPrefix.put(prefix, numbers);
+            }
+        }
+        return result;
     }
 
     private BitSet getNumbers(String prefix) {

@@ -2,6 +2,7 @@ package io.schemafence.repository.verify;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.NodeManifest;
@@ -27,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,32 +61,31 @@ class TruncatedTrailerTest {
     }
 
     @Test
-    void intactPackIsReadOnceAndOnlyIfItsLastBlockIsNeeded() {
+    void intactPackIsReadOnlyIfItsLastBlockIsNeeded() {
         ObjectStore encrypted = createEncryptingStore("keyset.json");
-        assertThat(countReadsOfTwoChecks(encrypted, BLOCK_SIZE + 1)).isEqualTo(1);
-        assertThat(countReadsOfTwoChecks(encrypted, BLOCK_SIZE)).isZero();
-        assertThat(countReadsOfTwoChecks(rawStore, BLOCK_SIZE + 1)).isZero();
+        assertThat(countReads(encrypted, BLOCK_SIZE + 1)).isEqualTo(1);
+        assertThat(countReads(encrypted, BLOCK_SIZE)).isZero();
+        assertThat(countReads(rawStore, BLOCK_SIZE + 1)).isZero();
     }
 
     @Test
     void packOfAnUnknownKeyIsNotReported() {
-        NodeManifest manifest = writePack(createEncryptingStore("first.json"), 100, 192);
+        writePack(createEncryptingStore("first.json"), 100, 192);
         ObjectStore store = createEncryptingStore("second.json");
-        assertThat(findNeededLengths(store, manifest, 100, new LastBlockChecker(store)))
-                .isEmpty();
+        assertThat(findNeededLengths(store, 100)).isEmpty();
     }
 
     private void checkTruncations(ObjectStore store, int neededLength, int trailerLength) {
         NodeManifest manifest = writePack(store, neededLength, trailerLength);
         byte[] intact = rawStore.get(packKey);
-        LastBlockChecker checker = new LastBlockChecker(store);
+
         for (int removedCount :
                 List.of(0, 1, BLOCK_OVERHEAD, BLOCK_OVERHEAD + 1, 100, trailerLength, trailerLength + 1)) {
             rawStore.put(packKey, Arrays.copyOf(intact, Math.max(0, intact.length - removedCount)));
             String description =
                     "needed %d, trailer %d, removed %d".formatted(neededLength, trailerLength, removedCount);
             boolean isReadable = isReadable(store, neededLength);
-            Map<String, Long> reported = findNeededLengths(store, manifest, neededLength, checker);
+            Map<String, Long> reported = findNeededLengths(store, neededLength);
             List<String> confirmed = LostObjects.findLostKeys(store, List.copyOf(reported.keySet()), reported);
             Findings findings = new Findings();
             new NodeVerifier(store, HOST, findings, Runnable::run)
@@ -119,23 +118,32 @@ class TruncatedTrailerTest {
         }
     }
 
-    private long countReadsOfTwoChecks(ObjectStore store, int neededLength) {
-        NodeManifest manifest = writePack(store, neededLength, 192);
+    private long countReads(ObjectStore store, int neededLength) {
+        writePack(store, neededLength, 192);
         MeteredObjectStore metered = new MeteredObjectStore(store);
-        LastBlockChecker checker = new LastBlockChecker(metered);
-        assertThat(findNeededLengths(store, manifest, neededLength, checker)).isEmpty();
-        assertThat(findNeededLengths(store, manifest, neededLength, checker)).isEmpty();
+        assertThat(LastBlockChecker.findTruncatedPacks(
+                        metered, pack -> neededLength + 192, streamEndOffsets(neededLength)))
+                .isEmpty();
         return metered.getRequestCount();
     }
 
-    private Map<String, Long> findNeededLengths(
-            ObjectStore store, NodeManifest manifest, long neededLength, LastBlockChecker checker) {
-        Supplier<Stream<Map.Entry<NumberedKey, Long>>> lengths =
-                () -> Stream.of(Map.entry(NumberedKey.parse(packKey), neededLength));
-        return LostObjects.findUnusableObjects(store, manifest, lengths.get(), lengths.get(), checker)
-                .getNeededLengthsMap();
+    /** Reports the pack as an agent does that has listed it. */
+    private Map<String, Long> findNeededLengths(ObjectStore store, long neededLength) {
+        long size = store.findSize(packKey).orElseThrow();
+        if (size < neededLength) {
+            return Map.of(packKey, neededLength);
+        }
+        return LastBlockChecker.findTruncatedPacks(store, pack -> (int) size, streamEndOffsets(neededLength))
+                        .isEmpty()
+                ? Map.of()
+                : Map.of(packKey, size);
     }
 
+    private Stream<Map.Entry<NumberedKey, Long>> streamEndOffsets(long neededLength) {
+        return Stream.of(Map.entry(NumberedKey.parse(packKey), neededLength));
+    }
+
+    @CanIgnoreReturnValue
     private NodeManifest writePack(ObjectStore store, int neededLength, int trailerLength) {
         store.put(packKey, new byte[neededLength + trailerLength]);
         DataEntry.Builder entry = DataEntry.newBuilder().setTableId(TABLE.toBytes());

@@ -23,11 +23,17 @@ public final class StoreTasks {
     /** Applies {@code function} to up to 16 inputs at once, and returns the results in order. A failure cancels the rest. */
     @CanIgnoreReturnValue
     public static <T, R> List<R> mapConcurrently(Executor executor, List<T> inputs, Function<T, R> function) {
+        return mapConcurrently(executor, inputs, MAX_CONCURRENT_TASKS, function);
+    }
+
+    /** Like {@link #mapConcurrently(Executor, List, Function)}, with up to {@code maxTaskCount} inputs at once. */
+    public static <T, R> List<R> mapConcurrently(
+            Executor executor, List<T> inputs, int maxTaskCount, Function<T, R> function) {
         List<Future<R>> tasks = new ArrayList<>();
         try {
             for (T input : inputs) {
-                if (tasks.size() >= MAX_CONCURRENT_TASKS) {
-                    tasks.get(tasks.size() - MAX_CONCURRENT_TASKS).get();
+                if (tasks.size() >= maxTaskCount) {
+                    tasks.get(tasks.size() - maxTaskCount).get();
                 }
                 tasks.add(Futures.submit(() -> function.apply(input), executor));
             }

@@ -99,7 +99,7 @@ class LostObjectIT {
         store.delete(await("a pack of the backup")
                 .atMost(TIMEOUT)
                 .pollInterval(Duration.ofMillis(10))
-                .until(() -> listKeys(".*/" + backupId + "/pack-.*"), keys -> !keys.isEmpty()));
+                .until(() -> listKeys(".*/" + backupId + "/.*/pack-.*"), keys -> !keys.isEmpty()));
         cluster.runJson("rate-limit", "unlimited");
 
         await("the end of the backup")

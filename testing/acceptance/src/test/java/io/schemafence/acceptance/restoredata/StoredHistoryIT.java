@@ -123,7 +123,7 @@ class StoredHistoryIT {
             String damaged = takeBackup(source);
             expected.put("damaged_id", damaged);
             Files.delete(TableFiles.listFiles(repository).stream()
-                    .filter(file -> file.toString().matches(".*/" + damaged + "/pack-[0-9a-f]+-0"))
+                    .filter(file -> file.toString().matches(".*/" + damaged + "/(data-[0-9a-f]+/)?pack-[0-9a-f]+-0"))
                     .findFirst()
                     .orElseThrow());
             assertThat(source.runCli("verify", damaged).exitCode()).isEqualTo(1);

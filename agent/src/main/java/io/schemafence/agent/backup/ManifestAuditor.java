@@ -1,0 +1,63 @@
+package io.schemafence.agent.backup;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.schemafence.agent.audit.ObjectAudit;
+import io.schemafence.protocol.agent.AuditRequest;
+import io.schemafence.protocol.agent.AuditResponse;
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.protocol.format.UnusableObjects;
+import io.schemafence.repository.manifest.NodeManifests;
+import io.schemafence.repository.verify.LostObjects;
+import io.schemafence.store.CorruptObjectException;
+import io.schemafence.store.ObjectNotFoundException;
+import io.schemafence.store.ObjectStore;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Answers the {@code Audit} call. Thread-safe. */
+final class ManifestAuditor {
+    /** One for each attempt that can run at a time. */
+    private static final int MAX_MANIFEST_COUNT = 6;
+
+    private final ObjectStore store;
+    private final ObjectAudit audit;
+    private final Executor executor;
+    private final Cache<BlobReference, NodeManifest> writtenManifests =
+            CacheBuilder.newBuilder().maximumSize(MAX_MANIFEST_COUNT).build();
+
+    ManifestAuditor(ObjectStore store, ObjectAudit audit, Executor executor) {
+        this.store = store;
+        this.audit = audit;
+        this.executor = executor;
+    }
+
+    /** Saves the audit of {@code manifest} a read. */
+    void recordManifest(BlobReference reference, NodeManifest manifest) {
+        writtenManifests.put(reference, manifest);
+    }
+
+    /** Makes its requests concurrently, so it takes one round unless an object is lost. */
+    AuditResponse auditManifest(AuditRequest request) {
+        CompletableFuture<List<String>> lostRoots = CompletableFuture.supplyAsync(
+                () -> LostObjects.findLostKeys(store, List.of(request.getRootKey())), executor);
+        return AuditResponse.newBuilder()
+                .setLostObjects(findLostObjects(request.getManifest()))
+                .setLacksRoot(!lostRoots.join().isEmpty())
+                .build();
+    }
+
+    private UnusableObjects findLostObjects(BlobReference reference) {
+        NodeManifest manifest = writtenManifests.getIfPresent(reference);
+        try {
+            manifest = manifest == null ? NodeManifests.read(store, reference) : manifest;
+        } catch (ObjectNotFoundException | CorruptObjectException e) {
+            return UnusableObjects.newBuilder()
+                    .addManifestKeys(reference.getKey())
+                    .build();
+        }
+        return audit.auditManifest(reference.getKey(), manifest);
+    }
+}
