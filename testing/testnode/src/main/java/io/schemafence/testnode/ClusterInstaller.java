@@ -1,13 +1,16 @@
 package io.schemafence.testnode;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.apache.cassandra.config.DatabaseDescriptor;
+import org.apache.cassandra.cql3.QueryProcessor;
 import org.apache.cassandra.cql3.statements.schema.CreateTableStatement;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.compaction.CompactionManager;
@@ -22,6 +25,7 @@ import org.apache.cassandra.schema.SchemaConstants;
 import org.apache.cassandra.schema.TableId;
 import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.schema.Tables;
+import org.apache.cassandra.service.StorageService;
 import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.tcm.ClusterMetadataService;
 import org.apache.cassandra.tcm.Epoch;
@@ -106,6 +110,27 @@ public final class ClusterInstaller implements ClusterInstallerMBean {
         String[] names = qualifiedName.split("\\.", 2);
         SstableInstaller.installSstable(
                 ColumnFamilyStore.getIfExists(names[0], names[1]), streamId, payloadBytes, rows);
+    }
+
+    @Override
+    public List<long[]> listReplicatedRanges(String keyspace) {
+        return StorageService.instance.getLocalRanges(keyspace).stream()
+                .flatMap(range -> range.unwrap().stream())
+                .map(range -> new long[] {
+                    range.left.getLongValue(), range.right.isMinimum() ? Long.MAX_VALUE : range.right.getLongValue()
+                })
+                .toList();
+    }
+
+    @Override
+    public void executeLocally(List<Object[]> statements) {
+        for (Object[] statement : statements) {
+            QueryProcessor.executeInternal(
+                    (String) statement[0],
+                    Arrays.stream(statement, 1, statement.length)
+                            .map(value -> value instanceof byte[] bytes ? ByteBuffer.wrap(bytes) : value)
+                            .toArray());
+        }
     }
 
     @Override

@@ -17,5 +17,11 @@ public interface ClusterInstallerMBean {
     /** Adds one SSTable to a table of the benchmark's layout. Each row is its key, sequence number and payload seed. */
     void installSstable(String qualifiedName, int streamId, int payloadBytes, List<long[]> rows);
 
+    /** Returns the ranges of {@code keyspace} that this node replicates. Each is an exclusive and an inclusive token. */
+    List<long[]> listReplicatedRanges(String keyspace);
+
+    /** Applies statements to this node's replicas only. Each is a query and its values, with a byte array for a blob. */
+    void executeLocally(List<Object[]> statements);
+
     long getEpoch();
 }

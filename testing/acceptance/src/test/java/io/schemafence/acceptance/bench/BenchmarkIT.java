@@ -36,9 +36,31 @@ class BenchmarkIT {
                 .contains("WRITE background p99 ratio: median", "WRITE control-to-control p99 ratio: median");
     }
 
+    @Test
+    void backsUpGeneratedFilesAndRestoresTheOtherTables(@TempDir Path directory) {
+        CommandResult result = runBenchmark(
+                "large-node --store directory --files 8000 --write-rate 200 --window-seconds 2", 60, directory);
+
+        assertThat(result.stdout())
+                .containsPattern("backup under load total GB: median 3[0-9]\\.")
+                .contains("checked rows: median", "agent GC percent: median", "plugin cores: median");
+    }
+
+    @Test
+    void countsSerialRequestsOfASlowStore(@TempDir Path directory) {
+        CommandResult result =
+                runBenchmark("slow-store --store s3proxy --nodes 1 --write-rate 200 --window-seconds 2", directory);
+
+        assertThat(result.stdout()).contains("checked rows: median", "serial store requests: median");
+    }
+
     private static CommandResult runBenchmark(String scenario, Path directory) {
-        String options =
-                " --tables 20 --megabytes 2 --changed-tables 5 --changed-megabytes 1 --runs 1 --seed 1 --heap 512m --directory";
+        return runBenchmark(scenario, 20, directory);
+    }
+
+    private static CommandResult runBenchmark(String scenario, int tableCount, Path directory) {
+        String options = " --tables " + tableCount
+                + " --megabytes 2 --changed-tables 5 --changed-megabytes 1 --runs 1 --seed 1 --heap 512m --directory";
         List<String> arguments = new ArrayList<>(List.of(("bench " + scenario + options).split(" ")));
         arguments.add(directory.toString());
         return CommandResult.runCommand(

@@ -8,20 +8,20 @@ import java.util.List;
 import java.util.Map;
 
 /** Times backups of an idle node, alternating with the peers on the same data. */
-final class BackupBenchmark {
+public final class BackupBenchmark {
     private final BenchmarkEnvironment environment;
     private final BenchmarkSettings settings;
     private final Report report;
     private final Map<String, List<StreamPrefix>> uncheckedBackups = new LinkedHashMap<>();
 
-    BackupBenchmark(BenchmarkEnvironment environment) {
+    public BackupBenchmark(BenchmarkEnvironment environment) {
         this.environment = environment;
         settings = environment.getSettings();
         report = environment.getReport();
     }
 
     /** Each tool meets an increment in the memtables, with everything older already in its own repository. */
-    String runIncrementalBackups() {
+    public String runIncrementalBackups() {
         uncheckedBackups.put(measureBackup("first backup"), environment.getWrittenRows());
         settings.peers().forEach(tool -> measurePeer(tool, "first backup"));
         for (int run = 0; run < settings.runCount(); run++) {
@@ -47,7 +47,7 @@ final class BackupBenchmark {
     }
 
     /** Backs up and restores all data in each run. Only one repository holds data at a time, to bound the disk space. */
-    String runFirstBackups() {
+    public String runFirstBackups() {
         for (int run = 0; run < settings.runCount(); run++) {
             double diskRate =
                     Roofline.measureDiskRead(environment.getSource().getNode(1).getDataDirectory());

@@ -16,6 +16,7 @@ public final class BackupFigures {
         report.addSample(
                 name + " in manager s", Duration.between(startTime, finishTime).toMillis() / 1e3);
         report.addSample(name + " uploaded MB", backup.path("uploaded_bytes").asLong() / 1e6);
+        report.addSample(name + " total GB", backup.path("total_bytes").asLong() / 1e9);
         report.addSample(name + " missing nodes", backup.path("missing_nodes").size());
         return backup.path("id").asText();
     }

@@ -3,6 +3,7 @@ package io.schemafence.testkit.bench;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.store.ObjectStore;
 import io.schemafence.store.file.FileObjectStore;
 import io.schemafence.store.s3.S3ObjectStore;
@@ -15,6 +16,7 @@ import io.schemafence.testkit.dataset.RowChecker;
 import io.schemafence.testkit.dataset.RowClient;
 import io.schemafence.testkit.dataset.RowStream;
 import io.schemafence.testkit.dataset.StreamPrefix;
+import io.schemafence.testkit.fault.TcpProxy;
 import io.schemafence.testkit.process.Directories;
 import io.schemafence.testkit.process.JvmProfile;
 import io.schemafence.testkit.process.Polling;
@@ -23,20 +25,28 @@ import io.schemafence.testkit.s3.MinioServer;
 import io.schemafence.testkit.s3.S3ProxyServer;
 import io.schemafence.testkit.s3.S3Server;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Random;
 import java.util.function.BiConsumer;
 import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The processes, directory and written rows of one benchmark. Closing it, from any thread, removes them all. */
 public final class BenchmarkEnvironment implements AutoCloseable {
     private static final int NODE_PROCESSOR_COUNT = 4;
+    private static final int LARGE_NODE_PROCESSOR_COUNT = 16;
+    private static final double LATENCY_SIGMA = 0.5;
 
     private final BenchmarkSettings settings;
     private final Report report;
@@ -47,7 +57,9 @@ public final class BenchmarkEnvironment implements AutoCloseable {
     private final String sourceSubnet;
     private final String targetSubnet;
     private final @Nullable S3Server server;
+    private final @Nullable TcpProxy proxy;
     private final LocalCluster source;
+    private Supplier<JsonNode> requester;
     private int nextStreamId;
 
     /** Starts no process, so that the caller can first arrange for {@link #close} on Ctrl-C. */
@@ -57,7 +69,10 @@ public final class BenchmarkEnvironment implements AutoCloseable {
         dataset = new Dataset(
                 settings.shape().tableCount(),
                 settings.seed(),
-                settings.scenario().hasTraffic());
+                settings.scenario().hasTraffic(),
+                settings.scenario() == Scenario.LARGE_NODE
+                        ? settings.shape().changedTableCount()
+                        : Dataset.MAX_POPULATED_TABLE_COUNT);
         directory = Files.createTempDirectory(Files.createDirectories(settings.parentDirectory()), "bench");
         resources.push(() -> Directories.deleteRecursively(directory));
         sourceSubnet = register(SubnetReservation.reserveSubnet()).getSubnet();
@@ -67,7 +82,28 @@ public final class BenchmarkEnvironment implements AutoCloseable {
             case MINIO -> register(new MinioServer(directory.resolve("store"), sourceSubnet + ".1"));
             case S3PROXY -> register(new S3ProxyServer(directory.resolve("store"), sourceSubnet + ".1"));
         };
+        proxy = server == null || settings.storeLatency().isZero() ? null : register(startProxy(server.getEndpoint()));
         source = createCluster("source", sourceSubnet);
+        requester = () -> source.getCli().runJson("backup");
+    }
+
+    private TcpProxy startProxy(URI endpoint) {
+        TcpProxy started =
+                new TcpProxy(endpoint.getHost(), 0, new InetSocketAddress(endpoint.getHost(), endpoint.getPort()));
+        Random random = new Random(settings.seed());
+        started.setResponseDelay(() -> Duration.ofNanos(
+                (long) (settings.storeLatency().toNanos() * Math.exp(LATENCY_SIGMA * random.nextGaussian()))));
+        return started;
+    }
+
+    /** Replaces the delay of {@link BenchmarkSettings#storeLatency}, which must not be zero. */
+    public void setStoreDelay(Supplier<Duration> delay) {
+        requireNonNull(proxy).setResponseDelay(delay);
+    }
+
+    /** Replaces the command {@code schemafence backup} in {@link #measureBackup}. */
+    public void setRequester(Supplier<JsonNode> value) {
+        requester = value;
     }
 
     /** Starts the store and the source cluster, and fills the tables with flushed rows. */
@@ -104,7 +140,7 @@ public final class BenchmarkEnvironment implements AutoCloseable {
         return report;
     }
 
-    Dataset getDataset() {
+    public Dataset getDataset() {
         return dataset;
     }
 
@@ -116,7 +152,7 @@ public final class BenchmarkEnvironment implements AutoCloseable {
         return List.copyOf(writtenRows);
     }
 
-    RowStream createStream(int tableCount) {
+    public RowStream createStream(int tableCount) {
         return new RowStream(
                 dataset, nextStreamId++, tableCount, settings.shape().rowBytes());
     }
@@ -168,12 +204,34 @@ public final class BenchmarkEnvironment implements AutoCloseable {
         }
     }
 
-    private ObjectStore openStore() {
+    /** Returns the median time of a small PUT from the source cluster. */
+    public double measureStoreRequestSeconds() {
+        try (ObjectStore store = openStore()) {
+            return Roofline.measureRequestSeconds(store)
+                    + settings.storeLatency().toMillis() / 1e3;
+        }
+    }
+
+    /** Returns the directory in which the store keeps the repository's objects. */
+    public Path getRepositoryDirectory() {
         return server == null
-                ? new FileObjectStore(directory)
-                : new S3ObjectStore(
-                        server.getRepositoryUri(""),
-                        S3Settings.forEndpoint(server.getEndpoint(), S3Server.ACCESS_KEY, S3Server.SECRET_KEY));
+                ? directory.resolve("repository")
+                : server.getBucketDirectory().resolve("schemafence");
+    }
+
+    /** Opens the repository's objects, without the added latency. */
+    public ObjectStore openRepositoryStore() {
+        return server == null ? new FileObjectStore(getRepositoryDirectory()) : openS3Store(server, "schemafence");
+    }
+
+    private static ObjectStore openS3Store(S3Server server, String prefix) {
+        return new S3ObjectStore(
+                server.getRepositoryUri(prefix),
+                S3Settings.forEndpoint(server.getEndpoint(), S3Server.ACCESS_KEY, S3Server.SECRET_KEY));
+    }
+
+    private ObjectStore openStore() {
+        return server == null ? new FileObjectStore(directory) : openS3Store(server, "");
     }
 
     /** Deletes a backup, and frees its disk space at once. */
@@ -188,18 +246,40 @@ public final class BenchmarkEnvironment implements AutoCloseable {
     /** Times {@code schemafence backup}, which must end as restorable, and returns the backup's ID. */
     public String measureBackup(String name) {
         long startNanos = System.nanoTime();
-        return BackupFigures.reportBackup(
-                report, name, startNanos, source.getCli().runJson("backup"));
+        JsonNode backup = requester.get();
+        checkState(backup.path("status").asText().equals("restorable"), "the backup is not restorable: %s", backup);
+        return BackupFigures.reportBackup(report, name, startNanos, backup);
     }
 
     /** Restores {@code backupId} into a new cluster, records the time, and checks every row. */
     public void checkBackup(String backupId, List<StreamPrefix> acknowledgedRows) {
+        checkBackup(backupId, acknowledgedRows, dataset.tableCount());
+    }
+
+    /** Restores and checks only the keyspaces of the first {@code tableCount} tables. */
+    public void checkBackup(String backupId, List<StreamPrefix> acknowledgedRows, int tableCount) {
+        Stream<String> excludes = IntStream.range(tableCount, dataset.tableCount())
+                .mapToObj(index -> "--exclude=" + Dataset.getKeyspaceName(index) + ".*")
+                .distinct();
+        String[] command =
+                Stream.concat(Stream.of("restore", backupId), excludes).toArray(String[]::new);
         checkRestore(
-                "restore", acknowledgedRows, (target, client) -> target.getCli().runJson("restore", backupId));
+                "restore",
+                acknowledgedRows,
+                tableCount,
+                (target, client) -> target.getCli().runJson(command));
     }
 
     /** Times {@code restore} on a new, empty cluster, and then checks every row there. */
     void checkRestore(String name, List<StreamPrefix> acknowledgedRows, BiConsumer<LocalCluster, RowClient> restore) {
+        checkRestore(name, acknowledgedRows, dataset.tableCount(), restore);
+    }
+
+    private void checkRestore(
+            String name,
+            List<StreamPrefix> acknowledgedRows,
+            int tableCount,
+            BiConsumer<LocalCluster, RowClient> restore) {
         runOnEmptyCluster((target, client) -> {
             double startCpuSeconds = getCpuSeconds(target);
             double nodeStartCpuSeconds = ProcessUsage.getCpuSeconds(target.getNode(1));
@@ -210,7 +290,7 @@ public final class BenchmarkEnvironment implements AutoCloseable {
             report.addSample(
                     name + " agent CPU s", ProcessUsage.getCpuSeconds(target.getAgent(1)) - agentStartCpuSeconds);
             report.addSample("checked rows", (double)
-                    new RowChecker(dataset, acknowledgedRows).checkTables(client, index -> true));
+                    new RowChecker(dataset, acknowledgedRows).checkTables(client, index -> index < tableCount));
         });
     }
 
@@ -261,8 +341,17 @@ public final class BenchmarkEnvironment implements AutoCloseable {
                 .configureNodes(node -> TestNodes.configureNode(node)
                         .heap(settings.shape().heap())
                         .addJvmFlags("-XX:ActiveProcessorCount=" + NODE_PROCESSOR_COUNT));
+        if (settings.scenario() == Scenario.LARGE_NODE) {
+            cluster.configureNodes(node -> TestNodes.configureFullSizeNode(
+                            node, settings.shape().heap(), GarbageCollector.G1)
+                    .addJvmFlags("-XX:ActiveProcessorCount=" + LARGE_NODE_PROCESSOR_COUNT)
+                    .putYaml("compaction_throughput", "64MiB/s"));
+        }
         if (server != null) {
             server.configureCluster(cluster, "schemafence");
+        }
+        if (proxy != null && subnet.equals(sourceSubnet)) {
+            cluster.s3Endpoint(proxy.getHttpEndpoint());
         }
         settings.config().forEach(cluster::putConfig);
         return register(LocalCluster.create(directory.resolve(name), cluster.build()));

@@ -14,6 +14,7 @@ import java.util.Map;
  * @param parentDirectory where the temporary directory for all data is created
  * @param writeRate writes per second under load, or 0 for half of the measured peak
  * @param window the time of undisturbed traffic before each backup under load
+ * @param storeLatency the median of a log-normal delay of each response of the store to the source cluster
  * @param config dotted keys of schemafence.yaml that replace the defaults
  */
 public record BenchmarkSettings(
@@ -26,6 +27,7 @@ public record BenchmarkSettings(
         Path parentDirectory,
         int writeRate,
         Duration window,
+        Duration storeLatency,
         Map<String, String> config) {
     /** The kind of repository. */
     public enum Store {
@@ -44,6 +46,13 @@ public record BenchmarkSettings(
         checkInput(writeRate >= 0, "--write-rate must not be negative, but is %s", writeRate);
         checkInput(peers.isEmpty() || store != Store.DIRECTORY, "--peer needs an S3 server: add --store minio");
         checkInput(peers.isEmpty() || shape.nodeCount() == 1, "--peer needs a scenario with one node");
+        checkInput(
+                !storeLatency.isNegative(),
+                "--store-latency-millis must not be negative, but is %s",
+                storeLatency.toMillis());
+        checkInput(
+                storeLatency.isZero() || store != Store.DIRECTORY,
+                "--store-latency-millis needs an S3 server: add --store minio");
         peers = List.copyOf(peers);
         config = Map.copyOf(config);
     }

@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Times backups under writes, reads and schema changes, and measures what they do to client latency. */
-final class LoadBenchmark {
+public final class LoadBenchmark {
     private static final int PEAK_PROBE_ROW_COUNT = 100_000;
 
     private final BenchmarkEnvironment environment;
@@ -27,14 +27,14 @@ final class LoadBenchmark {
     private final LocalCluster source;
     private final List<Traffic.ObservedBackup> uncheckedBackups = new ArrayList<>();
 
-    LoadBenchmark(BenchmarkEnvironment environment) {
+    public LoadBenchmark(BenchmarkEnvironment environment) {
         this.environment = environment;
         settings = environment.getSettings();
         report = environment.getReport();
         source = environment.getSource();
     }
 
-    String measureLatency() {
+    public String measureLatency() {
         runUnderTraffic(traffic -> new LatencyComparison(traffic, report, window -> {})
                 .compareWithPauses(
                         settings.runCount(),
@@ -45,7 +45,7 @@ final class LoadBenchmark {
     }
 
     /** Injects each fault as soon as the backup has its ID. The node is killed for good, so that fault is last and runs once. */
-    String measureFaults() {
+    public String measureFaults() {
         runUnderTraffic(traffic -> {
             ManagedProcess manager = source.getManager(1);
             ManagedProcess agent = source.getAgent(2);

@@ -1,14 +1,19 @@
 package io.schemafence.testkit.bench;
 
+import io.schemafence.testkit.process.CommandResult;
+import io.schemafence.testkit.process.Installation;
 import io.schemafence.testkit.process.ManagedProcess;
+import io.schemafence.testkit.process.Polling;
 import io.schemafence.testkit.process.Unchecked;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 
 /** Reads the resource usage of processes from Linux's /proc. */
 public final class ProcessUsage {
-    private static final double CLOCK_TICKS_PER_SECOND = 100;
+    static final double CLOCK_TICKS_PER_SECOND = 100;
     private static final int USER_TIME_FIELD = 13;
     private static final int CHILD_USER_TIME_FIELD = 15;
 
@@ -51,8 +56,37 @@ public final class ProcessUsage {
         return Long.parseLong(line.replaceAll("[^0-9]", ""));
     }
 
+    /** Returns the time for which the process's JVM has stopped for garbage collections. */
+    public static double getGarbageCollectionSeconds(ManagedProcess process) {
+        String jstat = Path.of(Installation.getJavaExecutable())
+                .resolveSibling("jstat")
+                .toString();
+        String table = CommandResult.runCommand(
+                        List.of(
+                                jstat,
+                                "-J-Duser.language=en",
+                                "-gcutil",
+                                process.findPid().orElseThrow().toString()),
+                        Map.of(),
+                        Polling.TIMEOUT)
+                .requireSuccess()
+                .stdout()
+                .strip();
+        return Double.parseDouble(table.substring(table.lastIndexOf(' ') + 1));
+    }
+
+    /** Returns the user and system time in the text of a {@code stat} file. */
+    static double parseCpuSeconds(String stat) {
+        return parseCpuSeconds(stat, USER_TIME_FIELD);
+    }
+
     private static double readCpuSeconds(long pid, int userTimeField) {
-        String[] fields = readFile(pid, "stat").split(" ");
+        return parseCpuSeconds(readFile(pid, "stat"), userTimeField);
+    }
+
+    private static double parseCpuSeconds(String stat, int userTimeField) {
+        // The second field is a name in parentheses, which can have spaces.
+        String[] fields = stat.replaceFirst("\\(.*\\)", "name").split(" ");
         return (Long.parseLong(fields[userTimeField]) + Long.parseLong(fields[userTimeField + 1]))
                 / CLOCK_TICKS_PER_SECOND;
     }

@@ -7,14 +7,14 @@ import io.schemafence.testkit.dataset.RowClient;
 import io.schemafence.testkit.process.Unchecked;
 
 /** Times restores of a whole backup into an empty cluster, and of one table into the live and an empty cluster. */
-final class RestoreBenchmark {
+public final class RestoreBenchmark {
     private final BenchmarkEnvironment environment;
 
-    RestoreBenchmark(BenchmarkEnvironment environment) {
+    public RestoreBenchmark(BenchmarkEnvironment environment) {
         this.environment = environment;
     }
 
-    String runRestores() {
+    public String runRestores() {
         BenchmarkSettings settings = environment.getSettings();
         String backupId = environment.measureBackup("first backup");
         for (Peer.Tool tool : settings.peers()) {

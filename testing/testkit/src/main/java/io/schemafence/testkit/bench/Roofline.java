@@ -1,5 +1,6 @@
 package io.schemafence.testkit.bench;
 
+import com.google.common.math.Quantiles;
 import com.sun.nio.file.ExtendedOpenOption;
 import io.schemafence.agent.source.SourceFile;
 import io.schemafence.agent.source.SourceReader;
@@ -21,11 +22,12 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Measures the disk's and the store's own limits, each alone, in megabytes per second. */
-final class Roofline {
+public final class Roofline {
     /** The prefix of the objects that {@link #measureStoreWrite} leaves in the store. */
     static final String KEY_PREFIX = "roofline";
 
@@ -62,6 +64,21 @@ final class Roofline {
             });
         }
         return measureRate(writes);
+    }
+
+    /** Returns the median time of a small PUT, in seconds, and deletes the objects. */
+    public static double measureRequestSeconds(ObjectStore store) {
+        List<String> keys = IntStream.range(0, 21)
+                .mapToObj(index -> KEY_PREFIX + "/request-" + index)
+                .toList();
+        List<Double> seconds = new ArrayList<>();
+        for (String key : keys) {
+            long startNanos = System.nanoTime();
+            store.put(key, new byte[1000]);
+            seconds.add((System.nanoTime() - startNanos) / 1e9);
+        }
+        store.delete(keys);
+        return Quantiles.median().compute(seconds);
     }
 
     /** Reads every object under {@code prefix}, and discards the bytes without hashing them. */

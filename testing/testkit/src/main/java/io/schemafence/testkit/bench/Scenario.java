@@ -9,7 +9,9 @@ public enum Scenario {
     LARGE_FILES(new Shape(1, 4, 20_000_000_000L, 4, 600_000_000, 65_536, "4g")),
     LOADED(new Shape(3, 100, 500_000_000, 100, 0, 500, "4g")),
     FAULTS(new Shape(3, 100, 100_000_000, 100, 0, 500, "4g")),
-    RESTORE(new Shape(1, 1000, 322_000_000, 100, 0, 1000, "6g"));
+    RESTORE(new Shape(1, 1000, 322_000_000, 100, 0, 1000, "6g")),
+    LARGE_NODE(new Shape(1, 9000, 100_000_000, 1000, 0, 230, "22g")),
+    SLOW_STORE(new Shape(3, 1000, 500_000_000, 300, 0, 500, "4g"));
 
     @SuppressWarnings("ImmutableEnumChecker") // A record of numbers and a string.
     private final Shape defaultShape;
@@ -23,18 +25,7 @@ public enum Scenario {
     }
 
     boolean hasTraffic() {
-        return this == LOADED || this == FAULTS;
-    }
-
-    /** Runs the scenario and returns the name of its main figure. */
-    public String runBenchmark(BenchmarkEnvironment environment) {
-        return switch (this) {
-            case SMALL, MANY_TABLES -> new BackupBenchmark(environment).runIncrementalBackups();
-            case LARGE_FILES -> new BackupBenchmark(environment).runFirstBackups();
-            case LOADED -> new LoadBenchmark(environment).measureLatency();
-            case FAULTS -> new LoadBenchmark(environment).measureFaults();
-            case RESTORE -> new RestoreBenchmark(environment).runRestores();
-        };
+        return this == LOADED || this == FAULTS || this == LARGE_NODE || this == SLOW_STORE;
     }
 
     @Override

@@ -1,16 +1,30 @@
 package io.schemafence.testkit.bench;
 
+import com.datastax.oss.driver.api.core.data.ByteUtils;
+import com.datastax.oss.driver.internal.core.metadata.token.Murmur3Token;
+import com.datastax.oss.driver.internal.core.metadata.token.Murmur3TokenFactory;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import com.google.common.primitives.Longs;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.cluster.NodeSettings;
 import io.schemafence.testkit.dataset.Dataset;
 import io.schemafence.testkit.dataset.RowClient;
 import io.schemafence.testkit.dataset.RowStream;
+import io.schemafence.testkit.dataset.RowWrite;
 import io.schemafence.testkit.dataset.StreamPrefix;
 import io.schemafence.testkit.process.Installation;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Configures benchmark nodes with the shortcuts of the {@code testnode} jar, and calls them. */
 public final class TestNodes {
@@ -18,6 +32,7 @@ public final class TestNodes {
     private static final int MAX_SSTABLE_COUNT = 4200;
 
     private static final int INSTALLED_SSTABLES_PER_TABLE = 3;
+    private static final int LOCAL_BATCH_BYTES = 4 << 20;
     private static final String INSTALLER = "io.schemafence:type=ClusterInstaller";
 
     private TestNodes() {}
@@ -34,6 +49,19 @@ public final class TestNodes {
                 .putYaml("concurrent_writes", 8)
                 .putYaml("native_transport_max_threads", 16)
                 .putYaml("memtable_allocation_type", "unslabbed_heap_buffers");
+    }
+
+    /** Adds production JVM flags and Cassandra's default thread pools. */
+    @CanIgnoreReturnValue
+    public static NodeSettings.Builder configureFullSizeNode(
+            NodeSettings.Builder node, String heap, GarbageCollector collector) {
+        return node.addJvmFlags("-Xms" + heap, "-XX:+AlwaysPreTouch")
+                .addJvmFlags(collector.getFlags().toArray(String[]::new))
+                .putYaml("concurrent_reads", 32)
+                .putYaml("concurrent_writes", 32)
+                .putYaml("native_transport_max_threads", 128)
+                .putYaml("compaction_throughput", "16MiB/s")
+                .putYaml("trickle_fsync", true);
     }
 
     public static void installRing(CassandraNode seed, List<NodeSettings> otherNodes, List<List<Long>> tokens) {
@@ -77,6 +105,37 @@ public final class TestNodes {
                                 stream.getId(),
                                 stream.getPayloadBytes(),
                                 sstable.getValue()));
+    }
+
+    /**
+     * Applies the writes of {@code rows} that {@code node} replicates, except counter increments. They pass through its commit
+     * log and memtables, but through no coordinator and no network.
+     */
+    public static void writeLocalRows(CassandraNode node, StreamPrefix rows) {
+        RangeSet<Long> ranges = TreeRangeSet.create();
+        for (Object range : (List<?>) node.getJmx()
+                .invoke(INSTALLER, "listReplicatedRanges", Dataset.getKeyspaceName(0))
+                .orElseThrow()) {
+            ranges.add(Range.openClosed(((long[]) range)[0], ((long[]) range)[1]));
+        }
+        RowStream stream = rows.stream();
+        Iterator<Object[]> statements = LongStream.range(0, rows.rowCount())
+                .filter(sequence -> !stream.isIncrement(sequence)
+                        && ranges.contains(computeToken(stream.getKey(stream.getRowNumber(sequence)))))
+                .mapToObj(sequence -> toSerializable(RowWrite.of(stream, sequence)))
+                .iterator();
+        Iterators.partition(statements, LOCAL_BATCH_BYTES / stream.getPayloadBytes() + 1)
+                .forEachRemaining(batch -> node.getJmx().invoke(INSTALLER, "executeLocally", new ArrayList<>(batch)));
+    }
+
+    private static long computeToken(long key) {
+        return ((Murmur3Token) new Murmur3TokenFactory().hash(ByteBuffer.wrap(Longs.toByteArray(key)))).getValue();
+    }
+
+    private static Object[] toSerializable(RowWrite write) {
+        return Stream.concat(Stream.of(write.query()), write.values().stream())
+                .map(value -> value instanceof ByteBuffer buffer ? ByteUtils.getArray(buffer) : value)
+                .toArray();
     }
 
     public static void flushAndCompact(CassandraNode node) {

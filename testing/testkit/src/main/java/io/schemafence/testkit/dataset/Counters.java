@@ -1,7 +1,5 @@
 package io.schemafence.testkit.dataset;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,8 +53,8 @@ final class Counters {
         return counters;
     }
 
-    /** Throws unless {@code counters} hold every acknowledged increment, none twice, and none that was not sent. */
-    static void checkCounters(Map<Key, Value> counters, List<StreamPrefix> prefixes) {
+    /** Checks that {@code counters} hold every acknowledged increment, none twice, and none that was not sent. */
+    static void checkCounters(Map<Key, Value> counters, List<StreamPrefix> prefixes, Differences differences) {
         Map<Key, Value> remainders = new HashMap<>(counters);
         for (StreamPrefix prefix : prefixes) {
             for (long sequence = 0; prefix.writes().isSent(sequence); sequence++) {
@@ -65,17 +63,15 @@ final class Counters {
                     Value value = remainders.getOrDefault(key, Value.ZERO);
                     long addend = getAddend(sequence);
                     Value remainder = new Value(value.firstAttempts() & ~addend, value.retries() & ~(0xff * addend));
-                    checkState(
-                            !remainder.equals(value) || !prefix.writes().isAcknowledged(sequence),
-                            "%s lacks the acknowledged increment %s of %s",
-                            TABLE,
-                            sequence,
-                            key);
+                    if (remainder.equals(value) && prefix.writes().isAcknowledged(sequence)) {
+                        differences.addDifference("%s lacks the acknowledged increment %s of %s", TABLE, sequence, key);
+                    }
                     remainders.put(key, remainder);
                 }
             }
         }
-        remainders.forEach((key, remainder) -> checkState(
-                remainder.equals(Value.ZERO), "%s of %s exceeds its increments by %s", key, TABLE, remainder));
+        remainders.values().removeIf(Value.ZERO::equals);
+        remainders.forEach((key, remainder) ->
+                differences.addDifference("%s of %s exceeds its increments by %s", key, TABLE, remainder));
     }
 }

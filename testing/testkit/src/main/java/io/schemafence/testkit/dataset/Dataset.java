@@ -16,9 +16,10 @@ import java.util.stream.IntStream;
  * @param seed determines the table, key and payload of every row
  * @param mixed whether payloads are compressible, streams have every {@link WriteKind}, and schema changes create and
  *     drop tables; otherwise every write inserts an incompressible row
+ * @param maxPopulatedTableCount the tables from this index stay empty
  */
-public record Dataset(int tableCount, long seed, boolean mixed) {
-    /** Further tables stay empty: Cassandra holds up to three descriptors per SSTable, and a common limit is 20,000. */
+public record Dataset(int tableCount, long seed, boolean mixed, int maxPopulatedTableCount) {
+    /** Cassandra holds up to three descriptors per SSTable, and a common limit is 20,000. */
     public static final int MAX_POPULATED_TABLE_COUNT = 4000;
 
     private static final int TABLES_PER_KEYSPACE = 30;
@@ -27,8 +28,17 @@ public record Dataset(int tableCount, long seed, boolean mixed) {
         checkArgument(tableCount > 0, "tableCount must be positive, but is %s", tableCount);
     }
 
+    public Dataset(int tableCount, long seed, boolean mixed) {
+        this(tableCount, seed, mixed, MAX_POPULATED_TABLE_COUNT);
+    }
+
+    /** Returns the number of tables in the keyspaces of the first {@code tableCount} tables. */
+    public static int roundUpToKeyspace(int tableCount) {
+        return (tableCount + TABLES_PER_KEYSPACE - 1) / TABLES_PER_KEYSPACE * TABLES_PER_KEYSPACE;
+    }
+
     public int countPopulatedTables() {
-        return Math.min(tableCount, MAX_POPULATED_TABLE_COUNT);
+        return Math.min(tableCount, maxPopulatedTableCount);
     }
 
     public static String getKeyspaceName(int tableIndex) {

@@ -19,8 +19,15 @@ public final class RowChecker {
 
     private final Dataset dataset;
     private final List<StreamPrefix> prefixes;
+    private final Differences differences;
 
     public RowChecker(Dataset dataset, List<StreamPrefix> prefixes) {
+        this(dataset, prefixes, new Differences());
+    }
+
+    /** Each check adds all of its findings to {@code differences} before it throws. */
+    public RowChecker(Dataset dataset, List<StreamPrefix> prefixes, Differences differences) {
+        this.differences = differences;
         this.dataset = dataset;
         this.prefixes = List.copyOf(prefixes);
     }
@@ -31,7 +38,7 @@ public final class RowChecker {
      */
     public long checkTables(RowClient client, LongPredicate filter) {
         if (dataset.mixed() && filter.test(0)) {
-            Counters.checkCounters(Counters.readCounters(client), prefixes);
+            Counters.checkCounters(Counters.readCounters(client), prefixes, differences);
         }
         return checkTablesExceptCounters(client, filter);
     }
@@ -39,7 +46,7 @@ public final class RowChecker {
     /** Like {@link #checkTables}, for the restore of a recovery point. */
     public long checkTablesExceptCounters(RowClient client, LongPredicate filter) {
         if (dataset.mixed() && filter.test(0)) {
-            prefixes.forEach(prefix -> SchemaChanges.checkTemporaryTables(client, prefix));
+            prefixes.forEach(prefix -> SchemaChanges.checkTemporaryTables(client, prefix, differences));
         }
         return checkRows(client, filter, Dataset::getQualifiedName);
     }
@@ -54,7 +61,8 @@ public final class RowChecker {
             Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(WriteKind.INSERT_WITH_SHORT_TTL.getTtlSeconds()));
         }
         Map<Integer, StreamCheck> checksByStreamId = prefixes.stream()
-                .collect(Collectors.toMap(prefix -> prefix.stream().getId(), StreamCheck::new));
+                .collect(Collectors.toMap(
+                        prefix -> prefix.stream().getId(), prefix -> new StreamCheck(prefix, differences)));
         ExecutorService executor = Executors.newFixedThreadPool(SCAN_CONCURRENCY);
         try {
             List<CompletableFuture<Long>> scans = IntStream.range(0, dataset.tableCount())
@@ -64,22 +72,22 @@ public final class RowChecker {
                     .toList();
             long rowCount = scans.stream().mapToLong(CompletableFuture::join).sum();
             checksByStreamId.values().forEach(check -> check.checkCompleteness(filter));
+            differences.requireNone();
             return rowCount;
         } finally {
             executor.shutdownNow();
         }
     }
 
-    private static long scanTable(
+    private long scanTable(
             RowClient client, int tableIndex, String qualifiedName, Map<Integer, StreamCheck> checksByStreamId) {
         LongAdder rowCount = new LongAdder();
         client.scanRows("SELECT " + StoredRow.SELECTORS + " FROM " + qualifiedName, result -> {
             StoredRow row = StoredRow.fromRow(result);
             StreamCheck check = checksByStreamId.get(row.streamId());
             if (check == null) {
-                throw new IllegalStateException(qualifiedName + " holds a row of an unknown stream: " + row);
-            }
-            if (check.checkRow(tableIndex, row)) {
+                differences.addDifference("%s holds a row of an unknown stream: %s", qualifiedName, row);
+            } else if (check.checkRow(tableIndex, row)) {
                 rowCount.increment();
             }
         });

@@ -25,6 +25,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 
 /**
  * Reads and writes generated rows at {@code QUORUM}. Every idempotent request is retried.
@@ -34,8 +35,9 @@ import java.util.function.LongPredicate;
  */
 public final class RowClient implements AutoCloseable {
     private static final int WRITE_CONCURRENCY = 128;
-    private static final int PREPARED_TABLE_COUNT = 100;
-    private static final String ROW_CONDITION = " WHERE key = ? AND stream = ? AND sequence = ?";
+    /** The number of tables with prepared statements, multiplied by the number of nodes. */
+    private static final int MAX_PREPARATION_COUNT = 12_000;
+
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     private final ScheduledExecutorService retryExecutor = Executors.newScheduledThreadPool(2);
@@ -46,6 +48,7 @@ public final class RowClient implements AutoCloseable {
             .with(retryExecutor);
     private final Map<String, CompletableFuture<PreparedStatement>> preparedStatements = new ConcurrentHashMap<>();
     private final CqlSession session;
+    private final int preparedTableCount;
 
     public RowClient(InetSocketAddress contactPoint) {
         DriverConfigLoader configuration = DriverConfigLoader.programmaticBuilder()
@@ -66,6 +69,8 @@ public final class RowClient implements AutoCloseable {
                 .addContactPoints(List.of(contactPoint))
                 .withConfigLoader(configuration)
                 .build();
+        preparedTableCount =
+                MAX_PREPARATION_COUNT / session.getMetadata().getNodes().size();
     }
 
     /** Writes the rows of {@code prefix} whose sequence number passes {@code filter}, and waits for all acknowledgements. */
@@ -90,42 +95,19 @@ public final class RowClient implements AutoCloseable {
     }
 
     CompletableFuture<?> writeRow(RowStream stream, long sequence) {
-        WriteKind kind = stream.getKind(sequence);
-        long timestamp = RowStream.toTimestamp(sequence);
-        long rowNumber = stream.getRowNumber(sequence);
-        int tableIndex = stream.getTableIndex(rowNumber);
-        long key = stream.getKey(rowNumber);
-        return switch (kind) {
-            case INCREMENT -> Counters.incrementCounter(this, stream, sequence);
-            case DELETE ->
-                executeOnTable(
-                        tableIndex,
-                        "DELETE FROM ",
-                        " USING TIMESTAMP ?" + ROW_CONDITION,
-                        timestamp,
-                        key,
-                        stream.getId(),
-                        rowNumber);
-            default ->
-                executeOnTable(
-                        tableIndex,
-                        "INSERT INTO ",
-                        " (key, stream, sequence, payload) VALUES (?, ?, ?, ?) USING TIMESTAMP ? AND TTL ?",
-                        key,
-                        stream.getId(),
-                        rowNumber,
-                        stream.getPayload(sequence),
-                        timestamp,
-                        kind.getTtlSeconds());
-        };
+        if (stream.isIncrement(sequence)) {
+            return Counters.incrementCounter(this, stream, sequence);
+        }
+        RowWrite write = RowWrite.of(stream, sequence);
+        return executeOnTable(write.tableIndex(), write.query(), write.values().toArray());
     }
 
     CompletableFuture<?> readRow(RowStream stream, long sequence) {
         long rowNumber = stream.getRowNumber(sequence);
+        int tableIndex = stream.getTableIndex(rowNumber);
         return executeOnTable(
-                stream.getTableIndex(rowNumber),
-                "SELECT payload FROM ",
-                ROW_CONDITION,
+                tableIndex,
+                "SELECT payload FROM " + Dataset.getQualifiedName(tableIndex) + RowWrite.ROW_CONDITION,
                 stream.getKey(rowNumber),
                 stream.getId(),
                 rowNumber);
@@ -156,10 +138,8 @@ public final class RowClient implements AutoCloseable {
         } while (statement.getPagingState() != null);
     }
 
-    private CompletableFuture<AsyncResultSet> executeOnTable(
-            int tableIndex, String prefix, String suffix, Object... values) {
-        String query = prefix + Dataset.getQualifiedName(tableIndex) + suffix;
-        if (tableIndex >= PREPARED_TABLE_COUNT) {
+    private CompletableFuture<AsyncResultSet> executeOnTable(int tableIndex, String query, Object... values) {
+        if (tableIndex >= preparedTableCount) {
             return executeWithRetries(SimpleStatement.newInstance(query, values));
         }
         return executePrepared(query, values);
@@ -174,15 +154,22 @@ public final class RowClient implements AutoCloseable {
         return prepareStatement(query).thenCompose(prepared -> session.executeAsync(prepared.bind(values)));
     }
 
+    CompletableFuture<AsyncResultSet> executeOnce(Statement<?> statement) {
+        return session.executeAsync(statement).toCompletableFuture();
+    }
+
+    /** Repeats an idempotent request until it succeeds. */
+    CompletableFuture<AsyncResultSet> retryRequest(Supplier<CompletableFuture<AsyncResultSet>> request) {
+        return retries.getStageAsync(request::get);
+    }
+
     private CompletableFuture<PreparedStatement> prepareStatement(String query) {
         return preparedStatements.computeIfAbsent(
                 query, key -> retries.getStageAsync(() -> session.prepareAsync(query)));
     }
 
     private CompletableFuture<AsyncResultSet> executeWithRetries(Statement<?> statement) {
-        return session.executeAsync(statement)
-                .toCompletableFuture()
-                .exceptionallyCompose(failure -> retries.getStageAsync(() -> session.executeAsync(statement)));
+        return executeOnce(statement).exceptionallyCompose(failure -> retryRequest(() -> executeOnce(statement)));
     }
 
     @Override

@@ -59,8 +59,12 @@ public final class RowStream {
         return isMixed() ? WriteKind.selectKind(sequence) : WriteKind.INSERT;
     }
 
+    public boolean isIncrement(long sequence) {
+        return getKind(sequence) == WriteKind.INCREMENT;
+    }
+
     /** Returns the row that a write changes. The distance back to an overwritten or deleted row is Zipf-distributed. */
-    long getRowNumber(long sequence) {
+    public long getRowNumber(long sequence) {
         long rowNumber = sequence;
         while (getKind(rowNumber).changesEarlierRow()) {
             rowNumber -= (long) StrictMath.pow(

@@ -1,8 +1,5 @@
 package io.schemafence.testkit.dataset;
 
-import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,6 +12,8 @@ import java.util.concurrent.CompletableFuture;
  * The schema changes that accompany a stream. Each cycle adds a column, sets a comment and drops the column. In a mixed
  * dataset it then creates a temporary table with one row, drops that of the previous cycle, and adds five columns to
  * the new one. Nodes apply a drop seconds apart, and a change of a busy table in that time stalls all requests.
+ *
+ * <p>The statements on one table keep their order. Those on different tables do not wait for each other.
  */
 final class SchemaChanges {
     private static final String KEYSPACE = Dataset.getKeyspaceName(0);
@@ -24,12 +23,11 @@ final class SchemaChanges {
 
     private final RowClient client;
     private final RowStream stream;
-    private final Map<Long, CompletableFuture<?>> creationsByCycle = new HashMap<>();
+    private final Map<String, OrderedStatements> statementsByTable = new HashMap<>();
 
     SchemaChanges(RowClient client, RowStream stream) {
         this.client = client;
         this.stream = stream;
-        creationsByCycle.put(-1L, CompletableFuture.completedFuture(null));
     }
 
     /** Starts change {@code index}. One thread calls this, with consecutive indexes from 0. */
@@ -47,31 +45,34 @@ final class SchemaChanges {
         };
     }
 
-    /** Throws unless the cluster has the temporary tables that {@code prefix} requires, each with its row. */
-    static void checkTemporaryTables(RowClient client, StreamPrefix prefix) {
+    /** Checks that the cluster has the temporary tables that {@code prefix} requires, each with its row. */
+    static void checkTemporaryTables(RowClient client, StreamPrefix prefix, Differences differences) {
         Set<String> tableNames = new HashSet<>();
         client.scanRows(
                 "SELECT table_name FROM system_schema.tables WHERE keyspace_name = '" + KEYSPACE + "'",
                 row -> tableNames.add(row.getString(0)));
-        for (String name : checkTableNames(tableNames, prefix)) {
+        for (String name : checkTableNames(tableNames, prefix, differences)) {
             List<String> values = new ArrayList<>();
             client.scanRows("SELECT name FROM " + KEYSPACE + "." + name, row -> values.add(row.getString(0)));
-            checkState(values.equals(List.of(name)), "table %s holds %s instead of its own name", name, values);
+            if (!values.equals(List.of(name))) {
+                differences.addDifference("table %s holds %s instead of its own name", name, values);
+            }
         }
     }
 
-    /** Throws if a created table is missing or a dropped one exists. Returns the temporary tables that must exist. */
-    static List<String> checkTableNames(Set<String> tableNames, StreamPrefix prefix) {
+    /** Finds missing created tables and existing dropped ones. Returns the temporary tables that must and do exist. */
+    static List<String> checkTableNames(Set<String> tableNames, StreamPrefix prefix, Differences differences) {
         RequestCounts changes = prefix.schemaChanges();
         List<String> requiredNames = new ArrayList<>();
         for (long cycle = 0; changes.isAcknowledged(cycle * MIXED_CYCLE_LENGTH + CREATE_STEP); cycle++) {
             String name = getTableName(prefix.stream(), cycle);
             long dropIndex = (cycle + 1) * MIXED_CYCLE_LENGTH + DROP_STEP;
-            if (changes.isAcknowledged(dropIndex)) {
-                checkState(!tableNames.contains(name), "the dropped table %s exists", name);
-            } else if (!changes.isSent(dropIndex)) {
-                checkState(tableNames.contains(name), "the created table %s is missing", name);
+            if (changes.isAcknowledged(dropIndex) && tableNames.contains(name)) {
+                differences.addDifference("the dropped table %s exists", name);
+            } else if (!changes.isSent(dropIndex) && tableNames.contains(name)) {
                 requiredNames.add(name);
+            } else if (!changes.isSent(dropIndex)) {
+                differences.addDifference("the created table %s is missing", name);
             }
         }
         return requiredNames;
@@ -79,31 +80,34 @@ final class SchemaChanges {
 
     private RequestSeries.Request alterTable(long cycle, String change) {
         String table = Dataset.getQualifiedName(stream.getTableIndex(Integer.MAX_VALUE + cycle));
-        return new RequestSeries.Request(client.executeStatement("ALTER TABLE " + table + " " + change));
+        return new RequestSeries.Request(executeOnTable(table, "ALTER TABLE " + table + " " + change));
     }
 
     private RequestSeries.Request createTable(long cycle) {
         String name = getTableName(stream, cycle);
         String table = KEYSPACE + "." + name;
-        CompletableFuture<?> creation =
-                client.executeStatement("CREATE TABLE IF NOT EXISTS " + table + " (name text PRIMARY KEY)");
-        CompletableFuture<?> insertion = creation.thenCompose(
-                result -> client.executeStatement("INSERT INTO " + table + " (name) VALUES ('" + name + "')"));
-        creationsByCycle.put(cycle, insertion);
-        return new RequestSeries.Request(creation, insertion);
+        return new RequestSeries.Request(
+                executeOnTable(table, "CREATE TABLE IF NOT EXISTS " + table + " (name text PRIMARY KEY)"),
+                executeOnTable(table, "INSERT INTO " + table + " (name) VALUES ('" + name + "')"));
     }
 
     private RequestSeries.Request extendTemporaryTable(long cycle, String column) {
         String table = KEYSPACE + "." + getTableName(stream, cycle);
-        String statement = "ALTER TABLE IF EXISTS " + table + " ADD IF NOT EXISTS " + column + " text";
         return new RequestSeries.Request(
-                requireNonNull(creationsByCycle.get(cycle)).thenCompose(result -> client.executeStatement(statement)));
+                executeOnTable(table, "ALTER TABLE " + table + " ADD IF NOT EXISTS " + column + " text"));
     }
 
     private RequestSeries.Request dropTable(long cycle) {
-        String statement = "DROP TABLE IF EXISTS " + KEYSPACE + "." + getTableName(stream, cycle);
-        return new RequestSeries.Request(requireNonNull(creationsByCycle.remove(cycle))
-                .thenCompose(result -> client.executeStatement(statement)));
+        String table = KEYSPACE + "." + getTableName(stream, cycle);
+        CompletableFuture<?> result = executeOnTable(table, "DROP TABLE IF EXISTS " + table);
+        statementsByTable.remove(table);
+        return new RequestSeries.Request(result);
+    }
+
+    private CompletableFuture<?> executeOnTable(String table, String statement) {
+        return statementsByTable
+                .computeIfAbsent(table, key -> new OrderedStatements(client))
+                .executeNext(statement);
     }
 
     private static String getTableName(RowStream stream, long cycle) {

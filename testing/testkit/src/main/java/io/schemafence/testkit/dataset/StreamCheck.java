@@ -1,7 +1,5 @@
 package io.schemafence.testkit.dataset;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import java.util.BitSet;
 import java.util.function.LongPredicate;
 
@@ -10,12 +8,14 @@ import java.util.function.LongPredicate;
  * as a later write did. Thread-safe.
  */
 final class StreamCheck {
+    private final Differences differences;
     private final RowStream stream;
     private final RequestCounts writes;
     private final int[] lastAcknowledgedSequences;
     private final BitSet missingRowNumbers = new BitSet();
 
-    StreamCheck(StreamPrefix prefix) {
+    StreamCheck(StreamPrefix prefix, Differences differences) {
+        this.differences = differences;
         stream = prefix.stream();
         writes = prefix.writes();
         lastAcknowledgedSequences = new int[Math.toIntExact(writes.acknowledgedCount())];
@@ -31,36 +31,37 @@ final class StreamCheck {
         }
     }
 
-    /** Throws unless a permitted write produced {@code row}. Returns whether the row's first write was acknowledged. */
+    /** Checks that a permitted write produced {@code row}. Returns whether the row's first write was acknowledged. */
     boolean checkRow(int tableIndex, StoredRow row) {
         long sequence = stream.isMixed() ? RowStream.toSequence(row.timestamp()) : row.rowNumber();
         String table = Dataset.getQualifiedName(tableIndex);
-        checkState(isWrittenBy(sequence, tableIndex, row), "%s holds a row that was never written: %s", table, row);
-        checkState(stream.getKind(sequence).leavesLiveRow(), "%s holds an expired row: %s", table, row);
+        if (!isWrittenBy(sequence, tableIndex, row)) {
+            differences.addDifference("%s holds a row that was never written: %s", table, row);
+            return false;
+        }
+        if (!stream.getKind(sequence).leavesLiveRow()) {
+            differences.addDifference("%s holds an expired row: %s", table, row);
+        }
         if (!writes.isAcknowledged(row.rowNumber())) {
             return false;
         }
         int lastSequence = lastAcknowledgedSequences[(int) row.rowNumber()];
-        checkState(sequence >= lastSequence, "%s lacks the acknowledged write %s of %s", table, lastSequence, row);
+        if (sequence < lastSequence) {
+            differences.addDifference("%s lacks the acknowledged write %s of %s", table, lastSequence, row);
+        }
         synchronized (this) {
             missingRowNumbers.clear((int) row.rowNumber());
         }
         return true;
     }
 
-    /** Throws if {@link #checkRow} has not seen a required row of a table whose index passes {@code filter}. */
+    /** Finds the required rows that {@link #checkRow} has not seen, in the tables whose index passes {@code filter}. */
     synchronized void checkCompleteness(LongPredicate filter) {
-        int[] rowNumbers = missingRowNumbers.stream()
+        missingRowNumbers.stream()
                 .filter(rowNumber -> filter.test(stream.getTableIndex(rowNumber)))
-                .toArray();
-        if (rowNumbers.length > 0) {
-            throw new IllegalStateException("%d acknowledged rows of stream %d are missing, such as row %d of %s"
-                    .formatted(
-                            rowNumbers.length,
-                            stream.getId(),
-                            rowNumbers[0],
-                            Dataset.getQualifiedName(stream.getTableIndex(rowNumbers[0]))));
-        }
+                .forEach(rowNumber -> differences.addDifference(
+                        "%s lacks the acknowledged row %d of stream %d",
+                        Dataset.getQualifiedName(stream.getTableIndex(rowNumber)), rowNumber, stream.getId()));
     }
 
     /** Without deletions and counters a check needs no count of sent writes, so any later insertion is valid. */

@@ -1,6 +1,7 @@
 package io.schemafence.testkit.fault;
 
 import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.schemafence.testkit.process.Unchecked;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,8 +16,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +39,7 @@ public final class TcpProxy implements AutoCloseable {
     private final RateLimiter uploadLimiter = RateLimiter.create(Double.MAX_VALUE);
     private boolean blocked;
     private volatile Duration delay = Duration.ZERO;
+    private volatile Supplier<Duration> responseDelay = () -> Duration.ZERO;
 
     /** Listens on {@code address} and {@code port}; port 0 selects a free one. */
     public TcpProxy(String address, int port, InetSocketAddress target) {
@@ -61,6 +65,11 @@ public final class TcpProxy implements AutoCloseable {
     /** Delays each forwarded buffer of at most 64 KiB. */
     public void setDelay(Duration value) {
         delay = value;
+    }
+
+    /** Delays the first buffer that the target sends after one of the client's, whatever the sizes of both messages. */
+    public void setResponseDelay(Supplier<Duration> value) {
+        responseDelay = value;
     }
 
     /** Limits the bytes per second that all connections together send to the target. */
@@ -105,8 +114,17 @@ public final class TcpProxy implements AutoCloseable {
                 server) {
             awaitUnblocked();
             server.connect(target);
-            Thread requests = startThread(() -> copyBytes(client, server, this::admitUpload));
-            startThread(() -> copyBytes(server, client, byteCount -> {})).join();
+            AtomicBoolean awaitsResponse = new AtomicBoolean();
+            Thread requests = startThread(() -> copyBytes(client, server, byteCount -> {
+                awaitsResponse.set(true);
+                admitUpload(byteCount);
+            }));
+            startThread(() -> copyBytes(server, client, byteCount -> {
+                        if (awaitsResponse.getAndSet(false)) {
+                            Uninterruptibles.sleepUninterruptibly(responseDelay.get());
+                        }
+                    }))
+                    .join();
             requests.join();
         } finally {
             pair.forEach(sockets::remove);

@@ -11,6 +11,7 @@ import io.schemafence.testkit.cluster.JmxClient;
 import io.schemafence.testkit.cluster.ServiceProcess;
 import io.schemafence.testkit.dataset.Dataset;
 import io.schemafence.testkit.dataset.RowClient;
+import io.schemafence.testkit.dataset.StreamPrefix;
 import io.schemafence.testkit.process.JvmProfile;
 import io.schemafence.testkit.process.ManagedProcess;
 import java.io.IOException;
@@ -91,6 +92,21 @@ public final class Ring {
         }
     }
 
+    /** Writes the rows that the nodes of {@code machine} replicate, and its share of the counter increments through CQL. */
+    public void loadRows(String machine, StreamPrefix rows) {
+        listNodes(machine).parallelStream().forEach(node -> TestNodes.writeLocalRows(node, rows));
+        if (layout.dataset().mixed()) {
+            int machineIndex = layout.machines().indexOf(machine);
+            long shareLength = rows.rowCount() / layout.machines().size() + 1;
+            try (RowClient client = openClient()) {
+                client.writeRows(
+                        rows,
+                        sequence -> sequence / shareLength == machineIndex
+                                && rows.stream().isIncrement(sequence));
+            }
+        }
+    }
+
     public void reconfigureCms(int memberCount) {
         describeNode(0).getJmx().invoke(JmxClient.CMS_OPERATIONS, "reconfigureCMS", memberCount);
     }
@@ -110,6 +126,13 @@ public final class Ring {
 
     public List<CassandraNode> listNodes(String machine) {
         return layout.listNodeIndexes(machine).stream().map(this::describeNode).toList();
+    }
+
+    /** Returns the running nodes of {@code machine}, which may be one that has only a manager or a store. */
+    public List<CassandraNode> listRunningNodes(String machine) {
+        return layout.machines().contains(machine)
+                ? listNodes(machine).stream().filter(ManagedProcess::isRunning).toList()
+                : List.of();
     }
 
     public List<ServiceProcess> listAgents(String machine) {

@@ -4,6 +4,7 @@ import static io.schemafence.protocol.input.InvalidInputException.checkInput;
 
 import com.google.common.base.Joiner;
 import com.google.common.net.HostAndPort;
+import io.schemafence.testkit.bench.GarbageCollector;
 import io.schemafence.testkit.bench.TestNodes;
 import io.schemafence.testkit.cluster.NodeSettings;
 import io.schemafence.testkit.cluster.ServiceProcess;
@@ -93,13 +94,7 @@ public record RingLayout(
                 .putYaml("num_tokens", tokensPerNode)
                 .putYaml("initial_token", Joiner.on(',').join(computeTokens(nodeIndex)));
         if (fullSizeNodes) {
-            node.addJvmFlags("-Xms" + heap, "-XX:+AlwaysPreTouch")
-                    .addJvmFlags(collector.getFlags().toArray(String[]::new))
-                    .putYaml("concurrent_reads", 32)
-                    .putYaml("concurrent_writes", 32)
-                    .putYaml("native_transport_max_threads", 128)
-                    .putYaml("compaction_throughput", "16MiB/s")
-                    .putYaml("trickle_fsync", true);
+            TestNodes.configureFullSizeNode(node, heap, collector);
         } else {
             node.addJvmFlags(
                             "-Dcassandra.approximate_time_precision_ms=100",

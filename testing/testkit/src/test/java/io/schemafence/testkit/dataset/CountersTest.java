@@ -31,6 +31,9 @@ class CountersTest {
     }
 
     private void checkCounters(Counters.Value first, Counters.Value second) {
-        Counters.checkCounters(Map.of(new Counters.Key(7, 0), first, new Counters.Key(7, 1), second), List.of(prefix));
+        Differences differences = new Differences();
+        Counters.checkCounters(
+                Map.of(new Counters.Key(7, 0), first, new Counters.Key(7, 1), second), List.of(prefix), differences);
+        differences.requireNone();
     }
 }

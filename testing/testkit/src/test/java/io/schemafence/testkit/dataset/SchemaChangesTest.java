@@ -3,6 +3,7 @@ package io.schemafence.testkit.dataset;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -12,17 +13,21 @@ class SchemaChangesTest {
 
     @Test
     void acceptsEitherOutcomeOfAnUnacknowledgedDrop() {
-        assertThat(SchemaChanges.checkTableNames(Set.of("temporary_7_3"), prefix))
-                .containsExactly("temporary_7_3");
-        assertThat(SchemaChanges.checkTableNames(Set.of("temporary_7_2", "temporary_7_3"), prefix))
-                .containsExactly("temporary_7_3");
+        assertThat(checkTableNames("temporary_7_3")).containsExactly("temporary_7_3");
+        assertThat(checkTableNames("temporary_7_2", "temporary_7_3")).containsExactly("temporary_7_3");
     }
 
     @Test
     void rejectsMissingAndDroppedTables() {
-        assertThatThrownBy(() -> SchemaChanges.checkTableNames(Set.of("temporary_7_2"), prefix))
-                .hasMessageContaining("temporary_7_3 is missing");
-        assertThatThrownBy(() -> SchemaChanges.checkTableNames(Set.of("temporary_7_1", "temporary_7_3"), prefix))
+        assertThatThrownBy(() -> checkTableNames("temporary_7_2")).hasMessageContaining("temporary_7_3 is missing");
+        assertThatThrownBy(() -> checkTableNames("temporary_7_1", "temporary_7_3"))
                 .hasMessageContaining("temporary_7_1 exists");
+    }
+
+    private List<String> checkTableNames(String... names) {
+        Differences differences = new Differences();
+        List<String> requiredNames = SchemaChanges.checkTableNames(Set.of(names), prefix, differences);
+        differences.requireNone();
+        return requiredNames;
     }
 }

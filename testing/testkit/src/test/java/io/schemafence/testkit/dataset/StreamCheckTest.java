@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -29,7 +30,25 @@ class StreamCheckTest {
         assertThatThrownBy(() -> checkRows(
                         new StreamPrefix(insertions, 2),
                         applyWrites(insertions, LongStream.of(0, 5)).values()))
-                .hasMessageContaining("1 acknowledged rows of stream 7 are missing, such as row 1");
+                .hasMessageContaining("1 differences")
+                .hasMessageContaining("lacks the acknowledged row 1 of stream 7");
+    }
+
+    @Test
+    void reportsEveryDifferenceExceptThoseOfTheSource() {
+        StreamPrefix prefix = new StreamPrefix(insertions, 5);
+        Differences source = new Differences();
+        assertThatThrownBy(() -> checkRows(
+                        prefix,
+                        applyWrites(insertions, LongStream.of(0, 2, 3, 4)).values(),
+                        source))
+                .hasMessageContaining("row 1 ");
+
+        Differences restored = new Differences(Set.copyOf(source.listDifferences()));
+        assertThatThrownBy(() -> checkRows(
+                        prefix, applyWrites(insertions, LongStream.of(0, 3)).values(), restored))
+                .hasMessageContainingAll("2 differences", "row 2 ", "row 4 ");
+        assertThat(restored.countSourceDifferences()).isEqualTo(1);
     }
 
     @Test
@@ -91,9 +110,14 @@ class StreamCheckTest {
     }
 
     private static long checkRows(StreamPrefix prefix, Collection<StoredRow> rows) {
-        StreamCheck check = new StreamCheck(prefix);
+        return checkRows(prefix, rows, new Differences());
+    }
+
+    private static long checkRows(StreamPrefix prefix, Collection<StoredRow> rows, Differences differences) {
+        StreamCheck check = new StreamCheck(prefix, differences);
         long rowCount = rows.stream().filter(row -> check.checkRow(0, row)).count();
         check.checkCompleteness(tableIndex -> true);
+        differences.requireNone();
         return rowCount;
     }
 

@@ -2,6 +2,7 @@ package io.schemafence.testkit.scale;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemafence.testkit.bench.GarbageCollector;
 import io.schemafence.testkit.dataset.Dataset;
 import java.util.List;
 import java.util.stream.IntStream;

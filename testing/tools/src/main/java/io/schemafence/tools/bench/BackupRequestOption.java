@@ -8,14 +8,19 @@ import io.schemafence.cli.output.JsonTrees;
 import io.schemafence.cli.output.Output;
 import io.schemafence.cli.output.ProgressLine;
 import io.schemafence.protocol.id.BackupId;
+import io.schemafence.repository.Repository;
+import io.schemafence.store.ObjectStore;
+import io.schemafence.testkit.bench.Report;
+import io.schemafence.testkit.bench.Roofline;
+import io.schemafence.testkit.cluster.Cli;
+import io.schemafence.testkit.dataset.Traffic;
 import io.schemafence.testkit.process.Unchecked;
-import io.schemafence.testkit.scale.Ring;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.util.function.Supplier;
 import picocli.CommandLine.Option;
 
-/** Selects how a step requests its backups. */
+/** Selects how a benchmark requests its backups. */
 final class BackupRequestOption {
     @Option(
             names = "--api",
@@ -24,11 +29,22 @@ final class BackupRequestOption {
     boolean usesApi;
 
     /** Each call of the result takes a backup, and returns its document whatever its status. */
-    Supplier<JsonNode> createRequester(Ring ring) {
-        if (!usesApi) {
-            return () -> ring.getCli().run("backup", "--json").parseJson();
+    Supplier<JsonNode> createRequester(Cli cli) {
+        return usesApi
+                ? createApiRequester(createClient(cli))
+                : () -> cli.run("backup", "--json").parseJson();
+    }
+
+    /** First measures the latency of the store in the configuration of {@code cli}. */
+    BackupTimer createTimer(Cli cli, Traffic traffic, Report report, PrintWriter stdout) {
+        try (ObjectStore store =
+                Repository.openStore(Configuration.load(cli.configFile().path()).getRepositorySettings())) {
+            return new BackupTimer(
+                    createRequester(cli), traffic, Roofline.measureRequestSeconds(store), report, stdout);
         }
-        ManagerClient client = createClient(ring);
+    }
+
+    static Supplier<JsonNode> createApiRequester(ManagerClient client) {
         return () -> Unchecked.call(() -> {
             BackupId id = BackupId.generate();
             return client.awaitOperation(
@@ -39,9 +55,8 @@ final class BackupRequestOption {
         });
     }
 
-    static ManagerClient createClient(Ring ring) {
-        return new ManagerClient(
-                Configuration.load(ring.getCli().configFile().path()).getClientSettings(), createSilentOutput());
+    static ManagerClient createClient(Cli cli) {
+        return new ManagerClient(Configuration.load(cli.configFile().path()).getClientSettings(), createSilentOutput());
     }
 
     private static Output createSilentOutput() {

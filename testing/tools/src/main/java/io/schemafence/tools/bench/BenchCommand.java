@@ -1,5 +1,9 @@
 package io.schemafence.tools.bench;
 
+import io.schemafence.testkit.bench.BackupBenchmark;
+import io.schemafence.testkit.bench.BenchmarkEnvironment;
+import io.schemafence.testkit.bench.LoadBenchmark;
+import io.schemafence.testkit.bench.RestoreBenchmark;
 import io.schemafence.testkit.bench.Scenario;
 import picocli.CommandLine.Command;
 
@@ -14,6 +18,8 @@ import picocli.CommandLine.Command;
             BenchCommand.Loaded.class,
             BenchCommand.Faults.class,
             BenchCommand.Restore.class,
+            LargeNodeCommand.class,
+            SlowStoreCommand.class,
             CommandsCommand.class,
             DensityCommand.class,
             HistoryCommand.class,
@@ -25,12 +31,22 @@ public final class BenchCommand {
         Small() {
             super(Scenario.SMALL);
         }
+
+        @Override
+        String runScenario(BenchmarkEnvironment environment) {
+            return new BackupBenchmark(environment).runIncrementalBackups();
+        }
     }
 
     @Command(name = "many-tables", description = "Back up one node with 9,000 tables, of which 3,000 change.")
     static final class ManyTables extends ScenarioCommand {
         ManyTables() {
             super(Scenario.MANY_TABLES);
+        }
+
+        @Override
+        String runScenario(BenchmarkEnvironment environment) {
+            return new BackupBenchmark(environment).runIncrementalBackups();
         }
     }
 
@@ -39,12 +55,22 @@ public final class BenchCommand {
         LargeFiles() {
             super(Scenario.LARGE_FILES);
         }
+
+        @Override
+        String runScenario(BenchmarkEnvironment environment) {
+            return new BackupBenchmark(environment).runFirstBackups();
+        }
     }
 
     @Command(name = "loaded", description = "Measure client latency while three nodes back up under traffic.")
     static final class Loaded extends ScenarioCommand {
         Loaded() {
             super(Scenario.LOADED);
+        }
+
+        @Override
+        String runScenario(BenchmarkEnvironment environment) {
+            return new LoadBenchmark(environment).measureLatency();
         }
     }
 
@@ -53,12 +79,22 @@ public final class BenchCommand {
         Faults() {
             super(Scenario.FAULTS);
         }
+
+        @Override
+        String runScenario(BenchmarkEnvironment environment) {
+            return new LoadBenchmark(environment).measureFaults();
+        }
     }
 
     @Command(name = "restore", description = "Restore 1,000 tables to an empty cluster, and one to the live cluster.")
     static final class Restore extends ScenarioCommand {
         Restore() {
             super(Scenario.RESTORE);
+        }
+
+        @Override
+        String runScenario(BenchmarkEnvironment environment) {
+            return new RestoreBenchmark(environment).runRestores();
         }
     }
 }

@@ -63,6 +63,7 @@ final class HistoryCommand extends Subcommand {
                 directoryOption.getParentDirectory(),
                 0,
                 Duration.ZERO,
+                Duration.ZERO,
                 Map.of("retention.last", Integer.toString(retainedCount)));
         BenchmarkRunner.runBenchmark(getOutput(), settings, environment -> {
             new HistoryBenchmark(environment).runBenchmark(backupCount);

@@ -1,6 +1,8 @@
 package io.schemafence.tools.bench;
 
+import io.schemafence.testkit.bench.GarbageCollector;
 import io.schemafence.testkit.bench.LatencyRatios;
+import io.schemafence.testkit.bench.MachineSampler;
 import io.schemafence.testkit.bench.PauseSchedule;
 import io.schemafence.testkit.bench.Peer;
 import io.schemafence.testkit.bench.ProcessUsage;
@@ -8,11 +10,9 @@ import io.schemafence.testkit.bench.Report;
 import io.schemafence.testkit.bench.TestNodes;
 import io.schemafence.testkit.cluster.ServiceProcess;
 import io.schemafence.testkit.dataset.Dataset;
-import io.schemafence.testkit.dataset.RowChecker;
 import io.schemafence.testkit.dataset.RowClient;
 import io.schemafence.testkit.dataset.StreamPrefix;
 import io.schemafence.testkit.dataset.Traffic;
-import io.schemafence.testkit.scale.GarbageCollector;
 import io.schemafence.testkit.scale.Ring;
 import io.schemafence.testkit.scale.RingFault;
 import io.schemafence.testkit.scale.RingLayout;
@@ -37,7 +37,12 @@ import picocli.CommandLine.Parameters;
 /** The steps of a benchmark on a large ring. docs/benchmarks.md gives their order. */
 @Command(
         name = "ring",
-        subcommands = {RingBackupsCommand.class, RingLatencyCommand.class},
+        subcommands = {
+            RingBackupsCommand.class,
+            RingCheckCommand.class,
+            RingLatencyCommand.class,
+            RingReportCommand.class
+        },
         description =
                 "Run one step of a large test ring on this machine. Its nodes have no authentication: use a private network.")
 final class RingCommand {
@@ -144,6 +149,16 @@ final class RingCommand {
     }
 
     @Command(
+            name = "load",
+            description =
+                    "On every machine: write the rows that its nodes replicate, without coordinators and network.")
+    void loadRows(@Mixin RingOptions options, @Parameters(paramLabel = "ID:TABLES:ROW_BYTES:ROWS") String text)
+            throws IOException {
+        Ring ring = options.openRing();
+        ring.loadRows(options.address, StreamPrefix.parse(ring.getDataset(), text));
+    }
+
+    @Command(
             name = "traffic",
             description =
                     "Write one stream at a fixed rate, with reads and schema changes. Print the time, the acknowledged row count and the schema agreement each second.")
@@ -226,6 +241,18 @@ final class RingCommand {
         }
     }
 
+    @Command(name = "sample", description = "Print this machine's CPU, disk and network counters four times a second.")
+    void sampleMachine(@Mixin RingOptions options, @Parameters(paramLabel = "SECONDS") int seconds)
+            throws IOException, InterruptedException {
+        Ring ring = options.openRing();
+        MachineSampler sampler = new MachineSampler(
+                () -> ring.listRunningNodes(options.address), () -> ring.listRunningServices(options.address));
+        for (int index = 0; index < seconds * 4; index++) {
+            System.out.println(sampler.readSample());
+            Thread.sleep(250);
+        }
+    }
+
     @Command(name = "flush", description = "Flush this machine's nodes.")
     void flushNodes(
             @Mixin RingOptions options,
@@ -249,22 +276,5 @@ final class RingCommand {
                 .toList();
         peers.parallelStream().forEach(Peer::prepareBackup);
         report.measureSeconds(tool + " backup", () -> peers.parallelStream().forEach(Peer::runBackup));
-    }
-
-    @Command(name = "check", description = "Read every row, and compare with the acknowledged rows.")
-    void checkRows(
-            @Mixin RingOptions options,
-            @Mixin RowOptions rows,
-            @Option(names = "--no-counters", description = "Skip the counter table, which recovery points omit.")
-                    boolean countersSkipped)
-            throws IOException {
-        Ring ring = options.openRing();
-        RowChecker checker = new RowChecker(ring.getDataset(), rows.parsePrefixes(ring.getDataset()));
-        try (RowClient client = ring.openClient()) {
-            report.addSample("checked rows", (double)
-                    (countersSkipped
-                            ? checker.checkTablesExceptCounters(client, rows::isInShard)
-                            : checker.checkTables(client, rows::isInShard)));
-        }
     }
 }

@@ -73,7 +73,7 @@ final class RingLatencyCommand implements Callable<Integer> {
                 RowClient client = ring.openClient();
                 Traffic traffic = trafficOptions.startTraffic(client, ring.getDataset())) {
             traffic.setLatencyListener(slowRequests::recordRequest);
-            RingBackupTimer timer = new RingBackupTimer(requestOption.createRequester(ring), traffic, report, stdout);
+            BackupTimer timer = requestOption.createTimer(ring.getCli(), traffic, report, stdout);
             LatencyComparison comparison =
                     new LatencyComparison(traffic, report, new HistogramLogWriter(log)::outputIntervalHistogram);
             Duration window = Duration.ofSeconds(windowSeconds);

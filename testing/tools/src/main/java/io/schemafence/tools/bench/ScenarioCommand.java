@@ -77,7 +77,8 @@ abstract class ScenarioCommand extends Subcommand {
     @Option(
             names = "--write-rate",
             paramLabel = "COUNT",
-            description = "Writes per second under traffic (default: half of the measured peak).")
+            description =
+                    "Writes per second under traffic (default: ${DEFAULT-VALUE}); 0 for half of the measured peak.")
     int writeRate;
 
     @Option(
@@ -85,6 +86,15 @@ abstract class ScenarioCommand extends Subcommand {
             paramLabel = "SECONDS",
             description = "Traffic before each backup (default: ${DEFAULT-VALUE}).")
     int windowSeconds = 30;
+
+    @Option(
+            names = "--store-latency-millis",
+            paramLabel = "MEDIAN",
+            description = "Add a log-normal delay to each store request of the source (default: ${DEFAULT-VALUE}).")
+    int storeLatencyMillis;
+
+    @Mixin
+    BackupRequestOption requestOption = new BackupRequestOption();
 
     @Option(
             names = "--set",
@@ -124,16 +134,17 @@ abstract class ScenarioCommand extends Subcommand {
                 directoryOption.getParentDirectory(),
                 writeRate,
                 Duration.ofSeconds(windowSeconds),
+                Duration.ofMillis(storeLatencyMillis),
                 config);
         BenchmarkRunner.runBenchmark(getOutput(), settings, environment -> {
             environment.start();
+            environment.setRequester(
+                    requestOption.createRequester(environment.getSource().getCli()));
             return runScenario(environment);
         });
         return 0;
     }
 
     /** Returns the name of the main figure. */
-    String runScenario(BenchmarkEnvironment environment) {
-        return scenario.runBenchmark(environment);
-    }
+    abstract String runScenario(BenchmarkEnvironment environment);
 }

@@ -1,4 +1,4 @@
-package io.schemafence.testkit.scale;
+package io.schemafence.testkit.bench;
 
 import java.util.List;
 
