@@ -25,8 +25,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Restores the committed repositories, which every later version must read. Never change them. For a new format, run
  * {@code StoredFormatIT#writeFixture} with {@code -Dschemafence.fixture=NAME}, and add the name below.
  *
- * <p>Commit 883ab03 wrote {@code format-2-released}, and b8f35dc wrote {@code format-3-point-log} and {@code format-2-view-filters}. From the former on,
- * {@code catalog/reserve}, 1 MiB of random bytes, is omitted.
+ * <p>Commit 883ab03 wrote {@code format-2-released}, b8f35dc {@code format-3-point-log} and {@code format-2-view-filters}, and
+ * 6981cac {@code format-4-point-log}. From the first on, {@code catalog/reserve}, 1 MiB of random bytes, is omitted.
  */
 class StoredFormatIT {
     @RegisterExtension
@@ -53,7 +53,8 @@ class StoredFormatIT {
                 "format-2-encrypted",
                 "format-2-released",
                 "format-3-log",
-                "format-3-point-log"
+                "format-3-point-log",
+                "format-4-point-log"
             })
     void restoresARepositoryOfAnEarlierVersion(String name) throws IOException {
         Path fixture = FIXTURE.createDirectory();
