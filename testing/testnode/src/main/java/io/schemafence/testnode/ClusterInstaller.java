@@ -57,7 +57,14 @@ public final class ClusterInstaller implements ClusterInstallerMBean {
                     .addToRackAndDC(nodeId)
                     .join(nodeId);
         }
-        commitWithPlacements(transformer.build().metadata);
+        Keyspaces keyspaces = ClusterMetadata.current().schema.getKeyspaces();
+        KeyspaceMetadata roles = keyspaces
+                .getNullable(SchemaConstants.AUTH_KEYSPACE_NAME)
+                .withSwapped(KeyspaceParams.nts(getDatacenter(), Math.min(3, endpoints.size() + 1)));
+        commitWithPlacements(transformer
+                .with(new DistributedSchema(keyspaces.withAddedOrUpdated(roles)))
+                .build()
+                .metadata);
     }
 
     @Override

@@ -5,7 +5,10 @@ import java.util.Map;
 
 /** Bulk set-up operations. The two installations replace all cluster metadata, so nothing else may change it meanwhile. */
 public interface ClusterInstallerMBean {
-    /** Registers the nodes as joined, with node IDs from 2 in list order. Each endpoint is {@code address:storagePort}. */
+    /**
+     * Registers the nodes as joined, with node IDs from 2 in list order, and gives system_auth three replicas. Each endpoint is
+     * {@code address:storagePort}.
+     */
     void installRing(List<String> endpoints, List<Integer> cqlPorts, List<String> racks, List<List<Long>> tokens);
 
     /** Creates each keyspace with its {@code CREATE TABLE} statements in one log entry. */

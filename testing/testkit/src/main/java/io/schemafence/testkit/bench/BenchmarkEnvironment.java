@@ -341,6 +341,10 @@ public final class BenchmarkEnvironment implements AutoCloseable {
                 .configureNodes(node -> TestNodes.configureNode(node)
                         .heap(settings.shape().heap())
                         .addJvmFlags("-XX:ActiveProcessorCount=" + NODE_PROCESSOR_COUNT));
+        if (settings.scenario().hasTraffic()) {
+            cluster.configureNodes(node -> node.addJvmFlags("-Dcassandra.system_auth.default_rf="
+                    + Math.min(3, settings.shape().nodeCount())));
+        }
         if (settings.scenario() == Scenario.LARGE_NODE) {
             cluster.configureNodes(node -> TestNodes.configureFullSizeNode(
                             node, settings.shape().heap(), GarbageCollector.G1)

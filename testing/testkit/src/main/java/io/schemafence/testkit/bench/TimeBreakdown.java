@@ -42,6 +42,7 @@ public final class TimeBreakdown {
         if (!breakdown.steps.isEmpty()) {
             breakdown.addPhases();
             breakdown.addDurations();
+            breakdown.addManagerSteps();
             if (!machines.isEmpty()) {
                 breakdown.addMachineUsage(machines);
             }
@@ -91,6 +92,19 @@ public final class TimeBreakdown {
                     Quantiles.median().compute(durations),
                     Quantiles.percentiles().index(99).compute(durations));
         }
+    }
+
+    private void addManagerSteps() {
+        addHeader("Seconds of the manager in a step", "Median backup (worst)");
+        backups.stream()
+                .flatMap(timed -> timed.backup().path("step_millis").propertyStream())
+                .map(Map.Entry::getKey)
+                .distinct()
+                .forEach(step -> addLine(
+                        "| %s | %s |",
+                        step,
+                        summarizeBackups(timed ->
+                                timed.backup().path("step_millis").path(step).asDouble() / 1e3)));
     }
 
     private void addMachineUsage(List<List<MachineSample>> machines) {

@@ -14,7 +14,7 @@ import java.util.Map;
 public record TimedBackup(long requestUnixMillis, double seconds, double storeRequestSeconds, JsonNode backup) {
     /** Returns the names of the steps that nodes report, in their order. */
     List<String> listSteps() {
-        return backup.at("/nodes/0/step_seconds")
+        return backup.at("/nodes/0/step_millis")
                 .propertyStream()
                 .filter(step -> step.getValue().isNumber())
                 .map(Map.Entry::getKey)
@@ -27,7 +27,7 @@ public record TimedBackup(long requestUnixMillis, double seconds, double storeRe
 
     /** Returns when {@code node} ended {@code step}, in seconds since the manager began the backup. */
     static double getEndSeconds(JsonNode node, String step) {
-        return node.path("step_seconds").path(step).asDouble();
+        return node.path("step_millis").path(step).asDouble() / 1e3;
     }
 
     /** Returns when {@code percent} of the saved nodes had ended {@code step}. */
