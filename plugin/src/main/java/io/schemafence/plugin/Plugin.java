@@ -126,10 +126,12 @@ public final class Plugin implements AutoCloseable {
                 new NodeStateReader(fingerprint, machineId, replica::getDiskMarks, replica::readReport);
         methods.register(
                 PluginMethods.GET_NODE_STATE,
-                request -> fillRecords.addUnfinishedFills(states.readState(request).toBuilder()
-                        .addAllUnaffectedTableIds(
-                                log.getPlanner().getGenerations().listUnaffectedTables(request.getPurgesList()))
-                        .build()));
+                request -> request.getProbe()
+                        ? NodeStateReader.answerProbe()
+                        : fillRecords.addUnfinishedFills(states.readState(request).toBuilder()
+                                .addAllUnaffectedTableIds(
+                                        log.getPlanner().getGenerations().listUnaffectedTables(request.getPurgesList()))
+                                .build()));
         methods.register(PluginMethods.READ_ROLES, PeerRoleReader::readRoles);
         methods.register(PluginMethods.CAPTURE_SCHEMA, new SchemaCapture(converter, placements)::captureSchema);
         methods.register(PluginMethods.SAMPLE_CLIENT_LATENCY, request -> ClientLatency.readSample());

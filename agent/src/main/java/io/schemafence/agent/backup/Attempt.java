@@ -210,7 +210,8 @@ final class Attempt {
                     .addAllIncludes(request.getIncludesList())
                     .addAllExcludes(request.getExcludesList())
                     .setExcludesOtherCase(request.getExcludesOtherCase());
-            plan.findCutRequest().ifPresent(snapshotRequest::setCut);
+            plan.findCutRequest()
+                    .ifPresent(cut -> snapshotRequest.setCut(cut.toBuilder().setMaxPinBytes(request.getMaxPinBytes())));
             NodeSnapshot snapshot = context.snapshots().createSnapshot(scope.hostId(), snapshotRequest);
             pinned.complete(snapshot);
             long pinnedMillis = age.elapsed().toMillis();

@@ -10,15 +10,29 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
+import org.apache.cassandra.schema.DistributedSchema;
 import org.apache.cassandra.schema.KeyspaceMetadata;
+import org.apache.cassandra.schema.TableId;
 import org.apache.cassandra.schema.TableMetadata;
 
-/** Divides tables into those that a base and the log up to {@code cut} describe, and those that need a snapshot. */
-public record BasePlan(LogCut cut, List<ReusedTable> reusedTables, List<Fallback> fallbacks) {
+/**
+ * Divides tables into those that a base and the log up to {@code cut} describe, and those that need a snapshot.
+ *
+ * @param schema has the definition of each reused table, with every column of the records up to the cut
+ * @param unchangedCount the reused tables that are not among {@code reusedTables}, because their stored entries are complete
+ * @param absentBaseIds the tables that have a known base, and that do not exist or are not selected
+ */
+public record BasePlan(
+        LogCut cut,
+        DistributedSchema schema,
+        int unchangedCount,
+        List<ReusedTable> reusedTables,
+        List<Fallback> fallbacks,
+        List<TableId> absentBaseIds) {
     private static final int MAX_NAME_COUNT = 10;
 
     /**
-     * The definition has every column of the records up to the cut. If it has no restore mark, {@code base} has every import.
+     * If the definition has no restore mark, {@code base} has every import.
      *
      * @param base the known base together with {@code addedSstables}
      */
@@ -40,9 +54,12 @@ public record BasePlan(LogCut cut, List<ReusedTable> reusedTables, List<Fallback
         return fallbacks.stream().anyMatch(fallback -> fallback.newBase().isPresent());
     }
 
+    public BasePlan withTables(List<ReusedTable> otherReusedTables, List<Fallback> otherFallbacks) {
+        return new BasePlan(cut, schema, unchangedCount, otherReusedTables, otherFallbacks, absentBaseIds);
+    }
+
     public BasePlan discardNewBases() {
-        return new BasePlan(
-                cut,
+        return withTables(
                 reusedTables,
                 fallbacks.stream()
                         .map(fallback -> new Fallback(fallback.table(), fallback.cause(), Optional.empty()))

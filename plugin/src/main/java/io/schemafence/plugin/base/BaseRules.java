@@ -73,7 +73,13 @@ public final class BaseRules {
 
     /** Returns whether a renewal must start, so that it ends before a base of age {@code baseAge} expires. */
     static boolean isExpiring(TableMetadata table, Duration baseAge) {
-        return isExpired(table, baseAge.plus(Comparators.min(baseAge, RENEWAL_MARGIN)));
+        return baseAge.compareTo(computeRenewalAge(table)) > 0;
+    }
+
+    /** Returns the age above which a base {@link #isExpiring}. */
+    static Duration computeRenewalAge(TableMetadata table) {
+        Duration gcGrace = Duration.ofSeconds(table.params.gcGraceSeconds);
+        return Comparators.max(gcGrace.dividedBy(2), gcGrace.minus(RENEWAL_MARGIN));
     }
 
     /** Returns whether {@code notification} reports a change of the table's rows that neither the log nor an added SSTable describes. */

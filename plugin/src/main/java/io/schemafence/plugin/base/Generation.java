@@ -11,6 +11,7 @@ final class Generation {
     private final long randomValue;
     private final AddedSstables additions = new AddedSstables();
     private volatile boolean mayHaveUnloggedStream;
+    private volatile boolean ended;
 
     private Generation(boolean mayHaveUnloggedStream) {
         this(ThreadLocalRandom.current().nextLong(), mayHaveUnloggedStream);
@@ -39,6 +40,15 @@ final class Generation {
 
     Generation createNext() {
         return new Generation(mayHaveUnloggedStream);
+    }
+
+    /** Must be called whenever this ceases to be the generation of its table. */
+    void end() {
+        ended = true;
+    }
+
+    boolean hasEnded() {
+        return ended;
     }
 
     AddedSstables getAdditions() {

@@ -176,8 +176,9 @@ final class PurgedTombstones {
 
     /** Returns empty if the node has purged nothing since {@code startNanos}, a value of {@link System#nanoTime}. */
     Optional<Long> findMaxPurgedTimestamp(long startNanos) {
-        return Optional.of(maxPurgedTimestamp)
-                .filter(timestamp -> timestamp != NO_PURGE && lastPurgeNanos - startNanos >= 0);
+        return maxPurgedTimestamp != NO_PURGE && lastPurgeNanos - startNanos >= 0
+                ? Optional.of(maxPurgedTimestamp)
+                : Optional.empty();
     }
 
     /** Covers every write that the node has acknowledged before the call. */

@@ -1,5 +1,7 @@
 package io.schemafence.plugin.base;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.MapMaker;
 import com.google.protobuf.ByteString;
 import io.schemafence.plugin.log.MutationLog;
@@ -7,6 +9,7 @@ import io.schemafence.plugin.node.OrphanedIndexFiles;
 import io.schemafence.plugin.node.PluginThreads;
 import io.schemafence.plugin.node.TableStores;
 import io.schemafence.plugin.schema.SchemaConverter;
+import io.schemafence.protocol.format.TableBase;
 import io.schemafence.protocol.log.FallbackCause;
 import io.schemafence.protocol.log.SealedTable;
 import io.schemafence.protocol.log.TablePurge;
@@ -75,6 +78,36 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
         }));
     }
 
+    /** Returns empty if {@code generation} is no longer that of {@code table}. {@code base} has {@code additionCount} of its additions. */
+    synchronized Optional<ReuseEvidence> collectEvidence(
+            String logId, TableMetadata table, Generation generation, long additionCount, TableBase base) {
+        return findTracker(table)
+                .filter(tracker -> generation.equals(generations.get(tracker)))
+                .map(tracker -> new ReuseEvidence(
+                        logId,
+                        tracker.cfstore,
+                        generation,
+                        additionCount,
+                        requireNonNull(purges.get(tracker)),
+                        base.getPinnedAtNanos(),
+                        base.getPinnedAtNanos()
+                                + BaseRules.computeRenewalAge(table).toNanos()));
+    }
+
+    /**
+     * Polls what {@link #readGeneration} and {@link #findPurge} read, without their lookups.
+     *
+     * @param baseStartNanos when the base was pinned, as a value of {@link System#nanoTime}
+     */
+    @SuppressWarnings("ReferenceEquality")
+    synchronized boolean isUnchanged(TableMetadata table, ReuseEvidence evidence, long baseStartNanos) {
+        return TableStores.findStore(table.keyspace, table.id) == evidence.store()
+                && !evidence.generation().hasEnded()
+                && evidence.generation().getAdditions().getCount() == evidence.additionCount()
+                && !evidence.tombstones().mayHideWrite(evidence.store().getTracker())
+                && evidence.tombstones().findMaxPurgedTimestamp(baseStartNanos).isEmpty();
+    }
+
     /** A write causes no notification, so this precedes each use of a generation. */
     private synchronized void endGenerationIfWriteIsHidden(Tracker tracker) {
         updatePurges(tracker, tombstones -> {
@@ -116,7 +149,8 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
     /** The caller must then account for the time since the seal, or call {@link #invalidateBases}. */
     public synchronized void resumeGeneration(Tracker tracker, SealedTable sealed) {
         observeTable(tracker);
-        generations.put(tracker, Generation.resumeGeneration(sealed));
+        Optional.ofNullable(generations.put(tracker, Generation.resumeGeneration(sealed)))
+                .ifPresent(Generation::end);
         updatePurges(tracker, tombstones -> tombstones.resumeState(sealed));
     }
 
@@ -249,7 +283,10 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
     }
 
     private synchronized void startGeneration(Tracker tracker, UnaryOperator<Generation> successor) {
-        generations.computeIfPresent(tracker, (unused, generation) -> successor.apply(generation));
+        generations.computeIfPresent(tracker, (unused, generation) -> {
+            generation.end();
+            return successor.apply(generation);
+        });
         updatePurges(tracker, tombstones -> tombstones.clearPurges(tracker));
     }
 
@@ -265,6 +302,7 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
 
     private synchronized void removeGenerations() {
         generations.keySet().forEach(tracker -> tracker.unsubscribe(this));
+        generations.values().forEach(Generation::end);
         generations.clear();
         purges.clear();
     }

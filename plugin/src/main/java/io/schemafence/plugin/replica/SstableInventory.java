@@ -33,8 +33,10 @@ import org.apache.cassandra.notifications.MemtableRenewedNotification;
 import org.apache.cassandra.notifications.SSTableAddedNotification;
 import org.apache.cassandra.notifications.SSTableListChangedNotification;
 import org.apache.cassandra.notifications.SSTableRepairStatusChanged;
+import org.apache.cassandra.schema.DistributedSchema;
 import org.apache.cassandra.service.StorageService;
 import org.apache.cassandra.tcm.ClusterMetadata;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Appends each change of the node's SSTables to a file, from which the next plugin instance learns what must exist.
@@ -53,11 +55,16 @@ public final class SstableInventory implements INotificationConsumer, AutoClosea
     private final Path file;
     private final ScrubMonitor scrubs;
     private long bytesUntilRewrite;
+    private @Nullable DistributedSchema watchedSchema;
 
     private static final class WatchedTable {
         final ColumnFamilyStore store;
         final long epoch;
-        boolean unflushed;
+        volatile boolean unflushed;
+
+        /** The current memtable, if it was empty when it was last checked. No notification reports its first write. */
+        volatile @Nullable Memtable emptyMemtable;
+
         OptionalLong dirtySinceNanos = OptionalLong.empty();
         /** The memtable's at {@code dirtySinceNanos}. */
         long minTimestamp;
@@ -74,7 +81,25 @@ public final class SstableInventory implements INotificationConsumer, AutoClosea
     }
 
     /** Subscribes to new tables, records which tables have unflushed writes, and rewrites a file that has grown. */
+    @SuppressWarnings("ReferenceEquality") // Epochs share an unchanged DistributedSchema object.
     void refreshInventory(ClusterMetadata metadata) throws IOException {
+        if (metadata.schema != watchedSchema) {
+            watchTables(metadata);
+            watchedSchema = metadata.schema;
+        }
+        for (WatchedTable table : tables.values()) {
+            Memtable memtable = table.emptyMemtable;
+            if (!table.unflushed && (memtable == null || memtable.operationCount() > 0)) {
+                checkMemtable(table);
+            }
+        }
+        if (needsRewrite()) {
+            rewriteFile();
+        }
+    }
+
+    /** A node creates and invalidates the stores of an epoch before it publishes that epoch. */
+    private void watchTables(ClusterMetadata metadata) {
         tables.values().removeIf(table -> !table.store.isValid());
         LocalReplica.streamKeyspaces(metadata)
                 .map(keyspace -> metadata.schema.getKeyspace(keyspace.name))
@@ -82,10 +107,6 @@ public final class SstableInventory implements INotificationConsumer, AutoClosea
                 .flatMap(keyspace -> keyspace.getColumnFamilyStores().stream())
                 .filter(store -> !tables.containsKey(store.getTracker()))
                 .forEach(store -> watchTable(store, metadata.epoch.getEpoch()));
-        tables.values().forEach(this::checkMemtable);
-        if (needsRewrite()) {
-            rewriteFile();
-        }
     }
 
     /** The loss in a scrub is durable before the inventory forgets the scrubbed file. */
@@ -103,6 +124,8 @@ public final class SstableInventory implements INotificationConsumer, AutoClosea
 
     /** A failure here would fail Cassandra's flush or compaction, so it only causes a rewrite. */
     private synchronized void recordNotification(WatchedTable table, INotification notification) {
+        // Each replacement of the memtable is followed by a notification.
+        table.emptyMemtable = null;
         try {
             if (notification instanceof SSTableAddedNotification added) {
                 added.memtable().ifPresent(memtable -> markFlushed(table));
@@ -187,14 +210,16 @@ public final class SstableInventory implements INotificationConsumer, AutoClosea
 
     /** Accord replays its own journal, and without a flush. A stream updates views without the commit log, and does not flush them. */
     private synchronized void checkMemtable(WatchedTable table) {
+        Memtable memtable = table.store.getCurrentMemtable();
+        // Empty updates make a memtable dirty, but its flush writes no file.
+        boolean isEmpty = memtable.operationCount() == 0;
+        table.emptyMemtable = isEmpty ? memtable : null;
         if (table.unflushed
                 || table.store.metadata().requiresAccordSupport()
                 || table.store.metadata().isView()) {
             return;
         }
-        Memtable memtable = table.store.getCurrentMemtable();
-        // Empty updates make a memtable dirty, but its flush writes no file.
-        if (memtable.operationCount() == 0) {
+        if (isEmpty) {
             table.dirtySinceNanos = OptionalLong.empty();
         } else if (table.dirtySinceNanos.isEmpty()) {
             table.dirtySinceNanos = OptionalLong.of(System.nanoTime());

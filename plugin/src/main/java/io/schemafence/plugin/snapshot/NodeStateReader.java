@@ -6,31 +6,23 @@ import com.google.protobuf.ByteString;
 import io.schemafence.plugin.node.ClusterMembers;
 import io.schemafence.plugin.node.PluginDirectory;
 import io.schemafence.plugin.node.TableStores;
-import io.schemafence.plugin.schema.SchemaConverter;
+import io.schemafence.plugin.node.WeakWrites;
 import io.schemafence.plugin.transaction.TransactionFinisher;
 import io.schemafence.protocol.fill.RestoreProtocol;
 import io.schemafence.protocol.format.DataGapReport;
 import io.schemafence.protocol.plugin.BackupProtocol;
 import io.schemafence.protocol.plugin.ClusterMember;
-import io.schemafence.protocol.plugin.CommitLogOffset;
 import io.schemafence.protocol.plugin.CoordinatedTruncations;
 import io.schemafence.protocol.plugin.DiskMark;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.NodeStateRequest;
 import io.schemafence.protocol.plugin.TruncationRecord;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.UUID;
 import java.util.function.Supplier;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.db.ColumnFamilyStore;
-import org.apache.cassandra.db.SystemKeyspace;
 import org.apache.cassandra.db.commitlog.CommitLog;
-import org.apache.cassandra.db.commitlog.CommitLogPosition;
-import org.apache.cassandra.schema.KeyspaceMetadata;
-import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.service.StorageService;
 import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.utils.FBUtilities;
@@ -41,6 +33,7 @@ public final class NodeStateReader {
     /** Bounds the size of a state. An older truncation only makes a backup repeat its snapshots. */
     private static final long RECENT_TRUNCATION_MILLIS = 600_000;
 
+    private final WeakWrites weakWrites = new WeakWrites();
     private final ByteString fingerprint;
     private final String machineId;
     private final Supplier<List<DiskMark>> diskMarks;
@@ -68,13 +61,22 @@ public final class NodeStateReader {
                         String.valueOf(ClusterMetadata.current().myNodeState()));
     }
 
+    /** See {@code NodeStateRequest.probe}. */
+    public static NodeState answerProbe() {
+        ClusterMetadata metadata = ClusterMetadata.current();
+        return NodeState.newBuilder()
+                .setHostId(ClusterMembers.describeMember(metadata, metadata.myNodeId())
+                        .getHostId())
+                .build();
+    }
+
     public NodeState readState(NodeStateRequest request) {
         DataGapReport gaps = dataGaps.get();
         ClusterMetadata metadata = ClusterMetadata.current();
         ClusterMember self =
                 ClusterMembers.describeMember(metadata, metadata.myNodeId()).build();
         CoordinatedTruncations.Builder coordinated = TruncationRequests.readRequests(metadata);
-        List<TruncationRecord> truncations = readTruncations(metadata);
+        List<TruncationRecord> truncations = TruncationRecords.readRecords(metadata);
         Hasher digest = Hashing.sha256().newHasher();
         truncations.forEach(truncation -> digest.putBytes(truncation.toByteArray()));
         NodeState.Builder state = NodeState.newBuilder()
@@ -96,8 +98,9 @@ public final class NodeStateReader {
                 .setNodeFingerprint(fingerprint)
                 .setProcessStartMillis(TransactionFinisher.getProcessStartMillis())
                 .setCoordinatedTruncations(coordinated)
-                .setCommitLogEnd(convertPosition(CommitLog.instance.getCurrentPosition()))
+                .setCommitLogEnd(TruncationRecords.convertPosition(CommitLog.instance.getCurrentPosition()))
                 .addAllEmptyTableIds(listEmptyTables(metadata, truncations))
+                .setHasWritesBelowQuorum(weakWrites.hasRecentWrite(System.nanoTime()))
                 .setMachineId(machineId)
                 .addAllDiskMarks(diskMarks.get())
                 .setTruncationDigest(ByteString.copyFrom(digest.hash().asBytes()));
@@ -115,33 +118,6 @@ public final class NodeStateReader {
                     .forEach(member -> member.setTransactionUse(use));
         });
         return state.build();
-    }
-
-    private static List<TruncationRecord> readTruncations(ClusterMetadata metadata) {
-        Map<UUID, TruncationRecord> truncations = new TreeMap<>();
-        for (KeyspaceMetadata keyspace : metadata.schema.getKeyspaces()) {
-            for (TableMetadata table : keyspace.tablesAndViews()) {
-                long truncatedAt = SystemKeyspace.getTruncatedAt(table.id);
-                CommitLogPosition position = SystemKeyspace.getTruncatedPosition(table.id);
-                if (truncatedAt != Long.MIN_VALUE && position != null) {
-                    truncations.put(
-                            table.id.asUUID(),
-                            TruncationRecord.newBuilder()
-                                    .setTableId(SchemaConverter.convertId(table.id))
-                                    .setTruncatedAtMillis(truncatedAt)
-                                    .setDiscardedEnd(convertPosition(position))
-                                    .build());
-                }
-            }
-        }
-        return List.copyOf(truncations.values());
-    }
-
-    private static CommitLogOffset convertPosition(CommitLogPosition position) {
-        return CommitLogOffset.newBuilder()
-                .setSegmentId(position.segmentId)
-                .setOffset(position.position)
-                .build();
     }
 
     private static List<ByteString> listEmptyTables(ClusterMetadata metadata, List<TruncationRecord> truncations) {

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.apache.cassandra.schema.DistributedSchema;
 import org.apache.cassandra.schema.KeyspaceMetadata;
 import org.apache.cassandra.schema.TableMetadata;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ final class Snapshot {
     private final Map<Long, Pin> pins = new LinkedHashMap<>();
     private final Map<UUID, PinnedDefinition> definitions = new HashMap<>();
     private final List<Runnable> endActions = new ArrayList<>();
+    private DistributedSchema cutSchema = DistributedSchema.empty();
     private volatile long renewedAtNanos = System.nanoTime();
     private volatile @Nullable PluginException endReason;
 
@@ -79,6 +81,12 @@ final class Snapshot {
         tablePins.clear();
     }
 
+    /** Supplies the definitions of the reused tables that are not passed to {@link #addTable}. */
+    synchronized void setCutSchema(DistributedSchema schema) {
+        checkActive();
+        cutSchema = schema;
+    }
+
     /** Runs {@code action} when the snapshot ends, or now if it has ended. */
     synchronized void runAtEnd(Runnable action) {
         if (endReason == null) {
@@ -103,7 +111,14 @@ final class Snapshot {
     }
 
     synchronized PinnedDefinition getDefinition(UUID tableId) {
-        return requireFound(definitions.get(tableId), "table", tableId);
+        PinnedDefinition pinned = definitions.get(tableId);
+        TableMetadata reused = cutSchema.getTableMetadata(org.apache.cassandra.schema.TableId.fromUUID(tableId));
+        return requireFound(
+                pinned == null && reused != null
+                        ? new PinnedDefinition(cutSchema.getKeyspaceMetadata(reused.keyspace), reused)
+                        : pinned,
+                "table",
+                tableId);
     }
 
     synchronized PinnedEntry describeEntry(long handle) {
@@ -124,6 +139,7 @@ final class Snapshot {
             pins.values().forEach(Pin::release);
             pins.clear();
             definitions.clear();
+            cutSchema = DistributedSchema.empty();
             endActions.forEach(Runnable::run);
             endActions.clear();
             result.complete(PinnedSnapshot.getDefaultInstance());

@@ -2,6 +2,7 @@ package io.schemafence.plugin.snapshot;
 
 import com.google.protobuf.Empty;
 import io.schemafence.plugin.base.BasePlanner;
+import io.schemafence.plugin.base.KnownBases;
 import io.schemafence.plugin.memtable.MemtableCapture;
 import io.schemafence.plugin.node.DrainHook;
 import io.schemafence.plugin.node.OrphanedIndexFiles;
@@ -32,7 +33,6 @@ import java.util.concurrent.locks.StampedLock;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.cassandra.concurrent.ScheduledExecutors;
-import org.apache.cassandra.tcm.ClusterMetadata;
 
 /** Serves the snapshot calls. */
 public final class SnapshotHandlers implements AutoCloseable {
@@ -101,16 +101,14 @@ public final class SnapshotHandlers implements AutoCloseable {
         methods.register(PluginMethods.FINISH_TRANSACTIONS, request -> {
             TableSelection selection = new TableSelection(request.getIncludesList(), request.getExcludesList());
             return TransactionFinisher.finishTransactions(
-                    metadata -> SnapshotProcedure.selectTables(metadata, selection),
+                    metadata -> TableFilters.listTables(
+                            metadata.schema, TableFilters.createFilter(metadata.schema, selection, false)),
                     logSummary,
                     request.getSkipAccord(),
                     Duration.ofMillis(request.getTimeoutMillis()));
         });
         methods.register(PluginMethods.CREATE_SNAPSHOT, request -> callWithPinningLock(() -> createSnapshot(request)));
-        methods.register(
-                PluginMethods.LIST_FALLBACK_TABLES,
-                request -> planner.listFallbackTables(
-                        request, SnapshotProcedure.filterTables(ClusterMetadata.current(), planner::isLogged)));
+        methods.register(PluginMethods.LIST_FALLBACK_TABLES, planner::listFallbackTables);
         methods.register(PluginMethods.DESCRIBE_ENTRIES, this::describeEntries);
         methods.register(PluginMethods.GET_DEFINITIONS, this::getDefinitions);
         methods.register(
@@ -140,10 +138,12 @@ public final class SnapshotHandlers implements AutoCloseable {
         if (request.getLeaseMillis() <= 0) {
             throw new IllegalArgumentException("lease_millis must be positive, but is " + request.getLeaseMillis());
         }
+        // Before the attempt exists, so that the agent can repeat it with all of its bases.
+        KnownBases bases = planner.registerBases(request.getCut());
         Snapshot candidate = new Snapshot(request);
         Snapshot snapshot = snapshots.addIfAbsent(new AttemptId(request.getAttemptId()), candidate);
         if (snapshot == candidate) {
-            fillSnapshot(snapshot);
+            fillSnapshot(snapshot, bases);
         }
         PinnedSnapshot result = snapshot.getResult().join();
         snapshot.checkActive();
@@ -151,11 +151,13 @@ public final class SnapshotHandlers implements AutoCloseable {
         return result;
     }
 
-    private void fillSnapshot(Snapshot snapshot) {
+    private void fillSnapshot(Snapshot snapshot, KnownBases bases) {
         try {
             snapshot.checkActive();
-            PinnedSnapshot result =
-                    procedure.pinTables(snapshot).setInstanceId(instanceId).build();
+            PinnedSnapshot result = procedure
+                    .pinTables(snapshot, bases)
+                    .setInstanceId(instanceId)
+                    .build();
             snapshot.renewLease();
             snapshot.getResult().complete(result);
         } catch (RuntimeException | Error e) {

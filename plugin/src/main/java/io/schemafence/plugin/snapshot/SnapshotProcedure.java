@@ -1,8 +1,9 @@
 package io.schemafence.plugin.snapshot;
 
 import com.google.common.collect.Collections2;
-import com.google.protobuf.ByteString;
 import io.schemafence.plugin.base.BasePlan;
+import io.schemafence.plugin.base.KnownBases;
+import io.schemafence.plugin.base.TableFilter;
 import io.schemafence.plugin.memtable.MemtableCapture;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.format.TableDefinition;
@@ -12,13 +13,10 @@ import io.schemafence.protocol.plugin.PinnedSnapshot;
 import io.schemafence.protocol.plugin.PluginException;
 import io.schemafence.protocol.selection.TableSelection;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
-import org.apache.cassandra.schema.KeyspaceMetadata;
-import org.apache.cassandra.schema.SchemaConstants;
+import java.util.function.Supplier;
 import org.apache.cassandra.schema.TableId;
 import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.tcm.ClusterMetadata;
@@ -44,12 +42,18 @@ final class SnapshotProcedure implements AutoCloseable {
         this.converter = converter;
     }
 
-    PinnedSnapshot.Builder pinTables(Snapshot snapshot) {
+    /** {@code bases} are those that the snapshot's request describes. */
+    PinnedSnapshot.Builder pinTables(Snapshot snapshot, KnownBases bases) {
         boolean wasReady = NodeStateReader.isReady();
         ClusterMetadata start = ClusterMetadata.current();
-        List<TableMetadata> tables = listRequestedTables(start, snapshot);
-        Optional<BasePlan> plan = cuts.startCut(snapshot, tables);
-        Set<TableId> droppedIds = pinData(snapshot, tables, plan);
+        CreateSnapshotRequest request = snapshot.getRequest();
+        TableFilter filter = TableFilters.createFilter(
+                start.schema,
+                new TableSelection(request.getIncludesList(), request.getExcludesList()),
+                request.getExcludesOtherCase());
+        Optional<CutProcedure.Cut> cut = cuts.startCut(snapshot, bases, start.schema, filter);
+        Set<TableId> droppedIds =
+                pinData(snapshot, cut.map(CutProcedure.Cut::plan), () -> TableFilters.listTables(start.schema, filter));
         PinnedSnapshot.Builder result = PinnedSnapshot.newBuilder()
                 .setStartEpoch(start.epoch.getEpoch())
                 .setEpoch(ClusterMetadata.current().epoch.getEpoch())
@@ -65,16 +69,13 @@ final class SnapshotProcedure implements AutoCloseable {
                         .setRestoreId(definition.getFillingRestoreId());
             }
         }
-        plan.ifPresent(value -> result.setCutResult(cuts.describeCut(snapshot, value, droppedIds))
-                .addAllPurges(value.listPurges()));
-        if (snapshot.getRequest().getCut().getPoint()) {
-            result.getCutResultBuilder().addAllUnsavedTableIds(PointTables.listUnsavedIds(tables, plan.orElseThrow()));
-        }
+        cut.ifPresent(value -> result.setCutResult(cuts.describeCut(snapshot, value, droppedIds))
+                .addAllPurges(value.plan().listPurges()));
         return result;
     }
 
     /** Returns the tables that are being dropped. A renewal for a log that has ended pins nothing. */
-    private Set<TableId> pinData(Snapshot snapshot, List<TableMetadata> tables, Optional<BasePlan> plan) {
+    private Set<TableId> pinData(Snapshot snapshot, Optional<BasePlan> plan, Supplier<List<TableMetadata>> tables) {
         Optional<List<TablePinner.Task>> tasks = plan.map(value -> CutProcedure.listTasks(snapshot, value));
         if (snapshot.isRenewal()) {
             return renewalWorkers.pinTables(snapshot, tasks.orElse(List.of()), Duration.ZERO);
@@ -93,66 +94,10 @@ final class SnapshotProcedure implements AutoCloseable {
         }
         return backupWorkers.pinTables(
                 snapshot,
-                tables.stream()
+                tables.get().stream()
                         .map(table -> new TablePinner.Task(table, true, Optional.empty()))
                         .toList(),
                 Duration.ZERO);
-    }
-
-    private static List<TableMetadata> listRequestedTables(ClusterMetadata metadata, Snapshot snapshot) {
-        CreateSnapshotRequest request = snapshot.getRequest();
-        if (!snapshot.isRenewal()) {
-            TableSelection selection = new TableSelection(request.getIncludesList(), request.getExcludesList());
-            return selectTables(metadata, selection).stream()
-                    .filter(table ->
-                            !request.getExcludesOtherCase() || !isExcludedInOtherCase(metadata, selection, table))
-                    .toList();
-        }
-        Set<ByteString> tableIds = Set.copyOf(request.getCut().getRefreshTableIdsList());
-        return filterTables(metadata, table -> true).stream()
-                .filter(table -> tableIds.contains(SchemaConverter.convertId(table.id)))
-                .toList();
-    }
-
-    static List<TableMetadata> selectTables(ClusterMetadata metadata, TableSelection selection) {
-        return filterTables(
-                metadata,
-                table -> selection.selectsRows(table.keyspace, table.name)
-                        && (!table.isView() || selection.matches(table.keyspace, getBaseTableName(metadata, table))));
-    }
-
-    private static boolean isExcludedInOtherCase(
-            ClusterMetadata metadata, TableSelection selection, TableMetadata table) {
-        Predicate<String> isExcluded =
-                name -> selection.findExcludeInOtherCase(table.keyspace, name).isPresent();
-        return !SchemaConstants.isSystemKeyspace(table.keyspace)
-                && (isExcluded.test(table.name)
-                        || (table.isView() && isExcluded.test(getBaseTableName(metadata, table))));
-    }
-
-    private static String getBaseTableName(ClusterMetadata metadata, TableMetadata view) {
-        return metadata.schema
-                .getKeyspaceMetadata(view.keyspace)
-                .views
-                .get(view.name)
-                .orElseThrow()
-                .baseTableName;
-    }
-
-    /** Returns the tables of system_auth, and the other replicated tables that {@code filter} accepts. */
-    static List<TableMetadata> filterTables(ClusterMetadata metadata, Predicate<TableMetadata> filter) {
-        List<TableMetadata> tables = new ArrayList<>();
-        for (KeyspaceMetadata keyspace : metadata.schema.getKeyspaces()) {
-            if (keyspace.params.replication.isMeta() || keyspace.params.replication.isLocal()) {
-                continue;
-            }
-            for (TableMetadata table : keyspace.tablesAndViews()) {
-                if (keyspace.name.equals(SchemaConstants.AUTH_KEYSPACE_NAME) || filter.test(table)) {
-                    tables.add(table);
-                }
-            }
-        }
-        return tables;
     }
 
     @Override

@@ -3,10 +3,12 @@ package io.schemafence.plugin.transaction;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import java.lang.reflect.Method;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
@@ -66,13 +68,32 @@ public final class PaxosProposals {
                     .map(name -> TableId.fromString(name.group(1)))
                     .collect(Collectors.toSet()));
 
+    private static volatile boolean hadState;
+
+    /** The operation count of each memtable of system.paxos before the last scan, which found no row of another table. */
+    private static volatile Map<Long, Long> scannedOperationCounts = Map.of();
+
     private PaxosProposals() {}
 
-    /** Returns whether the node has Paxos state for any table but the metadata log. It reads no file. */
+    /** Returns whether the node has, or once had, Paxos state for any table but the metadata log. It reads no file. */
     static boolean hasState() {
+        if (hadState) {
+            return true;
+        }
         TableId logTableId = DistributedMetadataLogKeyspace.LOG_TABLE_ID;
-        return !visitUnflushedRows((key, row) -> PaxosRows.getTableId(row).equals(logTableId))
-                || !listFlushedTables().stream().allMatch(logTableId::equals);
+        // A write is counted after it is applied and before it is acknowledged.
+        Map<Long, Long> operationCounts = Streams.stream(
+                        getStore().getTracker().getView().getAllMemtables())
+                .collect(Collectors.toMap(Memtable::getMemtableId, Memtable::operationCount));
+        if ((operationCounts.equals(scannedOperationCounts)
+                        || visitUnflushedRows(
+                                (key, row) -> PaxosRows.getTableId(row).equals(logTableId)))
+                && listFlushedTables().stream().allMatch(logTableId::equals)) {
+            scannedOperationCounts = operationCounts;
+            return false;
+        }
+        hadState = true;
+        return true;
     }
 
     /** Returns the tables for which the node has, or once had, Paxos state. It reads no file. */

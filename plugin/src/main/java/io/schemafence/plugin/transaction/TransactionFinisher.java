@@ -2,6 +2,7 @@ package io.schemafence.plugin.transaction;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.MapMaker;
 import io.schemafence.plugin.metadata.SchemaBarrier;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.plugin.FinishTransactionsResponse;
@@ -12,17 +13,23 @@ import io.schemafence.protocol.plugin.UnfinishedTable;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.exceptions.RequestExecutionException;
+import org.apache.cassandra.schema.KeyspaceMetadata;
 import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.tcm.ClusterMetadata;
 
 /** One node's part of the transaction barrier. See journal/transactions.md. */
 public final class TransactionFinisher {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
+
+    /** By identity. Epochs share an unchanged KeyspaceMetadata object. */
+    private static final Map<KeyspaceMetadata, Integer> ACCORD_TABLE_COUNTS =
+            new MapMaker().weakKeys().makeMap();
 
     private TransactionFinisher() {}
 
@@ -31,13 +38,19 @@ public final class TransactionFinisher {
         if (!DatabaseDescriptor.getAccordTransactionsEnabled() && !PaxosProposals.hasState()) {
             return Optional.empty();
         }
-        long accordTableCount = metadata.schema.getKeyspaces().stream()
-                .flatMap(keyspace -> keyspace.tables.stream())
+        int accordTableCount = metadata.schema.getKeyspaces().stream()
+                .mapToInt(keyspace ->
+                        ACCORD_TABLE_COUNTS.computeIfAbsent(keyspace, TransactionFinisher::countAccordTables))
+                .sum();
+        return Optional.of(TransactionUse.newBuilder()
+                .setAccordTableCount(accordTableCount)
+                .build());
+    }
+
+    private static int countAccordTables(KeyspaceMetadata keyspace) {
+        return (int) keyspace.tables.stream()
                 .filter(TableMetadata::requiresAccordSupport)
                 .count();
-        return Optional.of(TransactionUse.newBuilder()
-                .setAccordTableCount((int) accordTableCount)
-                .build());
     }
 
     public static long getProcessStartMillis() {

@@ -102,9 +102,15 @@ class AddedSstablesIT {
             CreateSnapshotRequest.Builder request = cuts.describeCut("shop.large").toBuilder();
             request.getCutBuilder().setPoint(true);
             try (OpenSnapshot point = plugin.openSnapshot(request.build())) {
-                assertThat(point.pinned().getTableIdsList().contains(tableId)).isEqualTo(isStored);
+                assertThat(cuts.listReusedIds(point.pinned().getCutResult()).contains(tableId))
+                        .isEqualTo(isStored);
+                assertThat(point.pinned()
+                                .getCutResult()
+                                .getUnsavedTableIdsList()
+                                .contains(tableId))
+                        .isEqualTo(!isStored);
             }
-            assertThat(cuts.takeCut("shop.large").getReusedTableIdsList()).containsExactly(tableId);
+            assertThat(cuts.listReusedIds(cuts.takeCut("shop.large"))).containsExactly(tableId);
         }
     }
 
@@ -131,9 +137,9 @@ class AddedSstablesIT {
             event.run();
 
             Polling.waitUntil(addedFile + " is deleted", () -> Files.notExists(addedFile));
-            assertThat(cuts.takeCut("shop." + table).getReusedTableIdsList())
+            assertThat(cuts.takeCut("shop." + table).getReusedTableCount())
                     .as(name)
-                    .isEmpty();
+                    .isZero();
         });
     }
 

@@ -192,7 +192,7 @@ class CutIT {
     }
 
     @Test
-    void runningDropOmitsTableWithValidBaseAtEpochOfDrop() {
+    void runningDropOfTableWithValidBaseIsNamedAndNotAwaited() {
         ByteString tableId = tables.createTable("shop.dropping", 2);
         cuts.assertRenewed("shop.dropping", FALLBACK_CAUSE_NO_BASE);
         long epoch = node.getEpoch();
@@ -204,10 +204,11 @@ class CutIT {
                     () -> cuts.findCause(tableId).isPresent());
             try (OpenSnapshot cut = plugin.openSnapshot(cuts.describeCut("shop.dropping"))) {
                 assertThat(cut.pinned().getTableIdsList()).doesNotContain(tableId);
-                assertThat(cut.pinned().getCutResult().getReusedTableIdsList()).isEmpty();
+                assertThat(cut.pinned().getDroppedTableIdsList()).containsExactly(tableId);
+                assertThat(cut.pinned().getCutResult().getReusedTableCount()).isZero();
                 assertThat(cut.pinned().getCutResult().getBaseEntriesList()).isEmpty();
                 assertThat(cut.pinned().getStartEpoch()).isEqualTo(epoch);
-                assertThat(cut.pinned().getEpoch()).isEqualTo(epoch + 1);
+                assertThat(cut.pinned().getEpoch()).isEqualTo(epoch);
             }
         } finally {
             node.getJmx().invoke(REQUEST_STALL, "endRead");
@@ -227,11 +228,11 @@ class CutIT {
         tables.insertRows("shop.reused", 2, 4);
         try (OpenSnapshot cut = plugin.openSnapshot(cuts.describeCut("shop.reused"))) {
             CutResult result = cut.pinned().getCutResult();
-            assertThat(result.getReusedTableIdsList()).containsExactly(tableId);
+            assertThat(cuts.listReusedIds(result)).containsExactly(tableId);
             assertThat(result.getBaseEntriesList()).isEmpty();
             assertThat(result.getCut().getPosition())
                     .isGreaterThan(first.getCut().getPosition());
-            assertThat(cut.pinned().getTableIdsList()).contains(tableId);
+            assertThat(cut.pinned().getTableIdsList()).doesNotContain(tableId);
             assertThat(cut.describeTable(tables.readId("shop.reused"))).isEmpty();
 
             cluster.executeDdl("DROP TABLE shop.reused");
@@ -480,7 +481,7 @@ class CutIT {
             assertThat(renewal.pinned().getHandlesList()).isEmpty();
         }
         next.bases().putAll(cuts.bases());
-        assertThat(next.takeCut("shop.gapped").getReusedTableIdsList()).isEmpty();
+        assertThat(next.takeCut("shop.gapped").getReusedTableCount()).isZero();
     }
 
     private static void runNodetool(String... arguments) {

@@ -69,9 +69,7 @@ record CutProbe(PluginProbe plugin, CutTables tables, String logId, Map<ByteStri
 
     void assertReused(String table) {
         CutResult result = takeCut(table);
-        assertThat(result.getReusedTableIdsList())
-                .as("%s", result)
-                .containsExactly(CutTables.toBytes(tables.readId(table)));
+        assertThat(listReusedIds(result)).as("%s", result).containsExactly(CutTables.toBytes(tables.readId(table)));
         assertThat(result.getBaseEntriesList()).isEmpty();
     }
 
@@ -79,7 +77,7 @@ record CutProbe(PluginProbe plugin, CutTables tables, String logId, Map<ByteStri
     void assertRenewed(String table, FallbackCause cause) {
         CutResult result = takeCut(table);
         assertThat(findCauses(result, table)).as(table).containsExactly(cause);
-        assertThat(result.getReusedTableIdsList()).isEmpty();
+        assertThat(result.getReusedTableCount()).isZero();
         assertReused(table);
     }
 
@@ -91,7 +89,7 @@ record CutProbe(PluginProbe plugin, CutTables tables, String logId, Map<ByteStri
         try (OpenSnapshot cut = plugin.openSnapshot(describeCut(includeGlob))) {
             CutResult result = cut.pinned().getCutResult();
             assertThat(findCauses(result, table)).as(table).containsExactly(cause);
-            assertThat(result.getReusedTableIdsList()).isEmpty();
+            assertThat(result.getReusedTableCount()).isZero();
             assertThat(result.getBaseEntriesList()).isEmpty();
             assertThat(cut.pinned().getTableIdsList()).contains(CutTables.toBytes(tables.readId(table)));
         }
@@ -104,8 +102,21 @@ record CutProbe(PluginProbe plugin, CutTables tables, String logId, Map<ByteStri
                 .toList();
     }
 
-    private CutRequest describeBases() {
-        CutRequest.Builder request = CutRequest.newBuilder().setLogId(logId);
+    /** Returns the tables whose bases the last cut used, which had {@code result}. */
+    List<ByteString> listReusedIds(CutResult result) {
+        List<ByteString> tableIds = bases.keySet().stream()
+                .filter(tableId -> !result.getUnusedBaseTableIdsList().contains(tableId))
+                .filter(tableId -> result.getReusedTableIdsList().contains(tableId)
+                        || result.getBaseEntriesList().stream()
+                                .noneMatch(entry -> entry.getTableId().equals(tableId)))
+                .toList();
+        assertThat(tableIds).hasSize(result.getReusedTableCount());
+        return tableIds;
+    }
+
+    /** The plugin compares versions by value, so its slots outlast a request that has all bases. */
+    CutRequest describeBases() {
+        CutRequest.Builder request = CutRequest.newBuilder().setLogId(logId).setBaseVersion(1);
         bases.forEach((tableId, base) ->
                 request.addKnownBasesBuilder().setTableId(tableId).setBase(base));
         return request.build();
