@@ -147,7 +147,15 @@ public final class ObjectAudit {
                     Objects.requireNonNullElse(
                             manifestSequences.getIfPresent(manifestKey), ObjectInventory.INITIAL_SEQUENCE));
             ObjectInventory.Observation observation = inventory.beginObservation();
-            List<Runnable> checks = List.of(() -> checkWitnesses(observation), () -> checkObjects(needed));
+            ReferencedObjects unknown = inventory.selectUnknown(needed);
+            ReferencedObjects unverified =
+                    inventory.selectUnverified(needed).subtract(unknown).subtract(inventory.selectLost(needed, true));
+            List<Runnable> checks = List.of(() -> checkWitnesses(observation), () -> {
+                if (!scanner.tryListObjects(needed, pageBudget)) {
+                    scanner.listObjects(unknown);
+                    scanner.checkNewObjects(unverified);
+                }
+            });
             StoreTasks.runConcurrently(executor, checks, Runnable::run);
             isComplete =
                     inventory.isCurrent(observation) && observation.witnesses().containsKey(manifestKey);
@@ -191,13 +199,6 @@ public final class ObjectAudit {
     /** Returns the time from the first listed write of {@code key}'s series to {@code now}, or 0 before a listing. */
     public Duration computeAge(NumberedKey key, Instant now) {
         return inventory.computeAge(key, now);
-    }
-
-    private void checkObjects(ReferencedObjects needed) {
-        if (!scanner.tryListObjects(needed, pageBudget)) {
-            scanner.listObjects(inventory.selectUnknown(needed));
-            scanner.checkNewObjects(inventory.selectUnverified(needed).subtract(inventory.selectLost(needed, true)));
-        }
     }
 
     /** Cleanup can delete a witness too, which costs a listing. */

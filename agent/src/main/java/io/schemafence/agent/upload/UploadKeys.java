@@ -11,7 +11,7 @@ import io.schemafence.store.ObjectKeys;
  */
 public final class UploadKeys {
     /** A page of a listing has 1,000 keys. */
-    static final int MAX_DIRECTORY_OBJECT_COUNT = 990;
+    private static final int MAX_DIRECTORY_OBJECT_COUNT = 990;
 
     private static final int DIRECTORY_TOKEN_LENGTH = 8;
 

@@ -18,12 +18,14 @@ import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.Extent;
 import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.protocol.format.SegmentReference;
 import io.schemafence.protocol.format.StoredFile;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.SessionId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.id.WriterId;
+import io.schemafence.repository.manifest.DataEntries;
 import io.schemafence.repository.manifest.NodeManifestReader;
 import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.pack.PackReader;
@@ -57,6 +59,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A generated node, the real uploader and a store in memory. It applies the catalog's rules on what may be reused. */
@@ -65,6 +68,7 @@ final class UploadFixture implements AutoCloseable {
     final Set<TableId> omittedTables = new HashSet<>();
     final MemoryObjectStore rawStore = new MemoryObjectStore();
     final Set<String> unacknowledgedKeys = ConcurrentHashMap.newKeySet();
+    final AtomicInteger listingCount = new AtomicInteger();
     final AtomicInteger probeCount = new AtomicInteger();
     final Set<String> archivedKeys = ConcurrentHashMap.newKeySet();
 
@@ -97,6 +101,7 @@ final class UploadFixture implements AutoCloseable {
 
         @Override
         public Stream<StoredObject> list(String prefix) {
+            listingCount.incrementAndGet();
             return super.list(prefix)
                     .map(object -> new StoredObject(
                             object.key(), object.size(), object.writtenAt(), archivedKeys.contains(object.key())));
@@ -200,6 +205,7 @@ final class UploadFixture implements AutoCloseable {
                     .setHostId(hostId.toBytes())
                     .setBackupId(scope.writerId().value())
                     .build();
+            checkTotals(manifest);
             baseManifests = List.of(uploader.writeManifest(manifest));
             resumableWriters.clear();
             Backup backup = new Backup(
@@ -222,6 +228,28 @@ final class UploadFixture implements AutoCloseable {
             unacknowledgedKind = "none";
             remainingPutCount.set(Integer.MAX_VALUE);
         }
+    }
+
+    /** Compares the totals, which the agent derives from cached ones, with a pass over the stored entries. */
+    private void checkTotals(NodeManifest manifest) {
+        List<DataEntry> entries = new NodeManifestReader(rawStore, manifest).listEntries(tableId -> true);
+        assertThat(manifest.getTotalBytes())
+                .isEqualTo(entries.stream().mapToLong(DataEntries::getSize).sum());
+        assertThat(manifest.getFileCount())
+                .isEqualTo(entries.stream().mapToLong(DataEntry::getFilesCount).sum());
+        assertThat(ReferencedObjects.of(manifest).streamKeys().collect(Collectors.toSet()))
+                .isEqualTo(Stream.concat(
+                                manifest.getSegmentsList().stream().map(SegmentReference::getIndex),
+                                entries.stream()
+                                        .flatMap(entry -> DataEntries.listExtents(entry).stream())
+                                        .map(Extent::getBlob))
+                        .map(BlobReference::getKey)
+                        .collect(Collectors.toSet()));
+    }
+
+    /** Lists nothing for a backup until the next restart, as on a large cluster. */
+    void removePageBudget() {
+        uploader.getAudit().setPageBudget(0);
     }
 
     List<StoredObject> listObjects(String kind) {

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -94,6 +95,42 @@ class UploaderTest {
         Backup backup = fixture.backUp();
 
         assertThat(backup.readBytes()).isZero();
+        fixture.assertRestoresNode(backup);
+    }
+
+    @Test
+    void reusesResumesAndRepacksWithoutAListing() throws Exception {
+        fixture.removePageBudget();
+        createSparsePacks();
+        node.writeSstable("large", 33 * MIB);
+        fixture.rejectPuts("manifest");
+        assertThatThrownBy(fixture::backUp).hasMessage("injected outage");
+
+        assertThat(fixture.backUp().uploadedBytes()).isLessThan(MIB);
+        Backup backup = fixture.backUp();
+
+        assertThat(backup.manifest().getRepackedBytes()).isGreaterThan(MIB);
+        assertThat(fixture.listingCount).hasValue(0);
+        fixture.cleanUp(backup);
+        fixture.assertRestoresNode(backup);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void storesATruncatedPackAgainAndReportsIt(boolean restartsAgent) throws Exception {
+        writeSstables(3, 1000);
+        fixture.backUp();
+        String key = fixture.listObjects("pack").get(0).key();
+        fixture.rawStore.put(key, Arrays.copyOf(fixture.rawStore.get(key), 100));
+        if (restartsAgent) {
+            fixture.restartAgent(false);
+            fixture.removePageBudget();
+        }
+
+        Backup backup = fixture.backUp();
+
+        assertThat(backup.manifest().getUnusableObjects().getSeriesList())
+                .isEqualTo(ReferencedObjects.ofKeys(List.of(key)).toSeries());
         fixture.assertRestoresNode(backup);
     }
 
