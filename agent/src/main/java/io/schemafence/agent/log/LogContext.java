@@ -5,4 +5,10 @@ import io.schemafence.agent.rate.RateGovernor;
 import java.util.concurrent.Executor;
 
 /** What all logs of an agent share. {@code executor} must not bound its threads. */
-record LogContext(LogSessions sessions, RunWriter writer, RateGovernor governor, Executor executor, Ticker ticker) {}
+record LogContext(
+        LogSessions sessions,
+        RunWriter writer,
+        PagedBuffer.Pool pages,
+        RateGovernor governor,
+        Executor executor,
+        Ticker ticker) {}

@@ -12,6 +12,7 @@ import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.PluginClient;
 import io.schemafence.protocol.plugin.PluginException;
 import io.schemafence.protocol.plugin.PluginMethods;
+import io.schemafence.protocol.plugin.ReusableBuffer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -47,10 +48,14 @@ final class LogFollower {
     private final PluginClient plugin;
     private final OptionalLong minFreeBytes;
 
-    /** Held for each call of the plugin, and guards the spool and every {@link LogTail}. Fair, so that a cut gets it during a backlog. */
+    /** Held for each call of the plugin, and guards the spool, the response buffer and every {@link LogTail}. Fair, so that a cut gets it during a backlog. */
     private final ReentrantLock readLock = new ReentrantLock(true);
 
     private final LogSpool spool;
+
+    /** Holds the records of the plugin's last response. */
+    private final ReusableBuffer responseBuffer = new ReusableBuffer();
+
     private long nextSpoolingNanos;
     private boolean isPluginLogStopped;
     private @Nullable Log currentLog;
@@ -311,12 +316,13 @@ final class LogFollower {
     /** A refusal ends the {@code known} log, so that no later cut depends on it. */
     private ReadLogResponse callReadLog(ReadLogRequest request, Optional<Log> known) {
         try {
-            ReadLogResponse response = plugin.call(PluginMethods.READ_LOG, request);
+            ReadLogResponse response = plugin.callWithBuffer(PluginMethods.READ_LOG, request, responseBuffer);
             isRefused = false;
             return response;
         } catch (PluginException e) {
             isRefused = !SnapshotClient.isUnreachable(e) && e.getCode() != CallStatus.Code.CANCELLED;
-            if (isRefused) {
+            // A plugin of another version is about to be replaced, and hands its log over.
+            if (isRefused && e.getCode() != CallStatus.Code.UNIMPLEMENTED) {
                 known.ifPresent(log -> log.queue().endLog(String.valueOf(e.getMessage())));
             }
             throw e;

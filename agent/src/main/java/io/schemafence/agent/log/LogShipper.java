@@ -62,7 +62,8 @@ public final class LogShipper implements StoredLog {
             OptionalLong minFreeBytes,
             Executor executor,
             Ticker ticker) {
-        context = new LogContext(new LogSessions(), new RunWriter(store, executor), governor, executor, ticker);
+        context = new LogContext(
+                new LogSessions(), new RunWriter(store), new PagedBuffer.Pool(), governor, executor, ticker);
         checkpoint = new RunCheckpoint(directory);
         checkpointedRuns = checkpoint.readRuns();
         follower = new LogFollower(

@@ -1,10 +1,8 @@
 package io.schemafence.agent.log;
 
 import com.github.luben.zstd.ZstdCompressCtx;
-import com.google.protobuf.ByteString;
-import io.schemafence.protocol.log.LogRecords;
 import io.schemafence.protocol.log.ReadLogResponse;
-import io.schemafence.protocol.log.TableRecords;
+import io.schemafence.protocol.log.RecordFrames;
 import io.schemafence.protocol.plugin.FreeSpace;
 import io.schemafence.repository.encryption.EncryptingObjectStore;
 import io.schemafence.repository.pack.Blobs;
@@ -31,7 +29,9 @@ import org.slf4j.LoggerFactory;
  */
 final class LogSpool {
     private static final Logger LOG = LoggerFactory.getLogger(LogSpool.class);
-    private static final Pattern KEY_PATTERN = Pattern.compile("([0-7][0-9a-f]{15})-(.+)");
+    /** The files of 0.3.0 lack the prefix. They have another encoding, and would read as ranges without records. */
+    private static final Pattern KEY_PATTERN = Pattern.compile("frames-([0-7][0-9a-f]{15})-(.+)");
+
     private static final int COMPRESSION_LEVEL = 1;
 
     private final Deque<Range> ranges = new ArrayDeque<>();
@@ -51,7 +51,7 @@ final class LogSpool {
         files = encryption.apply(new FileObjectStore(stateDirectory.resolve("spool")));
         try {
             files.abortIncompleteUploads("");
-            files.list("").forEach(file -> addFile(file.key(), file.size()));
+            files.list("").toList().forEach(file -> addFile(file.key(), file.size()));
         } catch (StoreException e) {
             LOG.warn("Ignoring the log's spool in {}: {}", stateDirectory, e.toString());
         }
@@ -82,7 +82,7 @@ final class LogSpool {
             refusedLogId = response.getLogId();
             return;
         }
-        String key = "%016x-%s".formatted(response.getEnd(), response.getLogId());
+        String key = "frames-%016x-%s".formatted(response.getEnd(), response.getLogId());
         try (ZstdCompressCtx compressor = new ZstdCompressCtx()) {
             byte[] frame =
                     compressor.setLevel(COMPRESSION_LEVEL).setChecksum(true).compress(response.toByteArray());
@@ -136,6 +136,8 @@ final class LogSpool {
         if (fields.matches()) {
             ranges.add(new Range(key, fields.group(2), HexFormat.fromHexDigitsToLong(fields.group(1)), size));
             byteCount += size;
+        } else {
+            files.delete(List.of(key));
         }
     }
 
@@ -145,25 +147,14 @@ final class LogSpool {
                         stateDirectory.toFile().getTotalSpace()));
     }
 
-    private static ReadLogResponse.Builder trimRange(ReadLogResponse response, long after) throws IOException {
-        ReadLogResponse.Builder trimmed =
-                response.toBuilder().setStart(after).clearTables().clearMarks();
+    private static ReadLogResponse.Builder trimRange(ReadLogResponse response, long after) {
+        ReadLogResponse.Builder trimmed = response.toBuilder()
+                .setStart(after)
+                .setRecords(RecordFrames.dropFramesThrough(response.getRecords(), after))
+                .clearMarks();
         response.getMarksList().stream()
                 .filter(mark -> mark.getPosition() > after)
                 .forEach(trimmed::addMarks);
-        for (TableRecords table : response.getTablesList()) {
-            ByteString.Output records = ByteString.newOutput();
-            LogRecords.Writer writer = new LogRecords.Writer(records);
-            LogRecords.Reader reader = new LogRecords.Reader(table.getRecords().newCodedInput());
-            for (var record = reader.readRecord(); record.isPresent(); record = reader.readRecord()) {
-                if (record.get().position().value() > after) {
-                    writer.writeRecord(record.get());
-                }
-            }
-            if (records.size() > 0) {
-                trimmed.addTables(table.toBuilder().setRecords(records.toByteString()));
-            }
-        }
         return trimmed;
     }
 }

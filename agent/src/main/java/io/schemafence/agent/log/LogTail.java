@@ -16,7 +16,7 @@ final class LogTail {
     LogTail(LogContext context, RunQueue queue) {
         this.context = context;
         this.queue = queue;
-        buffer = new RunBuffer(queue.getRuns().getEnd());
+        buffer = new RunBuffer(context.pages(), queue.getRuns().getEnd());
         bufferStartNanos = context.ticker().read();
         completeNanos = queue.getStoredNanos();
     }
@@ -37,7 +37,10 @@ final class LogTail {
             queue.recordIdleTime(completeNanos);
         }
         if (buffer.getByteCount() >= RunPolicy.computeMaxBytes(queue.getCompressionRatio(), capBytesPerSecond)
-                || getBufferAge().compareTo(RunPolicy.getMaxAge(hasRecords, buffer.hasMarks())) >= 0) {
+                || getBufferAge()
+                                .compareTo(RunPolicy.getMaxAge(
+                                        buffer.getByteCount(), buffer.hasMarks(), buffer.getStart()))
+                        >= 0) {
             flushThrough(buffer.getEnd());
         }
     }
@@ -46,7 +49,7 @@ final class LogTail {
     void flushThrough(long position) {
         if (buffer.getStart() < position) {
             RunUpload upload = new RunUpload(context, queue, buffer, getBufferAge());
-            buffer = new RunBuffer(buffer.getEnd());
+            buffer = new RunBuffer(context.pages(), buffer.getEnd());
             bufferStartNanos = context.ticker().read();
             queue.startUpload(upload, completeNanos);
         }

@@ -12,7 +12,7 @@ final class MarkFilter {
 
     /** Takes each response in order, and returns its marks that are needed. */
     List<LogMark> selectMarks(ReadLogResponse response) {
-        if (response.getTablesCount() > 0) {
+        if (!response.getRecords().isEmpty()) {
             lastRecordBound = response.getEnd();
         }
         List<LogMark> selected = new ArrayList<>();

@@ -1,33 +1,28 @@
 package io.schemafence.agent.log;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
-import com.google.protobuf.ByteString;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.Extent;
 import io.schemafence.protocol.format.StoredFile;
 import io.schemafence.protocol.id.TableId;
-import io.schemafence.protocol.log.LogRecords;
 import io.schemafence.repository.pack.Blobs;
-import io.schemafence.repository.pack.PackIndexes;
-import io.schemafence.store.ObjectContent;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
-/** Compresses files of log records into packs in memory. Extents name their packs by provisional keys. Not thread-safe. */
+/** Compresses files of log records into the extents of one pack. Their references have no key. Not thread-safe. */
 final class RecordPacker implements AutoCloseable {
     /** The window of zstd at this level, so larger extents would compress little better. */
     private static final int MAX_EXTENT_BYTES = 512 << 10;
 
     /** Smaller files share an extent, because a frame, a hash and an entry for each would cost more than their bytes. */
-    static final int MIN_UNSHARED_FILE_BYTES = 8 << 10;
+    private static final int MIN_UNSHARED_FILE_BYTES = 8 << 10;
 
     /** A shared extent ends at this size. A restore of one of its tables reads all of it. */
     private static final int SHARED_EXTENT_BYTES = 16 << 10;
@@ -35,73 +30,42 @@ final class RecordPacker implements AutoCloseable {
     private static final int COMPRESSION_LEVEL = 1;
     private static final String FILE_NAME = "log";
 
-    /** No upload resumes from a pack of the log. */
-    private static final byte[] EMPTY_INDEX_FRAME = Blobs.compress(new byte[0]);
-
-    private final int maxPackBytes;
     private final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL);
     private final ExtentStream extents = new ExtentStream();
     private final StoredFile.Builder file = StoredFile.newBuilder();
-    private final Map<String, ObjectContent> packs = new HashMap<>();
     private final List<DataEntry> entries = new ArrayList<>();
     private final DataEntry.Builder sharedEntry = DataEntry.newBuilder();
+    private final PagedBuffer pack;
 
-    /** The files that the next merge copies have their own packs, which are then unused as a whole. */
-    private final OpenPack copiedPack = new OpenPack();
-
-    private final OpenPack retainedPack = new OpenPack();
-    private final MergeLevel level;
-    private OpenPack currentPack = copiedPack;
-    private int packCount;
-    private long storedByteCount;
-
-    /** Packs a run of {@code level}. {@code maxPackBytes} limits the extents of one pack, and must be at least 512 KiB. */
-    RecordPacker(MergeLevel level, int maxPackBytes) {
-        this.level = level;
-        this.maxPackBytes = maxPackBytes;
+    @FunctionalInterface
+    interface FileWriter {
+        void writeFile(OutputStream output) throws IOException;
     }
 
-    /** Adds one file that joins {@code parts}, which are consecutive files of one table's records. */
-    void packRecords(TableId tableId, List<ByteString> parts) throws IOException {
-        long maxSize = 0;
-        for (ByteString part : parts) {
-            maxSize += part.size();
-        }
-        if (maxSize == 0) {
+    RecordPacker(PagedBuffer pack) {
+        this.pack = pack;
+    }
+
+    /** Adds one table's file, which has at least one record, and updates of {@code updateBytes} in total. */
+    void packFile(TableId tableId, long updateBytes, FileWriter writer) throws IOException {
+        if (updateBytes >= MIN_UNSHARED_FILE_BYTES) {
+            finishSharedEntry();
+            writer.writeFile(extents);
+            finishEntry(DataEntry.newBuilder().setTableId(tableId.toBytes()));
             return;
         }
-        if (level == MergeLevel.UNMERGED && maxSize < MIN_UNSHARED_FILE_BYTES) {
-            packSharedFile(tableId, parts);
-            return;
+        int offset = extents.content.position();
+        writer.writeFile(extents);
+        sharedEntry.addSharedTableIds(tableId.toBytes()).addSharedSizes(extents.content.position() - offset);
+        if (extents.content.position() >= SHARED_EXTENT_BYTES) {
+            finishSharedEntry();
         }
+    }
+
+    /** Returns the entries in the order of their files. */
+    List<DataEntry> finishEntries() {
         finishSharedEntry();
-        currentPack = level.isCopied(maxSize) ? copiedPack : retainedPack;
-        LogRecords.joinFiles(parts, extents);
-        finishEntry(DataEntry.newBuilder().setTableId(tableId.toBytes()));
-    }
-
-    /** Adds an entry whose extents are stored already. */
-    void addStoredEntry(DataEntry entry) {
-        finishSharedEntry();
-        entries.add(entry);
-    }
-
-    int getEntryCount() {
-        return entries.size();
-    }
-
-    long getStoredBytes() {
-        return storedByteCount;
-    }
-
-    /** The entries in the order in which they were added, and every pack by its provisional key. */
-    record PackedRecords(List<DataEntry> entries, Map<String, ObjectContent> packs) {}
-
-    PackedRecords finishPacks() {
-        finishSharedEntry();
-        copiedPack.finishPack();
-        retainedPack.finishPack();
-        return new PackedRecords(entries, packs);
+        return entries;
     }
 
     @Override
@@ -109,18 +73,9 @@ final class RecordPacker implements AutoCloseable {
         compressor.close();
     }
 
-    private void packSharedFile(TableId tableId, List<ByteString> parts) throws IOException {
-        currentPack = copiedPack;
-        int offset = extents.content.position();
-        LogRecords.joinFiles(parts, extents);
-        sharedEntry.addSharedTableIds(tableId.toBytes()).addSharedSizes(extents.content.position() - offset);
-        if (extents.content.position() >= SHARED_EXTENT_BYTES) {
-            finishSharedEntry();
-        }
-    }
-
     private void finishSharedEntry() {
         if (sharedEntry.getSharedTableIdsCount() > 0) {
+            checkState(file.getExtentsCount() == 0, "the files of a shared entry exceed %s bytes", MAX_EXTENT_BYTES);
             finishEntry(sharedEntry);
             sharedEntry.clear();
         }
@@ -134,44 +89,15 @@ final class RecordPacker implements AutoCloseable {
         file.clear();
     }
 
-    private void addExtent(byte[] storedBytes, int contentLength) {
+    private void addExtent(byte[] storedBytes, int storedLength, int contentLength) {
         file.setSize(file.getSize() + contentLength)
                 .addExtents(Extent.newBuilder()
-                        .setBlob(currentPack.appendBlob(storedBytes))
-                        .setUncompressedLength(storedBytes.length < contentLength ? contentLength : 0));
-        storedByteCount += storedBytes.length;
-    }
-
-    private final class OpenPack {
-        private final List<ByteBuffer> buffers = new ArrayList<>();
-        private String provisionalKey = "";
-        private int length;
-
-        BlobReference appendBlob(byte[] storedBytes) {
-            if (length + storedBytes.length > maxPackBytes) {
-                finishPack();
-            }
-            if (length == 0) {
-                provisionalKey = Integer.toString(packCount++);
-            }
-            BlobReference blob = Blobs.createReference(provisionalKey, length, storedBytes);
-            buffers.add(ByteBuffer.wrap(storedBytes));
-            length += storedBytes.length;
-            return blob;
-        }
-
-        void finishPack() {
-            if (length > 0) {
-                buffers.add(PackIndexes.createTrailer(EMPTY_INDEX_FRAME));
-                // One buffer, because a stream returns at most one for each socket write.
-                ByteBuffer pack = ByteBuffer.allocate(
-                        buffers.stream().mapToInt(ByteBuffer::remaining).sum());
-                buffers.forEach(pack::put);
-                packs.put(provisionalKey, ObjectContent.of(pack.flip()));
-                buffers.clear();
-                length = 0;
-            }
-        }
+                        .setBlob(BlobReference.newBuilder()
+                                .setOffset(pack.getLength())
+                                .setLength(storedLength)
+                                .setSha256(Blobs.computeSha256(storedBytes, 0, storedLength)))
+                        .setUncompressedLength(storedLength < contentLength ? contentLength : 0));
+        pack.appendBytes(ByteBuffer.wrap(storedBytes, 0, storedLength));
     }
 
     private final class ExtentStream extends OutputStream {
@@ -200,11 +126,7 @@ final class RecordPacker implements AutoCloseable {
             int length = content.position();
             if (length > 0) {
                 int frameLength = compressor.compressByteArray(frame, 0, frame.length, content.array(), 0, length);
-                addExtent(
-                        frameLength < length
-                                ? Arrays.copyOf(frame, frameLength)
-                                : Arrays.copyOf(content.array(), length),
-                        length);
+                addExtent(frameLength < length ? frame : content.array(), Math.min(frameLength, length), length);
                 content.clear();
             }
         }

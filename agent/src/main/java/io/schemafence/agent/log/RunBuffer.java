@@ -2,35 +2,61 @@ package io.schemafence.agent.log;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.protobuf.ByteString;
 import io.schemafence.protocol.format.LogMark;
 import io.schemafence.protocol.format.LogRun;
 import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.log.LogRecords;
 import io.schemafence.protocol.log.ReadLogResponse;
-import io.schemafence.protocol.log.TableRecords;
+import io.schemafence.protocol.log.RecordFrames;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 
-/** A range of the log that has been read, and is not encoded yet. Not thread-safe. */
+/**
+ * A range of the log that has been read, and is not encoded yet. The records stay in the order of the log, and those of each
+ * table form a linked list. Not thread-safe.
+ */
 final class RunBuffer {
-    /** The objects that hold one table's part of one response. */
-    private static final int PART_OVERHEAD_BYTES = 48;
+    private static final int INITIAL_RECORD_COUNT = 1024;
 
+    private final PagedBuffer.Pool pool;
     private final LogRun.Builder range;
-    private final Map<ByteString, List<ByteString>> partsByTable = new HashMap<>();
+    private final PagedBuffer frames;
+    private final Map<TableId, TableRecords> tables = new HashMap<>();
     private final List<LogMark> marks = new ArrayList<>();
-    private long byteCount;
 
-    RunBuffer(long start) {
+    /** These three are indexed by record. An update ends where the next record's frame starts. */
+    private long[] positions = new long[INITIAL_RECORD_COUNT];
+
+    private int[] updateEnds = new int[INITIAL_RECORD_COUNT];
+    private int[] nextIndexes = new int[INITIAL_RECORD_COUNT];
+    private int recordCount;
+
+    private static final class TableRecords {
+        final TableId tableId;
+        final int firstIndex;
+        int lastIndex;
+        long updateBytes;
+
+        TableRecords(TableId tableId, int firstIndex) {
+            this.tableId = tableId;
+            this.firstIndex = firstIndex;
+            lastIndex = firstIndex;
+        }
+    }
+
+    RunBuffer(PagedBuffer.Pool pool, long start) {
+        this.pool = pool;
+        frames = new PagedBuffer(pool);
         range = LogRun.newBuilder().setStart(start).setEnd(start);
     }
 
-    /** Extends the range by that of {@code response}, which must start at its end. */
+    /** Extends the range by that of {@code response}, which must start at its end. Keeps no view of its records. */
     void addResponse(ReadLogResponse response, List<LogMark> selectedMarks) {
         checkArgument(
                 response.getStart() == range.getEnd() && response.getEnd() >= response.getStart(),
@@ -38,12 +64,11 @@ final class RunBuffer {
                 response.getStart(),
                 response.getEnd(),
                 range.getEnd());
-        for (TableRecords table : response.getTablesList()) {
-            partsByTable
-                    .computeIfAbsent(table.getTableId(), id -> new ArrayList<>())
-                    .add(table.getRecords());
-            byteCount += table.getRecords().size() + PART_OVERHEAD_BYTES;
+        RecordFrames cursor = new RecordFrames(response.getRecords());
+        while (cursor.advanceFrame()) {
+            indexRecord(cursor);
         }
+        frames.appendBytes(response.getRecords().asReadOnlyByteBuffer());
         marks.addAll(selectedMarks);
         range.setEnd(response.getEnd()).setMessagingVersion(response.getMessagingVersion());
     }
@@ -58,24 +83,55 @@ final class RunBuffer {
 
     /** Returns the memory that the records take. */
     long getByteCount() {
-        return byteCount;
+        return frames.getLength();
     }
 
     boolean hasMarks() {
         return !marks.isEmpty();
     }
 
-    /** Compresses the records, and releases their memory. */
-    EncodedRun encodeRun(int maxPackBytes) throws IOException {
-        SortedMap<TableId, List<ByteString>> sorted = new TreeMap<>();
-        partsByTable.forEach((id, parts) -> sorted.put(TableId.fromBytes(id), parts));
-        partsByTable.clear();
-        try (RecordPacker packer = new RecordPacker(MergeLevel.UNMERGED, maxPackBytes)) {
-            for (Map.Entry<TableId, List<ByteString>> table : sorted.entrySet()) {
-                packer.packRecords(table.getKey(), table.getValue());
+    /** Compresses the records, and releases their memory. The caller closes the result. */
+    EncodedRun encodeRun() throws IOException {
+        List<TableRecords> sorted = new ArrayList<>(tables.values());
+        sorted.sort(Comparator.comparing(table -> table.tableId));
+        PagedBuffer extents = new PagedBuffer(pool);
+        try (frames;
+                RecordPacker packer = new RecordPacker(extents)) {
+            for (TableRecords table : sorted) {
+                packer.packFile(table.tableId, table.updateBytes, output -> writeRecords(table, output));
             }
-            RecordPacker.PackedRecords packed = packer.finishPacks();
-            return new EncodedRun(range.build(), packed.entries(), packed.packs(), marks);
+            return new EncodedRun(range.build(), packer.finishEntries(), extents, marks);
+        }
+    }
+
+    private void indexRecord(RecordFrames cursor) {
+        if (recordCount == positions.length) {
+            positions = Arrays.copyOf(positions, 2 * recordCount);
+            updateEnds = Arrays.copyOf(updateEnds, 2 * recordCount);
+            nextIndexes = Arrays.copyOf(nextIndexes, 2 * recordCount);
+        }
+        TableId tableId = cursor.getTableId();
+        TableRecords table = tables.get(tableId);
+        if (table == null) {
+            table = new TableRecords(tableId, recordCount);
+            tables.put(tableId, table);
+        }
+        positions[recordCount] = cursor.getPosition();
+        updateEnds[recordCount] = frames.getLength() + cursor.getUpdateOffset() + cursor.getUpdateLength();
+        nextIndexes[table.lastIndex] = recordCount;
+        table.lastIndex = recordCount++;
+        table.updateBytes += cursor.getUpdateLength();
+    }
+
+    private void writeRecords(TableRecords table, OutputStream output) throws IOException {
+        LogRecords.Writer writer = new LogRecords.Writer(output);
+        for (int index = table.firstIndex; ; index = nextIndexes[index]) {
+            int offset = (index == 0 ? 0 : updateEnds[index - 1]) + RecordFrames.HEADER_BYTES;
+            writer.writeHeader(positions[index], updateEnds[index] - offset);
+            frames.copyRange(offset, updateEnds[index] - offset, output);
+            if (index == table.lastIndex) {
+                return;
+            }
         }
     }
 }

@@ -13,6 +13,12 @@ record RunList(String logId, long start, List<RetainedRun> runs) {
     /** A run is dropped only as a whole, so a final one may span at most a quarter of the retained log. */
     private static final int MIN_LOG_TO_FINAL_RUN_RATIO = 4;
 
+    /** A reader parses a run's whole index, which takes about 8 MB of heap for this many entries. */
+    static final int MAX_MERGED_ENTRY_COUNT = 65_536;
+
+    /** Consecutive runs of one level, and the level of their merge. */
+    record Merge(List<RetainedRun> sources, MergeLevel level) {}
+
     RunList {
         runs = List.copyOf(runs);
         long end = start;
@@ -52,42 +58,58 @@ record RunList(String logId, long start, List<RetainedRun> runs) {
                 logId, result.isEmpty() ? getEnd() : result.get(0).getRun().getStart(), result);
     }
 
-    /** Returns the oldest runs that are due to be merged. They have one level, and levels descend along the log. */
-    Optional<List<RetainedRun>> findMergeSources() {
-        int lengthInFinalRuns = listRuns(MergeLevel.FINAL).size()
-                + listRuns(MergeLevel.MERGED).size() / MergeLevel.MERGED.getSourceCount();
-        return findSources(MergeLevel.UNMERGED)
-                .or(() -> findSources(MergeLevel.MERGED)
-                        .filter(unused -> lengthInFinalRuns >= MIN_LOG_TO_FINAL_RUN_RATIO));
+    /** Returns the oldest runs that are due to be merged. */
+    Optional<Merge> findMerge() {
+        long lengthInFinalRuns =
+                countRuns(MergeLevel.FINAL) + countRuns(MergeLevel.MERGED) / MergeLevel.MERGED.getSourceCount();
+        return findMerge(MergeLevel.UNMERGED)
+                .or(() ->
+                        findMerge(MergeLevel.MERGED).filter(unused -> lengthInFinalRuns >= MIN_LOG_TO_FINAL_RUN_RATIO));
     }
 
-    /** Changes nothing if one of {@code sources} was dropped, because cleanup may have deleted its packs. */
-    RunList replaceRuns(List<RetainedRun> sources, RetainedRun merged) {
-        int index = Collections.indexOfSubList(runs, sources);
+    /** Changes nothing if one of the sources was dropped, because cleanup may have deleted its packs. */
+    RunList replaceRuns(Merge merge, RetainedRun merged) {
+        int index = Collections.indexOfSubList(runs, merge.sources());
         if (index < 0) {
             return this;
         }
         List<RetainedRun> result = new ArrayList<>(runs);
-        result.subList(index, index + sources.size()).clear();
-        result.add(
-                index,
-                merged.toBuilder()
-                        .setLevel(MergeLevel.of(sources.get(0)).getNext().getNumber())
-                        .build());
+        result.subList(index, index + merge.sources().size()).clear();
+        result.add(index, merged.toBuilder().setLevel(merge.level().getNumber()).build());
         return new RunList(logId, start, result);
     }
 
-    private Optional<List<RetainedRun>> findSources(MergeLevel level) {
-        return Optional.of(listRuns(level))
-                .filter(sources -> sources.size() >= level.getSourceCount())
-                .map(sources -> sources.subList(0, level.getSourceCount()));
+    /** Returns how many runs of {@code level} this log merges. It depends on the random ID, so that nodes merge at different times. */
+    int computeSourceCount(MergeLevel level) {
+        return level.getSourceCount() - Math.floorMod(logId.hashCode(), level.getSourceCount() / 4 + 1);
     }
 
     /** Omits an empty last run, which {@link #appendRun} may replace. */
-    private List<RetainedRun> listRuns(MergeLevel level) {
-        return runs.subList(0, runs.size() - (endsWithEmptyRun() ? 1 : 0)).stream()
-                .filter(run -> run.getLevel() == level.getNumber())
-                .toList();
+    private Optional<Merge> findMerge(MergeLevel level) {
+        List<RetainedRun> sources = new ArrayList<>();
+        long entryCount = 0;
+        for (RetainedRun run : runs.subList(0, runs.size() - (endsWithEmptyRun() ? 1 : 0))) {
+            boolean exceedsLimit = entryCount + run.getEntryCount() > MAX_MERGED_ENTRY_COUNT;
+            if (run.getLevel() == level.getNumber() && exceedsLimit && sources.size() > 1) {
+                return Optional.of(new Merge(sources, MergeLevel.FINAL));
+            }
+            if (run.getLevel() != level.getNumber() || exceedsLimit) {
+                sources.clear();
+                entryCount = 0;
+            }
+            if (run.getLevel() == level.getNumber()) {
+                sources.add(run);
+                entryCount += run.getEntryCount();
+            }
+            if (sources.size() == computeSourceCount(level)) {
+                return Optional.of(new Merge(sources, level.getNext()));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private long countRuns(MergeLevel level) {
+        return runs.stream().filter(run -> run.getLevel() == level.getNumber()).count();
     }
 
     private boolean endsWithEmptyRun() {

@@ -3,9 +3,7 @@ package io.schemafence.agent.log;
 import com.google.common.collect.Comparators;
 import io.schemafence.agent.rate.RunPacer;
 import io.schemafence.protocol.log.RetainedRun;
-import io.schemafence.repository.pack.Extents;
 import io.schemafence.store.StoreException;
-import io.schemafence.store.UploadLimiter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -17,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes one run, and writes it until it is stored or cancelled. Thread-safe. */
 final class RunUpload {
-    /** Smaller requests than the limiter's threshold wait for no other upload, are sent in parallel, and are hedged early. */
-    private static final int MAX_CUT_PACK_BYTES = UploadLimiter.LARGE_WRITE_BYTES - (16 << 10);
-
     private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(250);
     private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(8);
 
@@ -28,7 +23,6 @@ final class RunUpload {
     private final RunBuffer buffer;
     private final Duration readDuration;
     private final CompletableFuture<Boolean> expedited = new CompletableFuture<>();
-    private final RunWriter.Attempts attempts = new RunWriter.Attempts();
     private final Semaphore retrySignal = new Semaphore(0);
     private final FutureTask<Boolean> task = new FutureTask<>(this::uploadRun, true);
     private volatile @Nullable StoreException lastFailure;
@@ -45,7 +39,7 @@ final class RunUpload {
         context.executor().execute(task);
     }
 
-    /** Raises the rate, and ends the delay before a retry, because a cut waits for this run. */
+    /** Ends the pacing and the delay before a retry, because a cut waits for this run. */
     void expediteUpload() {
         expedited.complete(true);
         retrySignal.release();
@@ -61,10 +55,10 @@ final class RunUpload {
     }
 
     private void uploadRun() {
-        try {
-            EncodedRun run = buffer.encodeRun(expedited.isDone() ? MAX_CUT_PACK_BYTES : Extents.MAX_LENGTH);
-            queue.recordCompression(run.getPackBytes(), buffer.getByteCount());
-            RunPacer pacer = context.governor().createRunPacer(run.getPackBytes(), readDuration);
+        long recordBytes = buffer.getByteCount();
+        try (EncodedRun run = buffer.encodeRun()) {
+            queue.recordCompression(run.extents().getLength(), recordBytes);
+            RunPacer pacer = context.governor().createRunPacer(run.extents().getLength(), readDuration);
             var unused = expedited.thenRun(pacer::expediteWrites);
             Duration delay = FIRST_RETRY_DELAY;
             while (!tryStoreRun(run, pacer)) {
@@ -82,7 +76,7 @@ final class RunUpload {
     private boolean tryStoreRun(EncodedRun run, RunPacer pacer) throws InterruptedException, IOException {
         queue.checkNotEnded();
         try (LogSessions.Write write = context.sessions().startWrite()) {
-            RetainedRun stored = context.writer().writeRun(run, attempts, write, pacer);
+            RetainedRun stored = context.writer().writeRun(run, write, pacer);
             lastFailure = null;
             queue.awaitEarlierRuns(this);
             write.checkOpen();

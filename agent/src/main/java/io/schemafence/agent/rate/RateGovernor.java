@@ -46,14 +46,11 @@ public final class RateGovernor {
     /** The time constant of the log's mean rate. A backlog that lasts raises the mean, and so its own rate. */
     private static final double MEAN_LOG_RATE_SECONDS = 20;
 
-    /** A merge transfers each byte twice, and must be faster than the log. */
-    private static final double MERGE_RATE_RATIO = 4;
-
     /** The part of the cap that background uploads keep if the log could use all of it. */
     private static final double MIN_BACKGROUND_CAP_FRACTION = 0.125;
 
     private final TokenBucket cap = new TokenBucket(Throttle.MAX_READ_CREDIT);
-    private final TokenBucket logSends = new TokenBucket(Throttle.MAX_SEND_CREDIT);
+    private final TokenBucket logSends = new TokenBucket(RunPacer.MAX_BURST_CREDIT);
     private final Throttle throttle = new Throttle(cap);
     private final Throttle backgroundThrottle = new Throttle(cap);
     private final Set<DoubleSupplier> backgroundRates = new HashSet<>();
@@ -109,13 +106,6 @@ public final class RateGovernor {
     public synchronized void addBackgroundUpload(DoubleSupplier requiredRate) {
         backgroundRates.add(requiredRate);
         applyRate();
-    }
-
-    /** Registers a merge of runs as a background upload, until the result is closed. It may read and write all of the log. */
-    public Closeable addMerge() {
-        DoubleSupplier requiredRate = () -> MERGE_RATE_RATIO * Math.min(getLogRate(), controller.getRate());
-        addBackgroundUpload(requiredRate);
-        return () -> removeUpload(requiredRate);
     }
 
     /** Sets the operator's cap. 0 means none. */

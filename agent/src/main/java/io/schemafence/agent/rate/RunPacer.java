@@ -2,16 +2,20 @@ package io.schemafence.agent.rate;
 
 import io.schemafence.store.ObjectContent;
 import io.schemafence.store.UploadLimiter;
+import java.time.Duration;
 
 /** Paces the writes of one run of the log. Thread-safe. See journal/log-runs.md. */
 public final class RunPacer {
-    /** The rate of a run that a cut waits for: a third of a link of 500 Mbit/s. */
+    /** The rate of a backlog that a cut waits for: a third of a link of 500 Mbit/s. */
     public static final double CUT_BYTES_PER_SECOND = 20 << 20;
+
+    /** At that rate this is a full run in flight and a full tail, so that a cut is paced only behind a backlog. */
+    static final Duration MAX_BURST_CREDIT = Duration.ofMillis(600);
 
     /** {@link UploadLimiter} takes a much slower request for a sign of an overloaded store. */
     static final double MIN_BYTES_PER_SECOND = 4 << 20;
 
-    /** A slow small write is hedged even if it makes progress. A run has three of them at once. */
+    /** A slow small write is hedged even if it makes progress. */
     private static final double MIN_SMALL_WRITE_BYTES_PER_SECOND = 12 << 20;
 
     /** Under the operator's cap, each read of a restore or a backup waits for this much of a run, not for all of it. */
@@ -47,9 +51,9 @@ public final class RunPacer {
                 content.getLength() < UploadLimiter.LARGE_WRITE_BYTES ? smallWrites : largeWrites);
     }
 
-    /** Raises the rate to at least {@link #CUT_BYTES_PER_SECOND}, also for the requests that are being sent. */
+    /** Leaves only the limit on the sum of all runs, also for a request that is being sent. */
     public void expediteWrites() {
-        setRate(Math.max(CUT_BYTES_PER_SECOND, getRate()));
+        setRate(Double.POSITIVE_INFINITY);
     }
 
     double getRate() {

@@ -8,23 +8,20 @@ import io.schemafence.protocol.format.LogCut;
 import io.schemafence.protocol.format.LogMark;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.log.LogPosition;
-import io.schemafence.protocol.log.LogRecords;
 import io.schemafence.protocol.log.LogRecords.LogRecord;
 import io.schemafence.protocol.log.ReadLogRequest;
 import io.schemafence.protocol.log.ReadLogResponse;
-import io.schemafence.protocol.log.TableRecords;
+import io.schemafence.protocol.log.RecordFrames;
 import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.MethodTable;
 import io.schemafence.protocol.plugin.PluginException;
 import io.schemafence.protocol.plugin.PluginMethods;
 import io.schemafence.protocol.plugin.PluginServer;
-import java.io.ByteArrayOutputStream;
+import io.schemafence.protocol.plugin.ReusableBuffer;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -36,6 +33,7 @@ final class FakeLogPlugin implements AutoCloseable {
 
     volatile boolean lacksFreeSpace;
     volatile boolean lacksStopLog;
+    volatile boolean hasOtherVersion;
 
     private final PluginServer server;
     private final NavigableMap<Long, TableRecord> records = new TreeMap<>();
@@ -53,7 +51,7 @@ final class FakeLogPlugin implements AutoCloseable {
 
     FakeLogPlugin(Path socket) throws IOException {
         MethodTable methods = new MethodTable();
-        methods.register(PluginMethods.READ_LOG, this::readLog);
+        methods.registerWithBuffer(PluginMethods.READ_LOG, this::readLog);
         methods.register(PluginMethods.STOP_LOG, request -> {
             if (lacksStopLog) {
                 throw MethodTable.createUnimplementedError(PluginMethods.STOP_LOG.name());
@@ -124,7 +122,10 @@ final class FakeLogPlugin implements AutoCloseable {
         server.close();
     }
 
-    private synchronized ReadLogResponse readLog(ReadLogRequest request) throws IOException {
+    private synchronized ReadLogResponse readLog(ReadLogRequest request, ReusableBuffer buffer) {
+        if (hasOtherVersion) {
+            throw MethodTable.createUnimplementedError(PluginMethods.READ_LOG.name());
+        }
         checkArgument(request.getStoredPosition() <= request.getAfter(), "stored_position exceeds after");
         if (lacksFreeSpace) {
             endLog();
@@ -143,22 +144,25 @@ final class FakeLogPlugin implements AutoCloseable {
             response.setStart(end).setGapCause("the log was not continued");
         }
         maxReadPosition = Long.MAX_VALUE;
-        Map<TableId, ByteArrayOutputStream> outputs = new HashMap<>();
-        Map<TableId, LogRecords.Writer> writers = new HashMap<>();
         readPosition = end;
         for (TableRecord record : records.tailMap(response.getStart(), false).values()) {
-            OutputStream output = outputs.computeIfAbsent(record.tableId(), id -> new ByteArrayOutputStream());
-            writers.computeIfAbsent(record.tableId(), id -> new LogRecords.Writer(output))
-                    .writeRecord(record.record());
+            ByteString update = record.record().update();
+            UUID id = record.tableId().value();
+            ByteBuffer output = buffer.reserveBytes(RecordFrames.HEADER_BYTES + update.size());
+            RecordFrames.writeHeader(
+                    output,
+                    id.getMostSignificantBits(),
+                    id.getLeastSignificantBits(),
+                    record.record().position().value(),
+                    update.size());
+            update.copyTo(output);
             if (record.record().position().value() - response.getStart() >= maxResponseBytes) {
                 readPosition = record.record().position().value();
                 break;
             }
         }
-        outputs.forEach((id, output) -> response.addTables(TableRecords.newBuilder()
-                .setTableId(id.toBytes())
-                .setRecords(ByteString.copyFrom(output.toByteArray()))));
         return response.setLogId(logId)
+                .setRecords(buffer.wrapContent())
                 .setEnd(readPosition)
                 .setHasMore(readPosition < end)
                 .addAllMarks(marks.subMap(response.getStart(), false, readPosition, true)

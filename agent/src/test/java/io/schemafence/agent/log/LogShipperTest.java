@@ -2,10 +2,8 @@ package io.schemafence.agent.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.schemafence.protocol.format.LogCut;
@@ -15,14 +13,12 @@ import io.schemafence.protocol.log.LogPosition;
 import io.schemafence.protocol.log.LogStatus;
 import io.schemafence.store.StoreException;
 import io.schemafence.store.StoredObject;
-import io.schemafence.store.UploadLimiter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
@@ -30,8 +26,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class LogShipperTest {
@@ -72,6 +66,24 @@ class LogShipperTest {
                 .isEqualTo(
                         fixture.objects.list("").mapToLong(StoredObject::size).sum());
         fixture.assertCutIsComplete();
+    }
+
+    @Test
+    void storesALargerTailWithinSecondsAsOneObject() throws Exception {
+        for (int i = 0; i < 300; i++) {
+            addRecord(i % 2 == 0 ? 0 : i, 1000);
+        }
+        fixture.advanceTime(RunPolicy.MIN_EARLY_RUN_AGE.minusMillis(1));
+        fixture.readLog();
+        fixture.awaitUploads();
+        assertThat(fixture.listRuns()).isEmpty();
+
+        fixture.advanceTime(RunPolicy.MIN_EARLY_RUN_AGE);
+        fixture.readLog();
+        fixture.awaitUploads();
+        fixture.assertCutIsComplete();
+
+        assertThat(fixture.store.getRequestCount()).isEqualTo(1);
     }
 
     @Test
@@ -134,34 +146,6 @@ class LogShipperTest {
         fixture.assertCutIsComplete();
     }
 
-    @ParameterizedTest
-    @CsvSource({"pack, segment, 2", "segment, pack, 1"})
-    void retriesDoNotRepeatTheWritesThatTheStoreAccepts(String refusedKind, String acceptedKind, int objectCount)
-            throws Exception {
-        Callable<Long> acceptedCount = () -> fixture.objects
-                .list("")
-                .filter(object -> object.key().contains("/" + acceptedKind + "-"))
-                .count();
-        fixture.writeInterceptor = key -> {
-            if (key.contains("/" + refusedKind + "-")) {
-                // An earlier failure would cancel the other writes.
-                assertThatNoException()
-                        .isThrownBy(() -> LogFixture.waitUntil(() -> acceptedCount.call() >= objectCount));
-                LogFixture.failWrite(key);
-            }
-        };
-        addRecord(0, 100);
-
-        for (int attempt = 0; attempt < 20; attempt++) {
-            assertThatThrownBy(fixture::takeCut).isInstanceOf(StoreException.class);
-        }
-
-        // The second attempt can begin before the acknowledgement of the first one's write.
-        assertThat(acceptedCount.call()).isLessThan(10);
-        endOutage();
-        fixture.assertCutIsComplete();
-    }
-
     @Test
     void failsACutWithinTheStoredRunsIfThePluginDoesNotContinueThem() throws Exception {
         addRecord(0, 100);
@@ -201,31 +185,28 @@ class LogShipperTest {
     }
 
     @Test
-    void sendsAllObjectsOfACutAtOnceWhileEarlierRunsAreInFlight() throws Exception {
+    void sendsTheTailOfACutAsOneObjectWhileEarlierRunsAreInFlight() throws Exception {
         CountDownLatch release = blockWrites(key -> true);
         for (int i = 0; i < LogFollower.MAX_PENDING_RUN_COUNT; i++) {
             startSmallRun();
         }
-        LogFixture.waitUntil(() -> fixture.writtenKeys.size() == 2 * LogFollower.MAX_PENDING_RUN_COUNT);
+        LogFixture.waitUntil(() -> fixture.writtenKeys.size() == LogFollower.MAX_PENDING_RUN_COUNT);
         for (int i = 0; i < 6; i++) {
             addRecord(i, 400 << 10);
         }
 
         Future<List<StoredLog.StoredRun>> cut = fixture.executor.submit(fixture::takeCut);
 
-        // Three packs and the segment.
-        LogFixture.waitUntil(() -> fixture.writtenKeys.size() == 2 * LogFollower.MAX_PENDING_RUN_COUNT + 4);
+        LogFixture.waitUntil(() -> fixture.writtenKeys.size() == LogFollower.MAX_PENDING_RUN_COUNT + 1);
         assertThat(cut).isNotDone();
         release.countDown();
-        assertThat(RunObjects.decodeLengths(Iterables.getLast(cut.get()).objects())
-                        .values())
-                .hasSize(4)
-                .allMatch(length -> length < UploadLimiter.LARGE_WRITE_BYTES);
+        assertThat(cut.get()).hasSize(LogFollower.MAX_PENDING_RUN_COUNT + 1);
+        assertThat(fixture.writtenKeys).hasSameSizeAs(cut.get());
         fixture.assertCutIsComplete();
     }
 
     @Test
-    void writesAnotherSegmentIfAPackIsStoredUnderAnotherKey() throws Exception {
+    void packThatIsStoredUnderAnotherKeyReferencesThatKey() throws Exception {
         fixture.writeInterceptor = key -> {
             if (key.matches(".*/pack-.*-0")) {
                 LogFixture.failWrite(key);
@@ -234,7 +215,7 @@ class LogShipperTest {
         addRecord(0, 100);
 
         assertThat(RunObjects.decodeLengths(fixture.takeCut().get(0).objects()).keySet())
-                .hasSize(2)
+                .hasSize(1)
                 .allMatch(key -> key.endsWith("-1"));
         fixture.assertCutIsComplete();
     }
@@ -244,16 +225,16 @@ class LogShipperTest {
         String firstSession = fixture.getSessionId();
         CountDownLatch release = blockWrites(key -> key.contains(firstSession));
         startSmallRun();
-        LogFixture.waitUntil(() -> fixture.writtenKeys.size() == 2);
+        LogFixture.waitUntil(() -> fixture.writtenKeys.size() == 1);
         fixture.openSession();
         startSmallRun();
-        LogFixture.waitUntil(() -> fixture.objects.list("").count() == 3);
+        LogFixture.waitUntil(() -> fixture.objects.list("").count() == 1);
 
         assertThat(fixture.listRuns()).isEmpty();
         assertThat(fixture.shipper.listWritingSessions()).containsOnly(firstSession, fixture.getSessionId());
         release.countDown();
         fixture.assertCutIsComplete();
-        assertThat(fixture.writtenKeys).hasSize(6);
+        assertThat(fixture.writtenKeys).hasSize(2);
         LogFixture.waitUntil(() -> fixture.shipper.listWritingSessions().isEmpty());
     }
 
@@ -261,7 +242,7 @@ class LogShipperTest {
     void writesARunAgainIfItsSessionEndsDuringTheWrite() throws Exception {
         CountDownLatch release = blockWrites(key -> key.contains("/pack-"));
         startSmallRun();
-        LogFixture.waitUntil(() -> fixture.writtenKeys.size() == 3);
+        LogFixture.waitUntil(() -> fixture.writtenKeys.size() == 1);
 
         fixture.replaceSessions();
         release.countDown();
@@ -280,13 +261,13 @@ class LogShipperTest {
             LogFixture.failWrite(key);
         };
         startSmallRun();
-        LogFixture.waitUntil(() -> fixture.writtenKeys.size() == 2);
+        LogFixture.waitUntil(() -> fixture.writtenKeys.size() == 1);
 
         fixture.replaceSessions();
         release.countDown();
         endOutage();
 
-        assertThat(List.copyOf(fixture.writtenKeys).stream().skip(2))
+        assertThat(List.copyOf(fixture.writtenKeys).stream().skip(1))
                 .allMatch(key -> key.contains(fixture.getSessionId()));
         fixture.assertCutIsComplete();
     }
@@ -344,6 +325,19 @@ class LogShipperTest {
         fixture.shipper.configureLog(ConfigureLogRequest.getDefaultInstance());
 
         assertThatCode(fixture::readLog).doesNotThrowAnyException();
+    }
+
+    @Test
+    void keepsTheLogUntilAPluginOfAnotherVersionIsReplaced() throws Exception {
+        addRecord(0, 100);
+        fixture.plugin.hasOtherVersion = true;
+
+        assertThatThrownBy(fixture::readLog).hasMessageContaining("version differs");
+        assertThatThrownBy(fixture::takeCut).hasMessageContaining("version differs");
+        fixture.plugin.hasOtherVersion = false;
+
+        fixture.assertCutIsComplete();
+        assertThat(fixture.shipper.getStatus().getLogId()).isEqualTo("log-1");
     }
 
     @Test

@@ -88,6 +88,18 @@ class LogSpoolTest {
     }
 
     @Test
+    void discardsASpoolWithTheKeysOfAnEarlierEncoding() throws Exception {
+        writeLog(Duration.ofMinutes(10));
+        for (Path file : listFiles()) {
+            Files.move(file, file.resolveSibling(file.getFileName().toString().replace("frames-", "")));
+        }
+
+        fixture.restartAgent();
+
+        assertNewLog("not continued");
+    }
+
+    @Test
     void endsTheLogIfTheNodeIsRolledBackBehindThePendingRuns() throws Exception {
         long sealedPosition = fixture.plugin.cutLog().getPosition();
         ByteString update = LogFixture.createUpdate(random, 1 << 20);

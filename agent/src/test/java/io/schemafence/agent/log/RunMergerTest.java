@@ -10,33 +10,43 @@ import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.Extent;
 import io.schemafence.protocol.format.LogMark;
 import io.schemafence.protocol.format.LogRun;
+import io.schemafence.protocol.format.SegmentIndex;
+import io.schemafence.protocol.format.TableRun;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.log.LogPosition;
 import io.schemafence.protocol.log.RetainedRun;
 import io.schemafence.repository.manifest.DataEntries;
 import io.schemafence.repository.manifest.NodeManifestReader;
 import io.schemafence.repository.manifest.SegmentReader;
-import io.schemafence.repository.pack.PackIndexes;
 import io.schemafence.repository.pack.PackReader;
 import io.schemafence.store.ObjectKeys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(120)
 class RunMergerTest {
-    private static final int SOURCE_COUNT = MergeLevel.UNMERGED.getSourceCount();
+    private static final RunList EMPTY_LOG = new RunList("log-1", 0, List.of());
+    private static final int SOURCE_COUNT = EMPTY_LOG.computeSourceCount(MergeLevel.UNMERGED);
     private static final int LARGE_FILE_BYTES = 64 << 10;
 
     private final Random random = new Random(1);
@@ -52,7 +62,7 @@ class RunMergerTest {
     }
 
     @Test
-    void copiesSmallEntriesOnceAndLargeOnesNever() throws Exception {
+    void copiesNoRecord() throws Exception {
         storeRuns(2 * SOURCE_COUNT + 3);
         List<LogMark> expectedMarks = fixture.readMarks(fixture.listRuns());
         long shippedBytes = fixture.shipper.getStatus().getUploadedLogBytes();
@@ -64,99 +74,97 @@ class RunMergerTest {
         assertThat(fixture.shipper.mergeRuns()).isPositive();
 
         assertThat(fixture.listRuns()).hasSize(2 + 3);
-        assertThat(fixture.readMarks(fixture.listRuns())).hasSize(67).isEqualTo(expectedMarks);
+        assertThat(fixture.readMarks(fixture.listRuns()))
+                .hasSize(2 * SOURCE_COUNT + 3)
+                .isEqualTo(expectedMarks);
         assertThat(fixture.shipper.getTableUsage(positions)).isEqualTo(expectedUsage);
         assertThat(fixture.shipper.getStatus().getUploadedLogBytes() - shippedBytes)
-                .isBetween(64 * 1000L, 64 * 1200L);
+                .as("less than the smallest record of each run")
+                .isLessThan(2L * SOURCE_COUNT * 1000);
+        assertThat(fixture.writtenKeys.stream().skip(2L * SOURCE_COUNT + 3))
+                .hasSize(4)
+                .allMatch(key -> ObjectKeys.hasKind(key, "segment"));
         fixture.assertCutIsComplete();
     }
 
     @Test
-    void joinsNineThousandTablesFromSeveralBlocksIntoSeveralPacks() throws Exception {
-        for (int runIndex = 0; runIndex < SOURCE_COUNT; runIndex++) {
-            for (int tableIndex = runIndex % 4; tableIndex < 9000; tableIndex += 4) {
-                fixture.plugin.addRecord(tableIndex, LogFixture.createUpdate(random, runIndex < 4 ? 1000 : 20));
+    void limitsTheEntriesOfAMergeAndKeepsThoseOfATableTogether() throws Exception {
+        int tableCount = 9000;
+        int sourceCount = RunList.MAX_MERGED_ENTRY_COUNT / tableCount;
+        for (int runIndex = 0; runIndex <= sourceCount; runIndex++) {
+            for (int tableIndex = 0; tableIndex < tableCount; tableIndex++) {
+                fixture.plugin.addRecord(tableIndex, LogFixture.createUpdate(random, 20 + random.nextInt(200)));
             }
             fixture.takeCut();
         }
 
-        fixture.shipper.mergeRuns();
+        assertThat(fixture.shipper.mergeRuns()).isZero();
+        assertThat(fixture.shipper.mergeRuns()).isPositive();
 
-        StoredLog.StoredRun merged = Iterables.getOnlyElement(fixture.listRuns());
-        assertThat(SegmentReader.open(fixture.objects, merged.run().getIndex()).getEntryCount())
-                .isEqualTo(9000);
-        assertThat(RunObjects.decodeLengths(merged.objects()))
-                .as("the segment, and two packs for 10 MB")
-                .hasSize(3);
+        assertThat(fixture.listRuns()).hasSize(2);
+        StoredLog.StoredRun merged = fixture.listRuns().get(0);
+        SegmentIndex index =
+                SegmentReader.open(fixture.objects, merged.run().getIndex()).getIndex();
+        assertThat(index.getEntrySizesCount()).isEqualTo(sourceCount * tableCount);
+        assertThat(index.getBlocksCount()).isGreaterThan(4);
+        assertThat(RunObjects.decodeLengths(merged.objects())).hasSize(sourceCount + 1);
+        for (int tableIndex = 0; tableIndex < tableCount; tableIndex += 500) {
+            assertThat(countBlocks(index, FakeLogPlugin.getTableId(tableIndex))).isBetween(1L, 2L);
+        }
         fixture.assertCutIsComplete();
         fixture.shipper.writeCheckpoint();
-        assertThat(Files.size(fixture.stateDirectory.resolve("runs"))).isLessThan(6000);
-    }
-
-    @Test
-    void mergedRunRetainsNoPackOfTheEntriesThatItCopied() throws Exception {
-        for (int i = 0; i < SOURCE_COUNT; i++) {
-            fixture.plugin.addRecord(2, LogFixture.createUpdate(random, 60_000));
-            storeRuns(1);
-        }
-
-        fixture.shipper.mergeRuns();
-
-        long recordBytes = SOURCE_COUNT * (LARGE_FILE_BYTES + 61_000L);
-        assertThat(RunObjects.decodeLengths(
-                                Iterables.getOnlyElement(fixture.listRuns()).objects())
-                        .values()
-                        .stream()
-                        .mapToLong(length -> length)
-                        .sum())
-                .isBetween(recordBytes, recordBytes * 101 / 100);
+        assertThat(Files.size(fixture.stateDirectory.resolve("runs"))).isLessThan(2 * 6000);
     }
 
     @Test
     void mergesMergedRunsOfALongLog() throws Exception {
         for (int runIndex = 0; runIndex < 64 * SOURCE_COUNT; runIndex++) {
-            // Table 0 has large files between small ones, table 1 is copied once, and table 2 twice.
             fixture.plugin.addRecord(0, LogFixture.createUpdate(random, runIndex % 50 == 7 ? LARGE_FILE_BYTES : 10));
             fixture.plugin.addRecord(1, LogFixture.createUpdate(random, 1000));
-            fixture.plugin.addRecord(2, LogFixture.createUpdate(random, 10));
             fixture.plugin.addMark();
             fixture.takeCut();
             fixture.shipper.mergeRuns();
         }
         assertThat(fixture.listRuns()).hasSize(64);
         List<LogMark> expectedMarks = fixture.readMarks(fixture.listRuns());
-        long initialBytes = fixture.shipper.getStatus().getUploadedLogBytes();
 
-        for (int i = 0; i < 4; i++) {
-            assertThat(fixture.shipper.mergeRuns()).isZero();
-        }
+        assertThat(fixture.shipper.mergeRuns()).isZero();
 
-        assertThat(fixture.shipper.mergeRuns()).isPositive();
-        assertThat(fixture.listRuns()).hasSize(4);
-        assertThat(fixture.shipper.getStatus().getUploadedLogBytes() - initialBytes)
-                .isLessThan(initialBytes / 50);
+        assertThat(fixture.listRuns()).hasSize(64 - EMPTY_LOG.computeSourceCount(MergeLevel.MERGED) + 1);
         assertThat(fixture.readMarks(fixture.listRuns())).isEqualTo(expectedMarks);
         fixture.assertCutIsComplete();
     }
 
-    @Test
-    void dayOfOneRunASecondIsFewRuns() {
-        RunList runs = new RunList("log", 0, List.of());
-        int maxRunCount = 0;
-
-        for (long second = 0; second < Duration.ofDays(1).toSeconds(); second++) {
-            runs = runs.appendRun(createRun(second, second + 1));
-            for (var sources = runs.findMergeSources(); sources.isPresent(); sources = runs.findMergeSources()) {
+    /** A run has up to 9,000 entries, and about 4,500 at the peak rate. */
+    @ParameterizedTest
+    @CsvSource({"3, 100, 24, 150", "3, 4000, 2, 170", "1, 4500, 2, 540"})
+    void logIsFewRunsOfBoundedSize(int intervalSeconds, int entryCount, int hourCount, int maxRunCount) {
+        RunList runs = EMPTY_LOG;
+        for (long second = 0; second < Duration.ofHours(hourCount).toSeconds(); second += intervalSeconds) {
+            runs = runs.appendRun(createRun(second, second + intervalSeconds, entryCount));
+            for (var merge = runs.findMerge(); merge.isPresent(); merge = runs.findMerge()) {
+                List<RetainedRun> sources = merge.get().sources();
+                int mergedCount =
+                        sources.stream().mapToInt(RetainedRun::getEntryCount).sum();
+                assertThat(mergedCount).isLessThanOrEqualTo(RunList.MAX_MERGED_ENTRY_COUNT);
                 runs = runs.replaceRuns(
-                        sources.get(),
+                        merge.get(),
                         createRun(
-                                sources.get().get(0).getRun().getStart(),
-                                Iterables.getLast(sources.get()).getRun().getEnd()));
+                                sources.get(0).getRun().getStart(),
+                                Iterables.getLast(sources).getRun().getEnd(),
+                                mergedCount));
             }
-            maxRunCount = Math.max(maxRunCount, runs.runs().size());
+            assertThat(runs.runs()).hasSizeLessThan(maxRunCount);
         }
+    }
 
-        assertThat(maxRunCount).isLessThan(220);
+    @Test
+    void nodesMergeAfterDifferentNumbersOfRuns() {
+        assertThat(IntStream.range(0, 120)
+                        .mapToObj(index -> new UUID(random.nextLong(), index).toString())
+                        .map(id -> new RunList(id, 0, List.of()).computeSourceCount(MergeLevel.UNMERGED))
+                        .distinct())
+                .hasSize(9);
     }
 
     @Test
@@ -222,12 +230,7 @@ class RunMergerTest {
     @Test
     void dropsTheRunsIfOneIsDamaged() throws Exception {
         storeRuns(SOURCE_COUNT + 1);
-        String packKey = RunObjects.decodeLengths(fixture.listRuns().get(5).objects()).entrySet().stream()
-                .filter(object -> object.getValue() < LARGE_FILE_BYTES)
-                .map(Map.Entry::getKey)
-                .filter(key -> ObjectKeys.hasKind(key, PackIndexes.PACK_KIND))
-                .findAny()
-                .orElseThrow();
+        String packKey = fixture.listRuns().get(5).run().getIndex().getKey();
         fixture.objects.delete(List.of(packKey));
 
         assertThatThrownBy(fixture.shipper::mergeRuns).hasMessageContaining(packKey);
@@ -236,8 +239,26 @@ class RunMergerTest {
         fixture.assertCutIsComplete();
     }
 
-    private static RetainedRun createRun(long start, long end) {
+    private static long countBlocks(SegmentIndex index, TableId tableId) {
+        Iterator<Integer> blockIndexes = IntStream.range(0, index.getBlocksCount())
+                .boxed()
+                .flatMap(block -> Collections.nCopies(index.getBlocks(block).getEntryCount(), block).stream())
+                .iterator();
+        Set<Integer> blocks = new HashSet<>();
+        for (TableRun run : index.getTableRunsList()) {
+            for (int i = 0; i < run.getEntryCount(); i++) {
+                int block = blockIndexes.next();
+                if (run.getTableId().equals(tableId.toBytes())) {
+                    blocks.add(block);
+                }
+            }
+        }
+        return blocks.size();
+    }
+
+    private static RetainedRun createRun(long start, long end, int entryCount) {
         return RetainedRun.newBuilder()
+                .setEntryCount(entryCount)
                 .setRun(LogRun.newBuilder().setStart(start).setEnd(end).setIndex(BlobReference.getDefaultInstance()))
                 .build();
     }

@@ -163,7 +163,7 @@ class RateGovernorTest {
         RunPacer pacer = governor.createRunPacer(4_000_000, second);
         assertThat(pacer.getRate()).isEqualTo(8_000_000);
         pacer.expediteWrites();
-        assertThat(pacer.getRate()).isEqualTo(RunPacer.CUT_BYTES_PER_SECOND);
+        assertThat(pacer.getRate()).isInfinite();
     }
 
     @Test
@@ -182,10 +182,10 @@ class RateGovernorTest {
     }
 
     @Test
-    void appliesTheRateOfACutToTheSumOfItsRuns() {
+    void appliesTheRateOfACutToTheSumOfItsRunsBeyondTheBurst() {
         sampleRateAfterWrites(0);
         sampleRateAfterWrites(100);
-        int runCount = 4;
+        int runCount = 4 + (int) RunPacer.MAX_BURST_CREDIT.dividedBy(Duration.ofMillis(100));
         byte[] run = new byte[(int) (RunPacer.CUT_BYTES_PER_SECOND / 10)];
         Stopwatch stopwatch = Stopwatch.createStarted();
 

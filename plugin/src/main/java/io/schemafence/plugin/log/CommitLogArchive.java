@@ -12,6 +12,7 @@ import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.MethodTable;
 import io.schemafence.protocol.plugin.PluginException;
 import io.schemafence.protocol.plugin.PluginMethods;
+import io.schemafence.protocol.plugin.ReusableBuffer;
 import io.schemafence.protocol.selection.TableSelection;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -101,7 +102,7 @@ public final class CommitLogArchive implements MutationLog {
     }
 
     public void register(MethodTable methods) {
-        methods.register(PluginMethods.READ_LOG, this::readLog);
+        methods.registerWithBuffer(PluginMethods.READ_LOG, this::readLog);
         methods.register(PluginMethods.STOP_LOG, request -> {
             stopLog("The agent stopped the log");
             return Empty.getDefaultInstance();
@@ -146,7 +147,7 @@ public final class CommitLogArchive implements MutationLog {
         return Optional.ofNullable(currentLog).filter(log -> log.findEndCause().isEmpty());
     }
 
-    private synchronized ReadLogResponse readLog(ReadLogRequest request) {
+    private synchronized ReadLogResponse readLog(ReadLogRequest request, ReusableBuffer buffer) {
         if (isClosed) {
             throw new PluginException(CallStatus.Code.UNAVAILABLE, "The plugin is being replaced");
         }
@@ -158,16 +159,17 @@ public final class CommitLogArchive implements MutationLog {
         minimumFreeBytes = request.hasMinimumFreeBytes()
                 ? request.getMinimumFreeBytes()
                 : directory.computeDefaultMinimumFreeBytes();
-        return continueLog(request, selections)
+        return continueLog(request, selections, buffer)
                 .orElseGet(() -> {
                     stopLog("The agent did not continue the node's log");
-                    return startLog(request.getSelectionsList())
+                    return startLog(request.getSelectionsList(), buffer)
                             .setGapCause(request.getLogId().isEmpty() ? "" : lastEndCause);
                 })
                 .build();
     }
 
-    private Optional<ReadLogResponse.Builder> continueLog(ReadLogRequest request, Set<TableSelection> selections) {
+    private Optional<ReadLogResponse.Builder> continueLog(
+            ReadLogRequest request, Set<TableSelection> selections, ReusableBuffer buffer) {
         return findLog().filter(log -> log.getId().equals(request.getLogId())).flatMap(log -> {
             if (!log.getSelections().equals(selections)) {
                 log.endLog("The selection of tables changed");
@@ -175,14 +177,15 @@ public final class CommitLogArchive implements MutationLog {
             Optional<ReadLogResponse.Builder> response = log.readRange(
                     request.getAfter(),
                     request.getStoredPosition(),
-                    request.getAcceptsSkippedUpdates() && !areGenerationsSealed);
+                    request.getAcceptsSkippedUpdates() && !areGenerationsSealed,
+                    buffer);
             response.ifPresent(range ->
                     range.getSkippedUpdatesList().forEach(update -> baseInvalidator.accept(update.getTableId())));
             return response;
         });
     }
 
-    private ReadLogResponse.Builder startLog(List<LogSelection> selections) {
+    private ReadLogResponse.Builder startLog(List<LogSelection> selections, ReusableBuffer buffer) {
         RetainedLog log;
         try {
             directory.checkFreeSpace(minimumFreeBytes);
@@ -191,7 +194,7 @@ public final class CommitLogArchive implements MutationLog {
             throw new PluginException(CallStatus.Code.RESOURCE_EXHAUSTED, "Cannot retain the commit log: " + e, e);
         }
         startMaintenance(log);
-        return log.readRange(log.getStoredPosition(), 0, false).orElseThrow(() -> {
+        return log.readRange(log.getStoredPosition(), 0, false, buffer).orElseThrow(() -> {
             stopLog("The log could not start");
             return new PluginException(
                     CallStatus.Code.RESOURCE_EXHAUSTED, "Cannot retain the commit log: " + lastEndCause);

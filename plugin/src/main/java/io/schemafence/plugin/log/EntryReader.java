@@ -19,10 +19,7 @@ final class EntryReader {
 
     @FunctionalInterface
     interface MutationConsumer {
-        /**
-         * Returns whether to continue. {@code mutation} is valid until the method returns, but its array is not reused
-         * if it is longer than {@link #WINDOW_BYTES}.
-         */
+        /** Returns whether to continue. {@code mutation} is valid until the method returns. */
         boolean acceptMutation(int endOffset, ByteBuffer mutation) throws IOException;
     }
 

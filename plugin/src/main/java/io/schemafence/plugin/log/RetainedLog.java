@@ -7,6 +7,7 @@ import io.schemafence.protocol.format.LogMark;
 import io.schemafence.protocol.log.LogSelection;
 import io.schemafence.protocol.log.ReadLogResponse;
 import io.schemafence.protocol.log.SealedLog;
+import io.schemafence.protocol.plugin.ReusableBuffer;
 import io.schemafence.protocol.selection.TableSelection;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -210,8 +211,9 @@ final class RetainedLog implements ChangeListener, AutoCloseable {
         });
     }
 
-    /** Releases the log up to {@code newStoredPosition}, and reads it. Returns empty if it has ended. One call at a time. */
-    Optional<ReadLogResponse.Builder> readRange(long after, long newStoredPosition, boolean maySkipUpdates) {
+    /** Releases the log up to {@code newStoredPosition}, and reads it into {@code buffer}. Returns empty if it has ended. One call at a time. */
+    Optional<ReadLogResponse.Builder> readRange(
+            long after, long newStoredPosition, boolean maySkipUpdates, ReusableBuffer buffer) {
         ReadLogResponse.Builder response = ReadLogResponse.newBuilder();
         runStep(() -> {
             long logEnd = positions.readEnd();
@@ -224,7 +226,8 @@ final class RetainedLog implements ChangeListener, AutoCloseable {
             storedPosition = Math.max(getStoredPosition(), newStoredPosition);
             marks.releaseMarks(storedPosition);
             links.linkNewSegments();
-            RecordBatch batch = new RecordBatch(maySkipUpdates ? sealedPosition : Long.MAX_VALUE);
+            buffer.clearContent();
+            RecordBatch batch = new RecordBatch(buffer, maySkipUpdates ? sealedPosition : Long.MAX_VALUE);
             long end = hasSupportedEncoding() ? reader.readRecords(after, logEnd, batch) : logEnd;
             response.setLogId(id)
                     .setStart(after)
@@ -233,7 +236,7 @@ final class RetainedLog implements ChangeListener, AutoCloseable {
                     .setCommitLogEncrypted(
                             DatabaseDescriptor.getEncryptionContext().isEnabled())
                     .setMessagingVersion(MessagingService.current_version)
-                    .addAllTables(batch.buildTables())
+                    .setRecords(batch.getFrames())
                     .addAllSkippedUpdates(batch.getSkippedUpdates())
                     .addAllMarks(marks.listMarks(after, end));
         });

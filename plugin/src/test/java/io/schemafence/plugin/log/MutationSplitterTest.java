@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.schemafence.plugin.worker.WorkerMain;
 import io.schemafence.protocol.log.LogPosition;
-import io.schemafence.protocol.log.LogRecords;
 import io.schemafence.protocol.log.LogRecords.LogRecord;
-import io.schemafence.protocol.log.TableRecords;
+import io.schemafence.protocol.log.RecordFrames;
+import io.schemafence.protocol.plugin.ReusableBuffer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -45,7 +45,7 @@ class MutationSplitterTest {
     private final Map<TableId, TableMetadata> definitions = new HashMap<>();
     private final MutationSplitter splitter =
             new MutationSplitter((id, epoch) -> definitions.get(id), table -> !table.name.equals("table0"));
-    private final RecordBatch batch = new RecordBatch(Long.MAX_VALUE);
+    private final RecordBatch batch = new RecordBatch(new ReusableBuffer(), Long.MAX_VALUE);
 
     @BeforeAll
     static void initializeCassandra() {
@@ -205,15 +205,12 @@ class MutationSplitterTest {
         return ByteBuffer.wrap(output.toByteArray());
     }
 
-    private Map<TableId, List<LogRecord>> readRecords() throws IOException {
+    private Map<TableId, List<LogRecord>> readRecords() {
         Map<TableId, List<LogRecord>> records = new HashMap<>();
-        for (TableRecords table : batch.buildTables()) {
-            TableId id = TableId.fromUUID(io.schemafence.protocol.id.TableId.fromBytes(table.getTableId())
-                    .value());
-            LogRecords.Reader reader = new LogRecords.Reader(table.getRecords().newCodedInput());
-            for (var record = reader.readRecord(); record.isPresent(); record = reader.readRecord()) {
-                records.computeIfAbsent(id, key -> new ArrayList<>()).add(record.get());
-            }
+        RecordFrames frames = new RecordFrames(batch.getFrames());
+        while (frames.advanceFrame()) {
+            records.computeIfAbsent(TableId.fromUUID(frames.getTableId().value()), key -> new ArrayList<>())
+                    .add(frames.readRecord());
         }
         return records;
     }

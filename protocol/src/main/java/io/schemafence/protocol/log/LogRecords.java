@@ -5,7 +5,6 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.List;
 import java.util.Optional;
 
 /**
@@ -23,62 +22,34 @@ public final class LogRecords {
 
     private LogRecords() {}
 
-    /**
-     * Writes the records of {@code files} as one file. Only the first position of each is encoded anew.
-     *
-     * @throws IOException if a file ends within a record, or starts before the previous one ends
-     */
-    public static void joinFiles(List<ByteString> files, OutputStream output) throws IOException {
-        CodedOutputStream deltas = CodedOutputStream.newInstance(output, Writer.BUFFER_BYTES);
-        long position = 0;
-        for (ByteString file : files) {
-            if (file.isEmpty()) {
-                continue;
-            }
-            CodedInputStream input = file.newCodedInput();
-            long firstPosition = input.readUInt64();
-            if (firstPosition < position) {
-                throw new IOException("The record at position " + firstPosition + " follows the one at " + position);
-            }
-            deltas.writeUInt64NoTag(firstPosition - position);
-            deltas.flush();
-            file.substring(input.getTotalBytesRead()).writeTo(output);
-            position = firstPosition;
-            input.skipRawBytes(input.readUInt32());
-            while (!input.isAtEnd()) {
-                position += input.readUInt64();
-                input.skipRawBytes(input.readUInt32());
-            }
-        }
-    }
-
     /** Encodes records in ascending order of position. Not thread-safe. */
     public static final class Writer {
         /** Small, because a node can have one writer for each of thousands of tables. */
         private static final int BUFFER_BYTES = 32;
 
+        private final OutputStream stream;
         private final CodedOutputStream output;
         private long previousPosition;
 
         public Writer(OutputStream output) {
+            stream = output;
             this.output = CodedOutputStream.newInstance(output, BUFFER_BYTES);
         }
 
         /** Passes the whole record to the stream. */
         public void writeRecord(LogRecord record) throws IOException {
-            byte[] update = record.update().toByteArray();
-            writeRecord(record.position().value(), update, 0, update.length);
+            writeHeader(record.position().value(), record.update().size());
+            record.update().writeTo(stream);
         }
 
-        /** Like {@link #writeRecord(LogRecord)} for an update in a range of {@code bytes}, without an allocation. */
-        public void writeRecord(long position, byte[] bytes, int offset, int length) throws IOException {
+        /** Passes the start of a record to the stream. The caller then writes the {@code length} bytes of its update there. */
+        public void writeHeader(long position, int length) throws IOException {
             if (previousPosition > position) {
                 throw new IllegalArgumentException(
                         "The record at position " + position + " follows the one at " + previousPosition);
             }
             output.writeUInt64NoTag(position - previousPosition);
             output.writeUInt32NoTag(length);
-            output.writeRawBytes(bytes, offset, length);
             output.flush();
             previousPosition = position;
         }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
@@ -20,6 +21,9 @@ import java.util.concurrent.TimeUnit;
 final class MessageChannel implements AutoCloseable {
     private static final int BUFFER_BYTES = 16 * 1024;
 
+    /** A channel copies each transfer through a direct buffer of its size, which the thread keeps. */
+    private static final int MAX_TRANSFER_BYTES = 256 * 1024;
+
     private final SocketChannel socket;
     private final InputStream input;
     private final OutputStream output;
@@ -28,7 +32,14 @@ final class MessageChannel implements AutoCloseable {
     MessageChannel(SocketChannel socket) {
         this.socket = socket;
         input = new BufferedInputStream(Channels.newInputStream(socket), BUFFER_BYTES);
-        output = new BufferedOutputStream(Channels.newOutputStream(socket), BUFFER_BYTES);
+        output = new BufferedOutputStream(Channels.newOutputStream(socket), BUFFER_BYTES) {
+            @Override
+            public void write(byte[] bytes, int offset, int length) throws IOException {
+                for (int sentCount = 0; sentCount < length; sentCount += MAX_TRANSFER_BYTES) {
+                    super.write(bytes, offset + sentCount, Math.min(MAX_TRANSFER_BYTES, length - sentCount));
+                }
+            }
+        };
     }
 
     /** Closes the socket after {@code timeout}, so that blocked operations throw {@code ClosedChannelException}. */
@@ -56,13 +67,22 @@ final class MessageChannel implements AutoCloseable {
         return parser.parseFrom(readBytes(Integer.MAX_VALUE));
     }
 
+    /** Replaces the content of {@code buffer}. The result's fields of type {@code bytes} are views of it. */
+    <T> T read(Parser<T> parser, ReusableBuffer buffer) throws IOException {
+        int length = readLength();
+        if (length < 0) {
+            throw new IOException("a message has the length " + length);
+        }
+        buffer.clearContent();
+        readFully(buffer.reserveBytes(length), length);
+        CodedInputStream message = buffer.wrapContent().newCodedInput();
+        message.enableAliasing(true);
+        return parser.parseFrom(message);
+    }
+
     /** Skips a message longer than {@code maximumBytes}, so that its sender can go on to read the refusal. */
     byte[] readBytes(int maximumBytes) throws IOException {
-        int firstByte = input.read();
-        if (firstByte < 0) {
-            throw new EOFException("the connection was closed");
-        }
-        int length = CodedInputStream.readRawVarint32(firstByte, input);
+        int length = readLength();
         if (length < 0 || length > maximumBytes) {
             input.skipNBytes(length);
             throw new PluginException(
@@ -70,11 +90,30 @@ final class MessageChannel implements AutoCloseable {
                     "A message of %d bytes exceeds the plugin's limit of %d bytes"
                             .formatted(Integer.toUnsignedLong(length), maximumBytes));
         }
-        byte[] bytes = input.readNBytes(length);
-        if (bytes.length < length) {
-            throw new EOFException("the connection was closed within a message");
+        ByteBuffer bytes = ByteBuffer.allocate(length);
+        readFully(bytes, length);
+        return bytes.array();
+    }
+
+    private int readLength() throws IOException {
+        int firstByte = input.read();
+        if (firstByte < 0) {
+            throw new EOFException("the connection was closed");
         }
-        return bytes;
+        return CodedInputStream.readRawVarint32(firstByte, input);
+    }
+
+    private void readFully(ByteBuffer target, int length) throws IOException {
+        while (target.position() < length) {
+            int count = input.read(
+                    target.array(),
+                    target.arrayOffset() + target.position(),
+                    Math.min(MAX_TRANSFER_BYTES, length - target.position()));
+            if (count < 0) {
+                throw new EOFException("the connection was closed within a message");
+            }
+            target.position(target.position() + count);
+        }
     }
 
     @Override

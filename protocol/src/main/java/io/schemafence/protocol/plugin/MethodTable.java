@@ -2,12 +2,16 @@ package io.schemafence.protocol.plugin;
 
 import com.google.protobuf.MessageLite;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The handlers of a {@link PluginServer}. Thread-safe, so handlers can be added while the server runs. */
 public final class MethodTable {
-    private final Map<String, Handler<byte[], MessageLite>> handlers = new ConcurrentHashMap<>();
+    private final Map<String, Handler<byte[], Reply>> handlers = new ConcurrentHashMap<>();
     private volatile Function<String, PluginException> refusal = MethodTable::createUnimplementedError;
 
     /**
@@ -19,11 +23,28 @@ public final class MethodTable {
         R handle(Q request) throws Exception;
     }
 
+    /** {@code release} runs once {@code message} is no longer read. */
+    record Reply(MessageLite message, Runnable release) {}
+
     /** Sets the handler of {@code method}, in place of any earlier one. */
     public <Q extends MessageLite, R extends MessageLite> void register(
             PluginMethod<Q, R> method, Handler<Q, R> handler) {
         handlers.put(
-                method.name(), bytes -> handler.handle(method.requestParser().parseFrom(bytes)));
+                method.name(),
+                bytes -> new Reply(handler.handle(method.requestParser().parseFrom(bytes)), () -> {}));
+    }
+
+    /** Like {@link #register}. The handler gets an empty buffer that no other call uses until its response has been sent. */
+    public <Q extends MessageLite, R extends MessageLite> void registerWithBuffer(
+            PluginMethod<Q, R> method, BiFunction<Q, ReusableBuffer, R> handler) {
+        AtomicReference<@Nullable ReusableBuffer> spare = new AtomicReference<>();
+        handlers.put(method.name(), bytes -> {
+            ReusableBuffer buffer = Objects.requireNonNullElseGet(spare.getAndSet(null), ReusableBuffer::new);
+            return new Reply(handler.apply(method.requestParser().parseFrom(bytes), buffer), () -> {
+                buffer.clearContent();
+                spare.set(buffer);
+            });
+        });
     }
 
     /** Sets the function from the name of a method without a handler to the error that its caller gets. */
@@ -38,10 +59,10 @@ public final class MethodTable {
                 "The plugin has no method " + methodName + ": its version differs from the agent's");
     }
 
-    MessageLite invoke(String methodName, byte[] request) throws Exception {
+    Reply invoke(String methodName, byte[] request) throws Exception {
         // Read first: the refusal can be replaced after the handlers that it stood in for are registered.
         Function<String, PluginException> currentRefusal = refusal;
-        Handler<byte[], MessageLite> handler = handlers.get(methodName);
+        Handler<byte[], Reply> handler = handlers.get(methodName);
         if (handler == null) {
             throw currentRefusal.apply(methodName);
         }

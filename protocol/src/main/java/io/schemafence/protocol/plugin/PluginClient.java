@@ -16,6 +16,11 @@ public final class PluginClient {
 
     private final Path socketPath;
 
+    @FunctionalInterface
+    private interface ResponseReader<R> {
+        R readResponse(MessageChannel channel) throws IOException;
+    }
+
     public PluginClient(Path socketPath) {
         this.socketPath = socketPath;
     }
@@ -34,6 +39,17 @@ public final class PluginClient {
      */
     public <Q extends MessageLite, R extends MessageLite> R call(
             PluginMethod<Q, R> method, Q request, Duration timeout) {
+        return sendRequest(method, request, timeout, channel -> channel.read(method.responseParser()));
+    }
+
+    /** Calls {@code method} with a timeout of one minute. The response's {@code bytes} fields are valid until {@code buffer} is used again. */
+    public <Q extends MessageLite, R extends MessageLite> R callWithBuffer(
+            PluginMethod<Q, R> method, Q request, ReusableBuffer buffer) {
+        return sendRequest(method, request, DEFAULT_TIMEOUT, channel -> channel.read(method.responseParser(), buffer));
+    }
+
+    private <Q extends MessageLite, R extends MessageLite> R sendRequest(
+            PluginMethod<Q, R> method, Q request, Duration timeout, ResponseReader<R> reader) {
         try (SocketChannel socket = SocketChannel.open(StandardProtocolFamily.UNIX);
                 MessageChannel channel = new MessageChannel(socket)) {
             channel.startTimeout(timeout);
@@ -43,7 +59,7 @@ public final class PluginClient {
             if (status.getCode() != CallStatus.Code.OK) {
                 throw new PluginException(status.getCode(), status.getMessage());
             }
-            return channel.read(method.responseParser());
+            return reader.readResponse(channel);
         } catch (ClosedByInterruptException e) {
             throw new PluginException(
                     CallStatus.Code.CANCELLED, "Plugin call " + method.name() + " was interrupted", e);

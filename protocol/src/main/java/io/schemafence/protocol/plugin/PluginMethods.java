@@ -74,7 +74,7 @@ public final class PluginMethods {
 
     /** Returns at once, with an empty range if nothing new is readable. */
     public static final PluginMethod<ReadLogRequest, ReadLogResponse> READ_LOG =
-            new PluginMethod<>("ReadLog", ReadLogRequest.parser(), ReadLogResponse.parser());
+            new PluginMethod<>("ReadLogFrames", ReadLogRequest.parser(), ReadLogResponse.parser());
 
     /** Ends the current log, and deletes its files. Idempotent. */
     public static final PluginMethod<Empty, Empty> STOP_LOG =

@@ -1,7 +1,6 @@
 package io.schemafence.protocol.plugin;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.MessageLite;
 import java.io.IOException;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
@@ -117,7 +116,7 @@ public final class PluginServer implements AutoCloseable {
 
     private void serveCall(SocketChannel socket) {
         try (MessageChannel channel = new MessageChannel(socket)) {
-            channel.write(computeReply(channel));
+            answerCall(channel);
         } catch (IOException e) {
             // The client timed out, was interrupted or has exited, and reports that itself.
         } catch (RuntimeException | Error e) {
@@ -127,25 +126,30 @@ public final class PluginServer implements AutoCloseable {
         }
     }
 
-    private MessageLite[] computeReply(MessageChannel channel) throws IOException {
+    private void answerCall(MessageChannel channel) throws IOException {
+        MethodTable.Reply reply;
         try {
             channel.startTimeout(REQUEST_TIMEOUT);
             String methodName =
                     CallHeader.parseFrom(channel.readBytes(MAX_HEADER_BYTES)).getMethod();
             byte[] request = channel.readBytes(MAX_REQUEST_BYTES);
             channel.cancelTimeout();
-            return new MessageLite[] {OK, invokeHandler(methodName, request)};
+            reply = invokeHandler(methodName, request);
         } catch (PluginException e) {
-            return new MessageLite[] {
-                CallStatus.newBuilder()
-                        .setCode(e.getCode())
-                        .setMessage(String.valueOf(e.getMessage()))
-                        .build()
-            };
+            channel.write(CallStatus.newBuilder()
+                    .setCode(e.getCode())
+                    .setMessage(String.valueOf(e.getMessage()))
+                    .build());
+            return;
+        }
+        try {
+            channel.write(OK, reply.message());
+        } finally {
+            reply.release().run();
         }
     }
 
-    private MessageLite invokeHandler(String methodName, byte[] request) {
+    private MethodTable.Reply invokeHandler(String methodName, byte[] request) {
         try {
             return methods.invoke(methodName, request);
         } catch (PluginException e) {

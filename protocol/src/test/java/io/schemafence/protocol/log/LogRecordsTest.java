@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.LongRange;
@@ -39,47 +38,6 @@ class LogRecordsTest {
         assertThatThrownBy(() ->
                         readRecords(encoded.substring(0, encoded.size() - 1).newCodedInput()))
                 .isInstanceOf(IOException.class);
-    }
-
-    @Property(seed = "1", tries = 200)
-    void joinedFilesEqualOneFileOfTheirRecords(
-            @ForAll @Size(max = 8) List<@Size(max = 8) List<byte[]>> updatesByFile,
-            @ForAll @LongRange(max = 1L << 40) long stride)
-            throws IOException {
-        List<LogRecord> records = new ArrayList<>();
-        List<ByteString> files = new ArrayList<>();
-        for (List<byte[]> updates : updatesByFile) {
-            updates.forEach(update ->
-                    records.add(new LogRecord(new LogPosition(stride * records.size()), ByteString.copyFrom(update))));
-            files.add(encodeRecords(records.subList(records.size() - updates.size(), records.size())));
-        }
-        ByteString.Output joined = ByteString.newOutput();
-
-        LogRecords.joinFiles(files, joined);
-
-        assertThat(joined.toByteString()).isEqualTo(encodeRecords(records));
-    }
-
-    @Example
-    void joiningRefusesFilesThatOverlapOrAreTruncated() throws IOException {
-        ByteString update = ByteString.copyFromUtf8("update");
-        ByteString file = encodeRecords(
-                List.of(new LogRecord(new LogPosition(5), update), new LogRecord(new LogPosition(9), update)));
-
-        assertThatThrownBy(() -> LogRecords.joinFiles(List.of(file, file), ByteString.newOutput()))
-                .hasMessage("The record at position 5 follows the one at 9");
-        assertThatThrownBy(() ->
-                        LogRecords.joinFiles(List.of(file.substring(0, file.size() - 1)), ByteString.newOutput()))
-                .isInstanceOf(IOException.class);
-    }
-
-    private static ByteString encodeRecords(List<LogRecord> records) throws IOException {
-        ByteString.Output output = ByteString.newOutput();
-        LogRecords.Writer writer = new LogRecords.Writer(output);
-        for (LogRecord record : records) {
-            writer.writeRecord(record);
-        }
-        return output.toByteString();
     }
 
     private static List<LogRecord> readRecords(CodedInputStream input) throws IOException {

@@ -8,6 +8,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.Empty;
 import java.io.IOException;
+import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -16,6 +19,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,6 +62,36 @@ class PluginServerTest {
         }
         BytesValue oversized = BytesValue.of(ByteString.copyFrom(new byte[PluginServer.MAX_REQUEST_BYTES]));
         assertFailure(() -> client.call(METHOD, oversized), CallStatus.Code.RESOURCE_EXHAUSTED, "limit");
+    }
+
+    @Test
+    void bufferOfAnUnreadResponseServesNoOtherCall() throws IOException {
+        int size = 4 << 20;
+        methods.registerWithBuffer(METHOD, (request, buffer) -> {
+            ByteBuffer output = buffer.reserveBytes(size);
+            while (output.position() < size) {
+                output.put(request.getValue().byteAt(0));
+            }
+            return BytesValue.of(buffer.wrapContent());
+        });
+        ReusableBuffer responses = new ReusableBuffer();
+        Consumer<String> checkCall = letter -> assertThat(
+                        client.callWithBuffer(METHOD, BytesValue.of(ByteString.copyFromUtf8(letter)), responses)
+                                .getValue())
+                .isEqualTo(ByteString.copyFromUtf8(letter.repeat(size)));
+        checkCall.accept("a");
+
+        try (MessageChannel stalled = new MessageChannel(SocketChannel.open(UnixDomainSocketAddress.of(socketPath)))) {
+            stalled.write(
+                    CallHeader.newBuilder().setMethod(METHOD.name()).build(),
+                    BytesValue.of(ByteString.copyFromUtf8("b")));
+            assertThat(stalled.read(CallStatus.parser()).getCode()).isEqualTo(CallStatus.Code.OK);
+            checkCall.accept("c");
+            checkCall.accept("d");
+
+            assertThat(stalled.read(BytesValue.parser()).getValue())
+                    .isEqualTo(ByteString.copyFromUtf8("b".repeat(size)));
+        }
     }
 
     @Test

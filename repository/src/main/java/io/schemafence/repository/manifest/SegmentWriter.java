@@ -29,6 +29,15 @@ public final class SegmentWriter {
     private int blockBytes;
     private long length;
 
+    public SegmentWriter() {
+        this(0);
+    }
+
+    /** Builds a segment that starts at {@code offset} of its object. */
+    public SegmentWriter(long offset) {
+        length = offset;
+    }
+
     public void addEntry(DataEntry entry) {
         DataEntries.forEachTable(entry, this::indexEntry);
         block.addEntries(entry);
@@ -42,7 +51,7 @@ public final class SegmentWriter {
         index.addAllMarks(marks);
     }
 
-    /** Returns the stored size of the blocks that are complete. */
+    /** Returns the offset at which the complete blocks end. */
     public long getLength() {
         return length;
     }

@@ -25,8 +25,29 @@ public final class ObjectWrites {
     /** Like {@link #writeObject(ObjectStore, Supplier, ObjectContent)}, but tries the unwritten {@code firstKey} first. */
     public static String writeObject(
             ObjectStore store, String firstKey, Supplier<String> keyFactory, ObjectContent content) {
-        try (RevocableContent shared = new RevocableContent(content)) {
-            return repeatWithNewKeys(store, firstKey, keyFactory, content.getLength(), key -> store.put(key, shared));
+        return writeEncodedObject(store, firstKey, keyFactory, key -> content);
+    }
+
+    /**
+     * Like {@link #writeObject(ObjectStore, String, Supplier, ObjectContent)}, for content that contains its own key.
+     *
+     * @param encoder returns the content for a key; it may be called concurrently, and after this call has returned
+     */
+    public static String writeEncodedObject(
+            ObjectStore store, String firstKey, Supplier<String> keyFactory, Function<String, ObjectContent> encoder) {
+        ObjectContent firstContent = encoder.apply(firstKey);
+        AtomicBoolean isRevoked = new AtomicBoolean();
+        try {
+            return repeatWithNewKeys(
+                    store,
+                    firstKey,
+                    keyFactory,
+                    firstContent.getLength(),
+                    key -> store.put(
+                            key,
+                            new RevocableContent(key.equals(firstKey) ? firstContent : encoder.apply(key), isRevoked)));
+        } finally {
+            isRevoked.set(true);
         }
     }
 

@@ -3,21 +3,10 @@ package io.schemafence.store;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.invoke.VarHandle;
+import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Content whose streams fail once it is closed, so that an abandoned request cannot send a reused buffer. */
-final class RevocableContent implements ForwardingContent, AutoCloseable {
-    private final ObjectContent content;
-    private volatile boolean closed;
-
-    RevocableContent(ObjectContent content) {
-        this.content = content;
-    }
-
-    @Override
-    public ObjectContent content() {
-        return content;
-    }
-
+/** Content whose streams fail once {@code isRevoked} is set, so that an abandoned request cannot send a reused buffer. */
+record RevocableContent(ObjectContent content, AtomicBoolean isRevoked) implements ForwardingContent {
     @Override
     public InputStream openStream() {
         InputStream input = content.openStream();
@@ -27,7 +16,7 @@ final class RevocableContent implements ForwardingContent, AutoCloseable {
                 int count = input.read(target, offset, length);
                 // Checked after the read: bytes that are returned were copied before the owner could reuse the buffer.
                 VarHandle.acquireFence();
-                if (closed) {
+                if (isRevoked.get()) {
                     throw new StoreException(StoreErrorKind.TRANSIENT, "The write was abandoned");
                 }
                 return count;
@@ -38,10 +27,5 @@ final class RevocableContent implements ForwardingContent, AutoCloseable {
                 input.close();
             }
         };
-    }
-
-    @Override
-    public void close() {
-        closed = true;
     }
 }

@@ -6,14 +6,12 @@ import static org.awaitility.Awaitility.await;
 import com.google.protobuf.Empty;
 import io.schemafence.protocol.format.LogMark;
 import io.schemafence.protocol.id.AttemptId;
-import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.log.CutRequest;
-import io.schemafence.protocol.log.LogRecords;
 import io.schemafence.protocol.log.LogRecords.LogRecord;
 import io.schemafence.protocol.log.LogSelection;
 import io.schemafence.protocol.log.ReadLogRequest;
 import io.schemafence.protocol.log.ReadLogResponse;
-import io.schemafence.protocol.log.TableRecords;
+import io.schemafence.protocol.log.RecordFrames;
 import io.schemafence.protocol.plugin.CreateSnapshotRequest;
 import io.schemafence.protocol.plugin.NodeStateRequest;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
@@ -22,7 +20,6 @@ import io.schemafence.protocol.plugin.PluginMethods;
 import io.schemafence.protocol.plugin.SnapshotAttemptRequest;
 import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.process.Polling;
-import io.schemafence.testkit.process.Unchecked;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -102,15 +99,11 @@ final class LogProbe {
         request.setAfter(response.getEnd());
         response.getMarksList().forEach(mark -> assertInRange(mark.getPosition(), response));
         marks.addAll(response.getMarksList());
-        for (TableRecords table : response.getTablesList()) {
-            LogRecords.Reader reader = new LogRecords.Reader(table.getRecords().newCodedInput());
-            for (var next = Unchecked.call(reader::readRecord);
-                    next.isPresent();
-                    next = Unchecked.call(reader::readRecord)) {
-                assertInRange(next.get().position().value(), response);
-                records.computeIfAbsent(TableId.fromBytes(table.getTableId()).value(), id -> new ArrayList<>())
-                        .add(next.get());
-            }
+        RecordFrames frames = new RecordFrames(response.getRecords());
+        while (frames.advanceFrame()) {
+            assertInRange(frames.getPosition(), response);
+            records.computeIfAbsent(frames.getTableId().value(), id -> new ArrayList<>())
+                    .add(frames.readRecord());
         }
         return response;
     }

@@ -1,0 +1,32 @@
+package io.schemafence.agent.log;
+
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.DataEntry;
+import io.schemafence.protocol.format.LogRun;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.log.RetainedRun;
+import io.schemafence.repository.manifest.DataEntries;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Builds what the agent retains of a stored run. */
+final class RunSummary {
+    private RunSummary() {}
+
+    /** {@code objectLengths} has the keys of {@code index} and of every extent of {@code entries}. */
+    static RetainedRun summarizeRun(
+            LogRun range, BlobReference index, List<DataEntry> entries, Map<String, Long> objectLengths) {
+        Map<TableId, Long> tableSizes = new HashMap<>();
+        entries.forEach(entry -> DataEntries.forEachTable(
+                entry, (id, size) -> tableSizes.merge(TableId.fromBytes(id), size, Long::sum)));
+        RetainedRun.Builder run = RetainedRun.newBuilder()
+                .setRun(range.toBuilder().setIndex(index))
+                .addAllObjects(RunObjects.encodeLengths(objectLengths))
+                .setEntryCount(entries.stream()
+                        .mapToInt(entry -> Math.max(1, entry.getSharedTableIdsCount()))
+                        .sum());
+        TableSizes.recordSizes(run, tableSizes);
+        return run.build();
+    }
+}
