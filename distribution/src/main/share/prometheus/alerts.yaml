@@ -101,6 +101,15 @@ groups:
           summary: "The stored log of node {{ $labels.address }} is over two minutes behind"
           description: "Backups take longer. Run 'schemafence status', and read the agent's log."
 
+      - alert: SchemafenceBasesLate
+        expr: min by (job, host_id, address) (schemafence_log_late_base_tables) > 0
+        for: 30m
+        labels:
+          severity: warning
+        annotations:
+          summary: "Node {{ $labels.address }} stores its bases too slowly"
+          description: "Backups or restores take longer. Check the rate limit and the store's throughput, or raise continuous.base_age."
+
       - alert: SchemafenceRecoveryPointStale
         expr: >-
           max by (job) (schemafence_recovery_points_enabled) == 1
@@ -190,7 +199,7 @@ groups:
           max by (job, code) (schemafence_problems{
           code!~"cluster_unreachable|repository_unusable|catalog_damaged|foreign_repository|table_not_restorable|backup_overdue",
           code!~"data_lost|recovery_pending|retention_mismatch|points_lost|continuous_mismatch|certificate_expiring",
-          code!~"backup_damaged|cms_quorum_lost|node_down|agent_unreachable|log_lagging|point_overdue|schedule_paused|task_failing"}) > 0
+          code!~"backup_damaged|cms_quorum_lost|node_down|agent_unreachable|log_lagging|bases_late|point_overdue|schedule_paused|task_failing"}) > 0
         for: 15m
         labels:
           severity: warning

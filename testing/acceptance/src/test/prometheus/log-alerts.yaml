@@ -24,6 +24,19 @@ tests:
               description: Backups take longer. Run 'schemafence status', and read the agent's log.
       - {alertname: SchemafenceLogLagging, eval_time: 30m}
 
+  - name: late bases alert after half an hour, and resolve
+    interval: 1m
+    input_series:
+      - series: schemafence_log_late_base_tables{job="j", instance="m1", host_id="slow", address="a1"}
+        values: 3x34 0x10
+      - series: schemafence_log_late_base_tables{job="j", instance="m1", host_id="recovered", address="a2"}
+        values: 3x19 0x25
+    promql_expr_test:
+      - expr: &late count by (host_id) (ALERTS{alertname="SchemafenceBasesLate", alertstate="firing"})
+        eval_time: 29m
+      - {expr: *late, eval_time: 30m, exp_samples: [{labels: '{host_id="slow"}', value: 1}]}
+      - {expr: *late, eval_time: 36m}
+
   - name: four gaps in six hours alert, also across a restart of the agent, and three do not
     interval: 1m
     input_series:

@@ -1,5 +1,10 @@
 package io.schemafence.agent.base;
 
+import static java.util.Objects.requireNonNull;
+import java.util.Map;
+import java.util.EnumSet;
+import java.time.Duration;
+import com.google.common.collect.Maps;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.log.ConfigureLogRequest;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
@@ -12,6 +17,8 @@ import java.util.Set;
 final class BaseRefresher {
     private final BaseContext context;
     private final Set<Refresh> running = new HashSet<>();
+    private final Map<RefreshKind, RefreshDeadlines> deadlines =
+            Maps.toMap(EnumSet.allOf(RefreshKind.class), kind -> new RefreshDeadlines());
     private ConfigureLogRequest configuration = ConfigureLogRequest.getDefaultInstance();
     private String logIdWithBases = "";
     private int suspensionCount;
@@ -24,6 +31,10 @@ final class BaseRefresher {
     /** Cancels the running refreshes that {@code request} no longer permits. */
     synchronized void setConfiguration(ConfigureLogRequest request) {
         boolean hasNewSelections = !request.getSelectionsList().equals(configuration.getSelectionsList());
+        if (!isEnabled()) {
+            // The time without renewals does not count, or all tables would be uploaded at the highest rate after it.
+            deadlines.values().forEach(RefreshDeadlines::clearTables);
+        }
         configuration = request;
         running.stream()
                 .filter(refresh -> !isEnabled()
@@ -62,6 +73,20 @@ final class BaseRefresher {
                 + running.stream().mapToLong(Refresh::getUploadedBytes).sum();
     }
 
+    RefreshDeadlines getDeadlines(RefreshKind kind) {
+        return requireNonNull(deadlines.get(kind));
+    }
+
+    synchronized int countLateBases() {
+        long nowNanos = context.ticker().read();
+        return isEnabled()
+                ? (int) deadlines.values().stream()
+                        .flatMap(due -> due.listLateTables(nowNanos).stream())
+                        .distinct()
+                        .count()
+                : 0;
+    }
+
     /** Notes that each eligible table has had a snapshot in the log {@code logId}. */
     synchronized void recordFirstBases(String logId) {
         logIdWithBases = logId;
@@ -72,14 +97,14 @@ final class BaseRefresher {
     }
 
     /** Returns empty if the refresh is not permitted or is cancelled. See {@link Refresh} for {@code previous}. */
-    Optional<Refresh.Result> runRefresh(RefreshKind kind, List<TableId> tableIds, PinnedSnapshot previous)
+    Optional<Refresh.Result> runRefresh(RefreshKind kind, List<TableId> tableIds, Duration timeout, PinnedSnapshot previous)
             throws InterruptedException {
         Refresh refresh;
         synchronized (this) {
             if (tableIds.isEmpty() || !isEnabled() || suspensionCount > 0) {
                 return Optional.empty();
             }
-            refresh = new Refresh(context, configuration, kind, tableIds, previous);
+            refresh = new Refresh(context, configuration, kind, tableIds, timeout, previous);
             running.add(refresh);
         }
         try {

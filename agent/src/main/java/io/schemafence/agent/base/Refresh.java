@@ -61,12 +61,13 @@ final class Refresh {
             ConfigureLogRequest configuration,
             RefreshKind kind,
             List<TableId> tableIds,
+            Duration timeout,
             PinnedSnapshot previous) {
         this.context = context;
         this.kind = kind;
         this.tableIds = Set.copyOf(tableIds);
         this.previous = previous;
-        this.timeout = RefreshPolicy.computeUploadTimeout(kind, Duration.ofMillis(configuration.getMaxBaseAgeMillis()));
+        this.timeout = timeout;
         this.scope = createScope(configuration);
     }
 

@@ -19,7 +19,7 @@ import java.util.function.ToLongFunction;
 final class RefreshPolicy {
     static final long MIN_LARGE_LOG_BYTES = 64 << 20;
 
-    /** Each refresh lists the repository, so tables are renewed in this many groups for each maximum age. */
+    /** Each refresh takes a snapshot and writes a segment, so tables are renewed in this many groups for each maximum age. */
     private static final int SLOT_COUNT = 12;
 
     /** A base that could not be renewed, as during a pause, is discarded at this multiple of the maximum age. */
@@ -63,7 +63,7 @@ final class RefreshPolicy {
                         .toNanos();
     }
 
-    /** Returns the time within which an upload is paced to end. No cut depends on a renewal, so that can take its whole slot. */
+    /** Returns the time within which all due tables are to be stored. No cut depends on a renewal, so that can take its whole slot. */
     static Duration computeUploadTimeout(RefreshKind kind, Duration maxAge) {
         Duration timeout = Comparators.min(maxAge.dividedBy(TIMEOUT_DIVISOR), MAX_UPLOAD_TIMEOUT);
         return switch (kind) {

@@ -22,6 +22,7 @@ final class RefreshTask {
     private final BaseRefresher refresher;
     private final TableSurveyCache surveys;
     private final RefreshBatches batches;
+    private final RefreshDeadlines deadlines;
     private final RefreshBackoff backoff = new RefreshBackoff();
     private PinnedSnapshot storedSnapshot = PinnedSnapshot.getDefaultInstance();
 
@@ -34,6 +35,7 @@ final class RefreshTask {
         this.kind = kind;
         this.context = context;
         this.refresher = refresher;
+        deadlines = refresher.getDeadlines(kind);
         this.surveys = surveys;
         // One snapshot of all ineligible tables shows whether any has a new SSTable.
         batches = new RefreshBatches(kind == RefreshKind.INELIGIBLE_TABLES ? Integer.MAX_VALUE : MAX_BATCH_TABLE_COUNT);
@@ -45,10 +47,12 @@ final class RefreshTask {
         Duration maxAge = Duration.ofMillis(configuration.getMaxBaseAgeMillis());
         Optional<TableSurvey> found = configuration.getSessionId().isEmpty() ? Optional.empty() : surveyTables(maxAge);
         if (found.isEmpty()) {
+            deadlines.clearTables();
             return TableSurveyCache.computePollInterval(SavedState.EMPTY);
         }
         TableSurvey survey = found.get();
-        Duration delay = switch (kind) {
+        Duration timeout = RefreshPolicy.computeUploadTimeout(kind, maxAge);
+        return switch (kind) {
             case MISSING_BASES -> storeBases(survey, survey.listTablesWithoutBase(), maxAge);
             case BASE_RENEWAL ->
                 storeBases(
@@ -57,10 +61,13 @@ final class RefreshTask {
                                 context.log().getTableUsage(survey.state().listReplayPositions()), maxAge),
                         maxAge);
             case EXPIRING_BASES -> storeBases(survey, survey.listExpiringTables(), maxAge);
-            case ADDED_SSTABLES -> storeAddedSstables(survey.listExtendedTables());
-            case INELIGIBLE_TABLES -> storeSstables(survey.listIneligibleTables());
+            case ADDED_SSTABLES -> Comparators.max(computePollInterval(survey), storeAddedSstables(survey.listExtendedTables(), timeout));
+            case INELIGIBLE_TABLES -> Comparators.max(computePollInterval(survey), storeSstables(survey.listIneligibleTables(), timeout));
         };
-        return Comparators.max(delay, TableSurveyCache.computePollInterval(survey.state()));
+    }
+
+    private static Duration computePollInterval(TableSurvey survey) {
+        return TableSurveyCache.computePollInterval(survey.state());
     }
 
     private Optional<TableSurvey> surveyTables(Duration maxAge) {
@@ -73,35 +80,39 @@ final class RefreshTask {
     }
 
     private Duration storeBases(TableSurvey survey, List<TableId> dueIds, Duration maxAge) throws InterruptedException {
-        List<TableId> readyIds = new ArrayList<>(
-                backoff.selectReadyTables(dueIds, context.ticker().read()));
+        long nowNanos = context.ticker().read();
+        deadlines.setDueTables(dueIds, nowNanos, RefreshPolicy.computeUploadTimeout(kind, maxAge));
+        List<TableId> readyIds = new ArrayList<>(backoff.selectReadyTables(dueIds, nowNanos));
         List<TableId> batch = batches.selectBatch(readyIds);
+        Duration timeout = deadlines.computeBatchTimeout(batch, tableId -> survey.state().getTable(tableId).getSize(), nowNanos);
         try {
-            if (storeBatch(batch, PinnedSnapshot.getDefaultInstance()).isPresent()) {
-                backoff.recordRenewals(batch, context.ticker().read(), RefreshPolicy.computeMaxBackoff(maxAge));
-                readyIds.removeAll(Set.copyOf(batch));
+            if (storeBatch(batch, timeout, PinnedSnapshot.getDefaultInstance()).isEmpty()) {
+                return computePollInterval(survey);
             }
+            deadlines.recordStoredTables(batch);
+            backoff.recordRenewals(batch, context.ticker().read(), RefreshPolicy.computeMaxBackoff(maxAge));
+            readyIds.removeAll(Set.copyOf(batch));
+            return readyIds.isEmpty() ? computePollInterval(survey) : Duration.ZERO;
         } finally {
             if (kind == RefreshKind.MISSING_BASES && batches.areAllFailing(readyIds)) {
                 refresher.recordFirstBases(survey.state().logId());
             }
         }
+    }
+
+    private Duration storeAddedSstables(List<TableId> tableIds, Duration timeout) throws InterruptedException {
+        var unused = storeBatch(batches.selectBatch(tableIds), timeout, PinnedSnapshot.getDefaultInstance());
         return Duration.ZERO;
     }
 
-    private Duration storeAddedSstables(List<TableId> tableIds) throws InterruptedException {
-        var unused = storeBatch(batches.selectBatch(tableIds), PinnedSnapshot.getDefaultInstance());
-        return Duration.ZERO;
-    }
-
-    private Duration storeSstables(List<TableId> tableIds) throws InterruptedException {
+    private Duration storeSstables(List<TableId> tableIds, Duration timeout) throws InterruptedException {
         if (passIds.isEmpty()
                 || (batches.areAllFailing(passIds) && context.ticker().read() - nextPassNanos >= 0)) {
             passIds = new ArrayList<>(tableIds);
         }
         passIds.retainAll(Set.copyOf(tableIds));
         List<TableId> batch = batches.selectBatch(passIds);
-        Optional<Refresh.Result> result = storeBatch(batch, storedSnapshot);
+        Optional<Refresh.Result> result = storeBatch(batch, timeout, storedSnapshot);
         if (result.isEmpty()) {
             return Duration.ZERO;
         }
@@ -111,10 +122,10 @@ final class RefreshTask {
         return passIds.isEmpty() ? INELIGIBLE_INTERVAL : Duration.ZERO;
     }
 
-    private Optional<Refresh.Result> storeBatch(List<TableId> batch, PinnedSnapshot previous)
+    private Optional<Refresh.Result> storeBatch(List<TableId> batch, Duration timeout, PinnedSnapshot previous)
             throws InterruptedException {
         try {
-            Optional<Refresh.Result> result = refresher.runRefresh(kind, batch, previous);
+            Optional<Refresh.Result> result = refresher.runRefresh(kind, batch, timeout, previous);
             result.ifPresent(unused -> batches.recordSuccess(batch));
             return result;
         } catch (RuntimeException e) {

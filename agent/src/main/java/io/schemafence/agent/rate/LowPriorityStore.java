@@ -1,5 +1,6 @@
 package io.schemafence.agent.rate;
 
+import java.util.function.DoubleSupplier;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import io.schemafence.store.BlockInputStream;
@@ -39,6 +40,7 @@ public final class LowPriorityStore extends ForwardingObjectStore {
     private final TokenBucket bucket = new TokenBucket(Throttle.MAX_READ_CREDIT);
     private final Stopwatch interval;
     private StoreRateController controller = new StoreRateController();
+    private volatile DoubleSupplier requiredRate = () -> 0;
     private long intervalBytes;
     private boolean hasBlockedWrite;
     private boolean isProbing;
@@ -64,6 +66,11 @@ public final class LowPriorityStore extends ForwardingObjectStore {
         AtomicLong readNanos = new AtomicLong();
         super.put(key, new TimedContent(new PacedContent(content, bucket), duration, readNanos));
         recordBlockedTime(duration.elapsed().minusNanos(readNanos.get()));
+    }
+
+    /** Makes the store yield less while it is slower than the uploads of {@code throttle} require. */
+    public void followThrottle(Throttle throttle) {
+        requiredRate = throttle::getRequiredRate;
     }
 
     double getRate() {
@@ -104,7 +111,7 @@ public final class LowPriorityStore extends ForwardingObjectStore {
             return true;
         }
         synchronized (this) {
-            return controller.recordLatency(latency.elapsed());
+            return controller.recordLatency(latency.elapsed(), requiredRate.getAsDouble());
         }
     }
 

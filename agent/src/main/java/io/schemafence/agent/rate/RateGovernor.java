@@ -217,16 +217,20 @@ public final class RateGovernor {
     private void applyRate() {
         double capRate = cap.getRate();
         throttle.setRate(Math.min(capRate, computeRate(requiredRates, controller.getRate())));
+        backgroundThrottle.setRequiredRate(sumRequiredRates(backgroundRates));
         backgroundThrottle.setRate(Math.min(
                 Math.max(MIN_BACKGROUND_CAP_FRACTION * capRate, capRate - LOG_RATE_RATIO * getLogRate()),
                 computeRate(backgroundRates, BACKGROUND_BYTES_PER_SECOND)));
     }
 
     private double computeRate(Set<DoubleSupplier> uploads, double defaultRate) {
-        double requiredRate = Math.min(
+        return nodeIdle ? Double.POSITIVE_INFINITY : Math.max(sumRequiredRates(uploads), defaultRate);
+    }
+
+    private static double sumRequiredRates(Set<DoubleSupplier> uploads) {
+        return Math.min(
                 RequiredRate.MAX_BYTES_PER_SECOND,
                 uploads.stream().mapToDouble(DoubleSupplier::getAsDouble).sum());
-        return nodeIdle ? Double.POSITIVE_INFINITY : Math.max(requiredRate, defaultRate);
     }
 
     private record RunSample(long storedBytes, Duration duration, long endNanos) {}

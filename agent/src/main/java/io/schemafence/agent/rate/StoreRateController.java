@@ -8,7 +8,7 @@ import java.util.Deque;
 
 /**
  * Finds the upload rate at which no queue forms in front of a store that other nodes share. It compares latencies only with
- * the store's own minimum, so it needs to know neither its capacity nor its distance. Not thread-safe. See journal/saturated-store.md.
+ * the store's own minimum and jitter, so it needs to know neither its capacity nor its distance. Not thread-safe. See journal/saturated-store.md.
  */
 final class StoreRateController {
     static final double INITIAL_BYTES_PER_SECOND = 1 << 20;
@@ -17,6 +17,13 @@ final class StoreRateController {
     static final double MIN_BYTES_PER_SECOND = 512 << 10;
 
     private static final Duration MAX_QUEUE_DELAY = Duration.ofMillis(25);
+
+    /** Tolerated while the rate is below the one that keeps the bases on time. Backups and the log then wait this long. */
+    private static final Duration MAX_LATE_QUEUE_DELAY = Duration.ofMillis(250);
+
+    /** With log-normal latencies and no queue, this leaves at most a third of the probes slow. */
+    private static final int JITTER_FACTOR = 2;
+
     private static final int BASELINE_SAMPLE_COUNT = 600;
     private static final double DECREASE_FACTOR = 0.7;
 
@@ -32,6 +39,10 @@ final class StoreRateController {
     private static final int INITIAL_INCREASE_COUNT = 12;
 
     private final Deque<Duration> latencies = new ArrayDeque<>();
+
+    /** The differences between consecutive latencies. A queue delays consecutive requests about equally, and so adds little to them. */
+    private final Deque<Duration> differences = new ArrayDeque<>();
+
     private double rate = INITIAL_BYTES_PER_SECOND;
     private int increaseCount = INITIAL_INCREASE_COUNT;
 
@@ -39,13 +50,23 @@ final class StoreRateController {
         return rate;
     }
 
-    /** Records the latency of a request without a body, and returns whether that request waited in a queue. */
-    boolean recordLatency(Duration latency) {
-        if (latencies.size() == BASELINE_SAMPLE_COUNT) {
-            latencies.removeFirst();
+    /** Records the latency of a request without a body, and returns whether that request waited in too long a queue. */
+    boolean recordLatency(Duration latency, double requiredBytesPerSecond) {
+        if (!latencies.isEmpty()) {
+            differences.add(latency.minus(latencies.getLast()).abs());
         }
         latencies.add(latency);
-        return latency.minus(Collections.min(latencies)).compareTo(MAX_QUEUE_DELAY) > 0;
+        if (latencies.size() > BASELINE_SAMPLE_COUNT) {
+            latencies.removeFirst();
+            differences.removeFirst();
+        }
+        Duration jitter = differences.stream()
+                .sorted()
+                .skip(Math.max(0, differences.size() - 1) / 2)
+                .findFirst()
+                .orElse(Duration.ZERO);
+        Duration queueDelay = latency.minus(Collections.min(latencies)).minus(jitter.multipliedBy(JITTER_FACTOR));
+        return queueDelay.compareTo(rate < requiredBytesPerSecond ? MAX_LATE_QUEUE_DELAY : MAX_QUEUE_DELAY) > 0;
     }
 
     /** Adjusts the rate after an interval in which the node sent {@code sentBytesPerSecond}. */

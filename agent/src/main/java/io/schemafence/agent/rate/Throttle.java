@@ -23,6 +23,7 @@ public final class Throttle {
     private final TokenBucket sends = new TokenBucket(MAX_SEND_CREDIT);
     private final LongAdder readBytes = new LongAdder();
     private final LongAdder waitNanos = new LongAdder();
+    private volatile double requiredRate;
 
     public Throttle() {
         this(new TokenBucket(MAX_READ_CREDIT));
@@ -41,6 +42,15 @@ public final class Throttle {
 
     public double getRate() {
         return reads.getRate();
+    }
+
+    /** Returns the rate below which the uploads would miss their deadlines. */
+    double getRequiredRate() {
+        return requiredRate;
+    }
+
+    void setRequiredRate(double bytesPerSecond) {
+        requiredRate = bytesPerSecond;
     }
 
     /** Returns whether one reader is enough to reach the limit. */

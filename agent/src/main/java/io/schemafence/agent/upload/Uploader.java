@@ -57,7 +57,7 @@ public final class Uploader {
     private final ObjectAudit audit;
     private final Cache<WriterId, AtomicLong> uploadedBytesByBackup =
             CacheBuilder.newBuilder().maximumSize(MAX_WRITER_COUNT).build();
-    private final ObjectStore lowPriorityStore;
+    private final LowPriorityStore lowPriorityStore;
     private final UploadResources resources;
     private final Supplier<UploadResources> backgroundResources;
     private final Repacker repacker;
@@ -176,6 +176,9 @@ public final class Uploader {
             Throttle throttle,
             UploadCounters counters)
             throws IOException, InterruptedException {
+        if (scope.isRefresh()) {
+            lowPriorityStore.followThrottle(throttle);
+        }
         UploadResources buffers = scope.isRefresh() ? backgroundResources.get().withStore(lowPriorityStore) : resources;
         if (!scope.isBackground()) {
             // An earlier attempt may have written under a session, or in another process.

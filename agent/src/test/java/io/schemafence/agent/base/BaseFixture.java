@@ -163,8 +163,12 @@ final class BaseFixture implements AutoCloseable {
         configureAgent();
     }
 
-    void refreshAfter(Duration duration) {
+    void advanceTime(Duration duration) {
         nanos.addAndGet(duration.toNanos());
+    }
+
+    void refreshAfter(Duration duration) {
+        advanceTime(duration);
         for (RefreshKind kind : RefreshKind.values()) {
             runRefreshTask(kind);
         }

@@ -1,5 +1,6 @@
 package io.schemafence.agent.base;
 
+import java.util.concurrent.CopyOnWriteArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -294,6 +295,24 @@ class ContinuousBackupTest {
 
         assertThat(listRuns()).isEmpty();
         assertNextBackupUsesBothBases();
+    }
+
+    @Test
+    void basesAreLateFromAMinuteAfterTheirDeadlineUntilTheyAreStored() {
+        Duration timeout = RefreshPolicy.computeUploadTimeout(RefreshKind.BASE_RENEWAL, BaseFixture.MAX_AGE);
+        List<Integer> lateCounts = new CopyOnWriteArrayList<>();
+        fixture.advanceTime(BaseFixture.MAX_AGE);
+        node.afterSnapshot.set(() -> {
+            for (Duration delay : List.of(timeout.plus(RefreshDeadlines.LATE_AFTER), Duration.ofSeconds(1))) {
+                fixture.advanceTime(delay);
+                lateCounts.add(fixture.configureAgent().getStatus().getLateBaseCount());
+            }
+        });
+
+        fixture.runRefreshTask(RefreshKind.BASE_RENEWAL);
+
+        assertThat(lateCounts).containsExactly(0, 2);
+        assertThat(fixture.configureAgent().getStatus().getLateBaseCount()).isZero();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.schemafence.agent.rate;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -24,7 +25,7 @@ class StoreRateControllerTest {
         List<StoreRateController> nodes =
                 Stream.generate(StoreRateController::new).limit(nodeCount).toList();
         int[] phases = new Random(1).ints(nodeCount, 0, STEPS_PER_PROBE).toArray();
-        assertThat(nodes).noneMatch(node -> node.recordLatency(Duration.ofMillis(roundTripMillis)));
+        assertThat(nodes).noneMatch(node -> node.recordLatency(Duration.ofMillis(roundTripMillis), 0));
         double[] sentBytes = new double[nodeCount];
         double queuedBytes = 0;
         double maxQueuedBytes = 0;
@@ -34,7 +35,7 @@ class StoreRateControllerTest {
             for (int index = 0; index < nodeCount; index++) {
                 StoreRateController node = nodes.get(index);
                 if (Math.floorMod(step, STEPS_PER_PROBE) == phases[index]) {
-                    node.recordInterval(node.recordLatency(latency), node.getRate());
+                    node.recordInterval(node.recordLatency(latency, 0), node.getRate());
                 }
                 queuedBytes += node.getRate() * STEP_SECONDS;
                 sentBytes[index] += step < 0 ? 0 : node.getRate() * STEP_SECONDS;
@@ -47,6 +48,37 @@ class StoreRateControllerTest {
         assertThat(maxQueuedBytes).isLessThan(0.25 * capacity);
         assertThat(Arrays.stream(sentBytes).sum()).isGreaterThan(0.75 * capacityBytes);
         assertThat(Arrays.stream(sentBytes)).allMatch(byteCount -> byteCount > 0.4 * capacityBytes / nodeCount);
+    }
+
+    /** As {@link LowPriorityStore} does, an interval counts as congested after eight slow probes in a row. */
+    @ParameterizedTest
+    @CsvSource({"25, 0.5", "60, 0.5", "60, 1", "200, 0.5"})
+    void idleStoreWithLogNormalLatencyGetsTheHighestRate(int medianMillis, double sigma) {
+        Random random = new Random(1);
+        StoreRateController controller = new StoreRateController();
+        int intervalCount = 2000;
+        double meanRate = 0;
+
+        for (int interval = 0; interval < intervalCount; interval++) {
+            boolean isCongested = IntStream.range(0, 8)
+                    .allMatch(probe -> controller.recordLatency(
+                            Duration.ofMillis((long) (medianMillis * Math.exp(sigma * random.nextGaussian()))), 0));
+            double sentRate = Math.min(RequiredRate.MAX_BYTES_PER_SECOND, controller.getRate());
+            controller.recordInterval(isCongested, sentRate);
+            meanRate += sentRate / intervalCount;
+        }
+
+        assertThat(meanRate).isGreaterThan(0.9 * RequiredRate.MAX_BYTES_PER_SECOND);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 0, true", "100, 30e6, false", "300, 30e6, true"})
+    void toleratesALongerQueueOnlyBelowTheRequiredRate(int queueMillis, double requiredRate, boolean expectedQueued) {
+        StoreRateController controller = new StoreRateController();
+        assertThat(IntStream.range(0, 10)).noneMatch(probe -> controller.recordLatency(Duration.ofMillis(10), 0));
+
+        assertThat(controller.recordLatency(Duration.ofMillis(10 + queueMillis), requiredRate))
+                .isEqualTo(expectedQueued);
     }
 
     @Test

@@ -23,6 +23,7 @@ public record ContinuousStatus(boolean enabled, int openSessionCount, List<Node>
      *
      * @param storing whether the agent answers and keeps a log
      * @param lagSeconds the time since the newest moment up to which the log is known to be stored
+     * @param lateBaseCount the tables whose new base is not stored over a minute after its deadline
      */
     public record Node(
             String hostId,
@@ -32,6 +33,7 @@ public record ContinuousStatus(boolean enabled, int openSessionCount, List<Node>
             long gapCount,
             @Nullable String lastGapCause,
             int baseCount,
+            int lateBaseCount,
             List<Fallback> fallbacks,
             long uploadedLogBytes,
             long uploadedBaseBytes,
@@ -62,6 +64,7 @@ public record ContinuousStatus(boolean enabled, int openSessionCount, List<Node>
                 status.getGapCount(),
                 Strings.emptyToNull(status.getLastGapCause()),
                 status.getBaseCount(),
+                status.getLateBaseCount(),
                 status.getFallbacksList().stream()
                         .map(ContinuousStatus::describeFallback)
                         .toList(),

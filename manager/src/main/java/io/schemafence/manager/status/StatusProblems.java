@@ -211,6 +211,16 @@ final class StatusProblems {
                                 "Check the agent's log and `schemafence rate-limit`, and that the agent and its plugin have this version"));
     }
 
+    void checkLateBases(List<ContinuousStatus.Node> logs) {
+        logs.stream()
+                .filter(log -> log.storing() && log.lateBaseCount() > 0)
+                .forEach(log -> addProblem(
+                        "bases_late",
+                        "Node " + log.address() + " stores its bases too slowly, so backups or restores take longer. Tables whose new base is overdue: "
+                                + log.lateBaseCount(),
+                        "Check the agent's log, `schemafence rate-limit` and the store's throughput, or raise continuous.base_age"));
+    }
+
     /** A gap needs attention only until the node has new bases. */
     void checkLogGaps(List<ContinuousStatus.Node> logs) {
         for (ContinuousStatus.Node log : logs) {

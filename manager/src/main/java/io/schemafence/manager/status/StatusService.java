@@ -180,6 +180,7 @@ public final class StatusService {
         problems.checkLogPolicies(LogPolicies.listBlockingManagers(ownState.managerPolicies()));
         problems.checkLogs(continuous.nodes(), nodes);
         problems.checkLogGaps(continuous.nodes());
+        problems.checkLateBases(continuous.nodes());
         List<Problem> found = problems.getProblems();
         return new SystemStatus(
                 found.isEmpty(),

@@ -619,6 +619,7 @@ components:
         gap_count: {type: integer, format: int64}
         last_gap_cause: {type: [string, "null"]}
         base_count: {type: integer, format: int64}
+        late_base_count: {type: integer, format: int64, description: The tables whose new base is overdue}
         fallbacks: {type: array, items: {$ref: "#/components/schemas/Fallback"}}
         uploaded_log_bytes: {type: integer, format: int64}
         uploaded_base_bytes: {type: integer, format: int64}

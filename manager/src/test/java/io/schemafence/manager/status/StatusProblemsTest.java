@@ -141,10 +141,20 @@ class StatusProblemsTest {
     }
 
     @Test
+    void lateBasesAreReportedForTheirNode() {
+        StatusProblems problems = new StatusProblems(NOW);
+
+        problems.checkLateBases(List.of(createLog("10.0.0.1", "counter", 0), createLog("10.0.0.2", "counter", 7)));
+
+        assertThat(problems.getProblems()).map(Problem::code).containsExactly("bases_late");
+        assertThat(problems.getProblems().get(0).message()).contains("10.0.0.2", "overdue: 7");
+    }
+
+    @Test
     void logGapIsReportedUntilItsTablesHaveNewBases() {
         StatusProblems problems = new StatusProblems(NOW);
 
-        problems.checkLogGaps(List.of(createLog("10.0.0.1", "log_gap"), createLog("10.0.0.2", "counter")));
+        problems.checkLogGaps(List.of(createLog("10.0.0.1", "log_gap", 0), createLog("10.0.0.2", "counter", 0)));
 
         assertThat(problems.getProblems())
                 .map(Problem::message)
@@ -168,7 +178,7 @@ class StatusProblemsTest {
         assertThat(problems.getProblems()).map(Problem::code).containsExactly("version_mismatch");
     }
 
-    private static ContinuousStatus.Node createLog(String address, String fallbackCause) {
+    private static ContinuousStatus.Node createLog(String address, String fallbackCause, int lateBaseCount) {
         return new ContinuousStatus.Node(
                 HOST_ID.toString(),
                 address,
@@ -177,6 +187,7 @@ class StatusProblemsTest {
                 1,
                 "the node crashed",
                 0,
+                lateBaseCount,
                 List.of(new ContinuousStatus.Fallback(fallbackCause, 1, List.of("shop.orders"))),
                 0,
                 0,
