@@ -1,15 +1,16 @@
 package io.schemafence.agent.base;
 
 import static java.util.Objects.requireNonNull;
-import java.util.Map;
-import java.util.EnumSet;
-import java.time.Duration;
+
 import com.google.common.collect.Maps;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.log.ConfigureLogRequest;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
+import java.time.Duration;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -97,7 +98,8 @@ final class BaseRefresher {
     }
 
     /** Returns empty if the refresh is not permitted or is cancelled. See {@link Refresh} for {@code previous}. */
-    Optional<Refresh.Result> runRefresh(RefreshKind kind, List<TableId> tableIds, Duration timeout, PinnedSnapshot previous)
+    Optional<Refresh.Result> runRefresh(
+            RefreshKind kind, List<TableId> tableIds, Duration timeout, PinnedSnapshot previous)
             throws InterruptedException {
         Refresh refresh;
         synchronized (this) {

@@ -77,8 +77,9 @@ public final class ContinuousBackup {
         }
         try (StoredBases.Lease lease = context.bases().leaseBases()) {
             neededSessions.addAll(listReferencedSessions(lease, configuration));
-            LogStatus.Builder status =
-                    context.log().getStatus().toBuilder().setUploadedBaseBytes(refresher.getUploadedBytes()).setLateBaseCount(refresher.countLateBases());
+            LogStatus.Builder status = context.log().getStatus().toBuilder()
+                    .setUploadedBaseBytes(refresher.getUploadedBytes())
+                    .setLateBaseCount(refresher.countLateBases());
             // A call that only reads the status is not periodic.
             (request.getCatalogPosition() < 0 ? surveys.readSurvey(lease) : surveys.getRecentSurvey(lease))
                     .ifPresent(survey -> status.setBaseCount(

@@ -42,9 +42,11 @@ final class RefreshDeadlines {
             return Duration.ZERO;
         }
         double countShare = (double) batch.size() / deadlineNanos.size();
-        double dueBytes = (double) deadlineNanos.keySet().stream().mapToLong(savedBytes).sum();
-        double byteShare =
-                dueBytes == 0 ? countShare : (double) batch.stream().mapToLong(savedBytes).sum() / dueBytes;
+        double dueBytes =
+                (double) deadlineNanos.keySet().stream().mapToLong(savedBytes).sum();
+        double byteShare = dueBytes == 0
+                ? countShare
+                : (double) batch.stream().mapToLong(savedBytes).sum() / dueBytes;
         return Duration.ofNanos((long) ((double) remainingNanos * (countShare + byteShare) / 2));
     }
 

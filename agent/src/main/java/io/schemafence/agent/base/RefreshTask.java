@@ -61,8 +61,10 @@ final class RefreshTask {
                                 context.log().getTableUsage(survey.state().listReplayPositions()), maxAge),
                         maxAge);
             case EXPIRING_BASES -> storeBases(survey, survey.listExpiringTables(), maxAge);
-            case ADDED_SSTABLES -> Comparators.max(computePollInterval(survey), storeAddedSstables(survey.listExtendedTables(), timeout));
-            case INELIGIBLE_TABLES -> Comparators.max(computePollInterval(survey), storeSstables(survey.listIneligibleTables(), timeout));
+            case ADDED_SSTABLES ->
+                Comparators.max(computePollInterval(survey), storeAddedSstables(survey.listExtendedTables(), timeout));
+            case INELIGIBLE_TABLES ->
+                Comparators.max(computePollInterval(survey), storeSstables(survey.listIneligibleTables(), timeout));
         };
     }
 
@@ -84,7 +86,8 @@ final class RefreshTask {
         deadlines.setDueTables(dueIds, nowNanos, RefreshPolicy.computeUploadTimeout(kind, maxAge));
         List<TableId> readyIds = new ArrayList<>(backoff.selectReadyTables(dueIds, nowNanos));
         List<TableId> batch = batches.selectBatch(readyIds);
-        Duration timeout = deadlines.computeBatchTimeout(batch, tableId -> survey.state().getTable(tableId).getSize(), nowNanos);
+        Duration timeout = deadlines.computeBatchTimeout(
+                batch, tableId -> survey.state().getTable(tableId).getSize(), nowNanos);
         try {
             if (storeBatch(batch, timeout, PinnedSnapshot.getDefaultInstance()).isEmpty()) {
                 return computePollInterval(survey);

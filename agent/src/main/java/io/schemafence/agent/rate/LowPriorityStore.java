@@ -1,6 +1,5 @@
 package io.schemafence.agent.rate;
 
-import java.util.function.DoubleSupplier;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import io.schemafence.store.BlockInputStream;
@@ -16,6 +15,7 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
 
 /**

@@ -25,7 +25,8 @@ class RefreshDeadlinesTest {
     @ParameterizedTest
     @ValueSource(longs = {0, 300_000_000_000L})
     void batchesThatUseTheirWholeTimeEndAtOneDeadline(long largestTableBytes) {
-        ToLongFunction<TableId> savedBytes = id -> largestTableBytes / id.value().getLeastSignificantBits();
+        ToLongFunction<TableId> savedBytes =
+                id -> largestTableBytes / id.value().getLeastSignificantBits();
         long nowNanos = 0;
         int storedCount = 0;
 

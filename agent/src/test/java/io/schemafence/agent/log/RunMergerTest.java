@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.Extent;
 import io.schemafence.protocol.format.LogMark;
 import io.schemafence.protocol.format.LogRun;
@@ -20,6 +21,7 @@ import io.schemafence.repository.manifest.NodeManifestReader;
 import io.schemafence.repository.manifest.SegmentReader;
 import io.schemafence.repository.pack.PackReader;
 import io.schemafence.store.ObjectKeys;
+import io.schemafence.store.ObjectWrites;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -215,6 +217,22 @@ class RunMergerTest {
         merge.get();
 
         assertThat(fixture.listRuns()).hasSize(SOURCE_COUNT).isEqualTo(expectedRuns);
+    }
+
+    @Test
+    void corruptIndexOfAMergedRunIsReadFromItsCopy() throws Exception {
+        storeRuns(SOURCE_COUNT);
+        fixture.shipper.mergeRuns();
+        LogRun run = Iterables.getOnlyElement(fixture.listRuns()).run();
+        List<DataEntry> expected =
+                NodeManifestReader.forRun(fixture.objects, run).listEntries(tableId -> true);
+
+        String key = run.getIndex().getKey();
+        ObjectWrites.overwriteDamagedObject(fixture.objects, key, new byte[fixture.objects.get(key).length]);
+
+        assertThat(NodeManifestReader.forRun(fixture.objects, run).listEntries(tableId -> true))
+                .hasSize(2 * SOURCE_COUNT)
+                .isEqualTo(expected);
     }
 
     @Test

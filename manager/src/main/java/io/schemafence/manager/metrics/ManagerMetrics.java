@@ -224,7 +224,12 @@ public final class ManagerMetrics {
                 (double) node.gapCount());
         setGauges(
                 "log_base_tables", "Tables with a stored, valid base", nodes, toTags, ContinuousStatus.Node::baseCount);
-        setGauges("log_late_base_tables", "Tables whose new base is overdue", nodes, toTags, ContinuousStatus.Node::lateBaseCount);
+        setGauges(
+                "log_late_base_tables",
+                "Tables whose new base is overdue",
+                nodes,
+                toTags,
+                ContinuousStatus.Node::lateBaseCount);
         setGauges("log_uploaded_bytes", "Bytes of log stored since the agent started", nodes, toTags, node ->
                 (double) node.uploadedLogBytes());
         setGauges("log_base_uploaded_bytes", "Bytes of bases stored since the agent started", nodes, toTags, node ->

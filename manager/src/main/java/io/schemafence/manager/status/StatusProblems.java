@@ -214,11 +214,13 @@ final class StatusProblems {
     void checkLateBases(List<ContinuousStatus.Node> logs) {
         logs.stream()
                 .filter(log -> log.storing() && log.lateBaseCount() > 0)
-                .forEach(log -> addProblem(
-                        "bases_late",
-                        "Node " + log.address() + " stores its bases too slowly, so backups or restores take longer. Tables whose new base is overdue: "
-                                + log.lateBaseCount(),
-                        "Check the agent's log, `schemafence rate-limit` and the store's throughput, or raise continuous.base_age"));
+                .forEach(
+                        log -> addProblem(
+                                "bases_late",
+                                "Node " + log.address()
+                                        + " stores its bases too slowly, so backups or restores take longer. Tables whose new base is overdue: "
+                                        + log.lateBaseCount(),
+                                "Check the agent's log, `schemafence rate-limit` and the store's throughput, or raise continuous.base_age"));
     }
 
     /** A gap needs attention only until the node has new bases. */

@@ -16,6 +16,7 @@ import com.google.common.io.MoreFiles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.LogRun;
 import io.schemafence.protocol.format.NodeManifest;
@@ -202,6 +203,10 @@ class ContinuousBackupIT {
                 .distinct()
                 .forEach(ContinuousBackupIT::corruptObject);
 
+        assertRestoreFailsAndNextBackupIsIntact(damagedId);
+    }
+
+    private static void assertRestoreFailsAndNextBackupIsIntact(String damagedId) {
         CommandResult restore =
                 cluster.runCli("restore", damagedId, "--include", ORDERS, "--rename", ORDERS + "=shop.corrupt");
 
@@ -217,20 +222,20 @@ class ContinuousBackupIT {
         assertRestoresTable(cluster, id, ORDERS);
     }
 
+    /** A run's index is in its pack, which has no copy. {@code RunMergerTest} covers the copy of a merged run's index. */
     @Test
-    void corruptIndexOfARunIsReadFromItsCopy() {
-        String id = takeBackup(cluster);
-        assertUsedLog(cluster, id, ORDERS);
-        Map<String, byte[]> indexes = new HashMap<>();
-        readTable(cluster, id, ORDERS).get(0).manifest().getLogRunsList().stream()
-                .filter(LogRun::hasIndex)
-                .forEach(run -> indexes.computeIfAbsent(run.getIndex().getKey(), bucket::get));
-        indexes.keySet().forEach(ContinuousBackupIT::corruptObject);
-        try {
-            assertRestoresTable(cluster, id, ORDERS);
-        } finally {
-            indexes.forEach(bucket::put);
-        }
+    void corruptIndexOfARunFailsTheRestoreAndIsNotReused() {
+        String damagedId = takeBackup(cluster);
+        assertUsedLog(cluster, damagedId, ORDERS);
+        BlobReference index = Iterables.getLast(Iterables.filter(
+                        readTable(cluster, damagedId, ORDERS).get(0).manifest().getLogRunsList(), LogRun::hasIndex))
+                .getIndex();
+        byte[] pack = bucket.get(index.getKey());
+        // The last block of the encryption holds the index.
+        pack[pack.length - 1] ^= 1;
+        bucket.put(index.getKey(), pack);
+
+        assertRestoreFailsAndNextBackupIsIntact(damagedId);
     }
 
     @ParameterizedTest
