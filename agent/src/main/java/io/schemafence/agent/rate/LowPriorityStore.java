@@ -13,10 +13,12 @@ import io.schemafence.store.UploadLimiter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.DoubleSupplier;
-import java.util.stream.IntStream;
 
 /**
  * Paces large writes so that they use only the capacity that the other requests of all nodes leave. While it sends one, it
@@ -99,20 +101,39 @@ public final class LowPriorityStore extends ForwardingObjectStore {
     }
 
     private void adjustRate() {
-        finishInterval(IntStream.range(0, MIN_SLOW_PROBE_COUNT).allMatch(index -> probeQueue()));
+        finishInterval(probeQueue());
     }
 
-    /** Returns whether a request without a body waits in a queue, or fails. */
+    /** Returns whether requests without a body wait in a queue, or one fails. */
     private boolean probeQueue() {
+        List<Duration> slowLatencies = new ArrayList<>();
+        while (slowLatencies.size() < MIN_SLOW_PROBE_COUNT) {
+            Optional<Duration> latency = measureLatency();
+            if (latency.isEmpty()) {
+                return true;
+            }
+            if (!recordLatency(latency.get())) {
+                return false;
+            }
+            slowLatencies.add(latency.get());
+        }
+        synchronized (this) {
+            return controller.isQueued(slowLatencies, requiredRate.getAsDouble());
+        }
+    }
+
+    private Optional<Duration> measureLatency() {
         Stopwatch latency = Stopwatch.createStarted(ticker);
         try {
             var unused = findSize(ABSENT_KEY);
+            return Optional.of(latency.elapsed());
         } catch (StoreException e) {
-            return true;
+            return Optional.empty();
         }
-        synchronized (this) {
-            return controller.recordLatency(latency.elapsed(), requiredRate.getAsDouble());
-        }
+    }
+
+    private synchronized boolean recordLatency(Duration latency) {
+        return controller.recordLatency(latency, requiredRate.getAsDouble());
     }
 
     private synchronized void finishInterval(boolean isQueued) {

@@ -5,6 +5,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Finds the upload rate at which no queue forms in front of a store that other nodes share. It compares latencies only with
@@ -21,7 +23,7 @@ final class StoreRateController {
     /** Tolerated while the rate is below the one that keeps the bases on time. Backups and the log then wait this long. */
     private static final Duration MAX_LATE_QUEUE_DELAY = Duration.ofMillis(250);
 
-    /** With log-normal latencies and no queue, this leaves at most a third of the probes slow. */
+    /** The fastest of several slow probes must exceed the limit by this multiple of their jitter. */
     private static final int JITTER_FACTOR = 2;
 
     private static final int BASELINE_SAMPLE_COUNT = 600;
@@ -39,10 +41,6 @@ final class StoreRateController {
     private static final int INITIAL_INCREASE_COUNT = 12;
 
     private final Deque<Duration> latencies = new ArrayDeque<>();
-
-    /** The differences between consecutive latencies. A queue delays consecutive requests about equally, and so adds little to them. */
-    private final Deque<Duration> differences = new ArrayDeque<>();
-
     private double rate = INITIAL_BYTES_PER_SECOND;
     private int increaseCount = INITIAL_INCREASE_COUNT;
 
@@ -50,22 +48,34 @@ final class StoreRateController {
         return rate;
     }
 
-    /** Records the latency of a request without a body, and returns whether that request waited in too long a queue. */
+    /** Records the latency of a request without a body, and returns whether it is slow enough to have waited in a queue. */
     boolean recordLatency(Duration latency, double requiredBytesPerSecond) {
-        if (!latencies.isEmpty()) {
-            differences.add(latency.minus(latencies.getLast()).abs());
+        if (latencies.size() == BASELINE_SAMPLE_COUNT) {
+            latencies.removeFirst();
         }
         latencies.add(latency);
-        if (latencies.size() > BASELINE_SAMPLE_COUNT) {
-            latencies.removeFirst();
-            differences.removeFirst();
-        }
-        Duration jitter = differences.stream()
+        return exceedsLimit(latency, requiredBytesPerSecond);
+    }
+
+    /**
+     * Returns whether a queue explains the latencies of several requests that were sent back to back. It delays them about
+     * equally, whereas those of an idle store with a wide distribution differ as much from each other as from the minimum.
+     */
+    boolean isQueued(List<Duration> slowLatencies, double requiredBytesPerSecond) {
+        List<Duration> differences = IntStream.range(1, slowLatencies.size())
+                .mapToObj(index -> slowLatencies
+                        .get(index)
+                        .minus(slowLatencies.get(index - 1))
+                        .abs())
                 .sorted()
-                .skip(Math.max(0, differences.size() - 1) / 2)
-                .findFirst()
-                .orElse(Duration.ZERO);
-        Duration queueDelay = latency.minus(Collections.min(latencies)).minus(jitter.multipliedBy(JITTER_FACTOR));
+                .toList();
+        Duration jitter = differences.get(differences.size() / 2);
+        return exceedsLimit(
+                Collections.min(slowLatencies).minus(jitter.multipliedBy(JITTER_FACTOR)), requiredBytesPerSecond);
+    }
+
+    private boolean exceedsLimit(Duration latency, double requiredBytesPerSecond) {
+        Duration queueDelay = latency.minus(Collections.min(latencies));
         return queueDelay.compareTo(rate < requiredBytesPerSecond ? MAX_LATE_QUEUE_DELAY : MAX_QUEUE_DELAY) > 0;
     }
 

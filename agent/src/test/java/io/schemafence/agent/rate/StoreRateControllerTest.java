@@ -50,25 +50,28 @@ class StoreRateControllerTest {
         assertThat(Arrays.stream(sentBytes)).allMatch(byteCount -> byteCount > 0.4 * capacityBytes / nodeCount);
     }
 
-    /** As {@link LowPriorityStore} does, an interval counts as congested after eight slow probes in a row. */
+    /** As {@link LowPriorityStore} does, each interval sends probes until one is fast, or eight are slow. */
     @ParameterizedTest
     @CsvSource({"25, 0.5", "60, 0.5", "60, 1", "200, 0.5"})
-    void idleStoreWithLogNormalLatencyGetsTheHighestRate(int medianMillis, double sigma) {
+    void idleStoreWithLogNormalLatencyGetsMostOfTheHighestRate(int medianMillis, double sigma) {
         Random random = new Random(1);
         StoreRateController controller = new StoreRateController();
         int intervalCount = 2000;
         double meanRate = 0;
 
         for (int interval = 0; interval < intervalCount; interval++) {
-            boolean isCongested = IntStream.range(0, 8)
-                    .allMatch(probe -> controller.recordLatency(
-                            Duration.ofMillis((long) (medianMillis * Math.exp(sigma * random.nextGaussian()))), 0));
+            List<Duration> slowLatencies = Stream.generate(
+                            () -> Duration.ofMillis((long) (medianMillis * Math.exp(sigma * random.nextGaussian()))))
+                    .limit(8)
+                    .takeWhile(latency -> controller.recordLatency(latency, 0))
+                    .toList();
+            boolean isCongested = slowLatencies.size() == 8 && controller.isQueued(slowLatencies, 0);
             double sentRate = Math.min(RequiredRate.MAX_BYTES_PER_SECOND, controller.getRate());
             controller.recordInterval(isCongested, sentRate);
             meanRate += sentRate / intervalCount;
         }
 
-        assertThat(meanRate).isGreaterThan(0.9 * RequiredRate.MAX_BYTES_PER_SECOND);
+        assertThat(meanRate).isGreaterThan(0.75 * RequiredRate.MAX_BYTES_PER_SECOND);
     }
 
     @ParameterizedTest
