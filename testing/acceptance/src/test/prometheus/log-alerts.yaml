@@ -1,5 +1,5 @@
 # Input of `promtool test rules`. LogControlIT checks that a manager exports these names, labels and values.
-rule_files: [../../main/distribution/prometheus/alerts.yaml]
+rule_files: [../../../../../distribution/src/main/share/prometheus/alerts.yaml]
 evaluation_interval: 1m
 tests:
   - name: a lag alerts once it has lasted for every manager, and resolves

@@ -1,5 +1,5 @@
 # Input of `promtool test rules`.
-rule_files: [../../main/distribution/prometheus/alerts.yaml]
+rule_files: [../../../../../distribution/src/main/share/prometheus/alerts.yaml]
 evaluation_interval: 1m
 tests:
   - name: points_lost alerts at its first sample, and another problem code does not

@@ -105,7 +105,7 @@ class LogControlIT {
         assertThat(node.path("storing").asBoolean()).isTrue();
         assertThat(node.path("base_count").asInt()).isPositive();
         assertThat(node.path("gap_count").asInt(-1)).isZero();
-        String rules = Files.readString(Path.of("src/main/distribution/prometheus/alerts.yaml"));
+        String rules = Files.readString(Path.of("../../distribution/src/main/share/prometheus/alerts.yaml"));
         assertThat(readMetrics())
                 .containsPattern("schemafence_log_fallback_tables\\{.*cause=\"counter\".*} 1.0")
                 .contains(Pattern.compile("schemafence_log_\\w+")

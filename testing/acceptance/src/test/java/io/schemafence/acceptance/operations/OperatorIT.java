@@ -290,7 +290,7 @@ class OperatorIT {
         assertThat(findValue(metrics, "problems\\{code=\"certificate_expiring\"}"))
                 .isPositive();
         // This cluster keeps no log and no recovery points, so it lacks their metrics.
-        String rules = Files.readString(Path.of("src/main/distribution/prometheus/alerts.yaml"));
+        String rules = Files.readString(Path.of("../../distribution/src/main/share/prometheus/alerts.yaml"));
         assertThat(metrics)
                 .contains(Pattern.compile("schemafence_(?!log_|recovery_point_)\\w+")
                         .matcher(rules)
