@@ -66,7 +66,7 @@ public final class CallErrors {
             } else if (cause instanceof AgentException classified) {
                 return classified.getKind();
             } else if (cause instanceof StoreException e && e.getKind() != StoreErrorKind.LOCAL_IO) {
-                return e.getKind().isRetryable() ? Kind.STORE_UNAVAILABLE : Kind.REFUSED;
+                return classifyStoreFailure(e.getKind());
             } else if (cause instanceof StoreException || cause instanceof IOException) {
                 return classifyLocalFailure(cause);
 
@@ -89,6 +89,13 @@ public final class CallErrors {
         boolean needsType = cause instanceof FileSystemException
                 || (findCode(cause).isEmpty() && classifyFailure(cause) == Kind.INTERNAL);
         return needsType || cause.getMessage() == null ? cause.toString() : cause.getMessage();
+    }
+
+    private static Kind classifyStoreFailure(StoreErrorKind kind) {
+        if (kind == StoreErrorKind.DENIED) {
+            return Kind.STORE_DENIED;
+        }
+        return kind.isRetryable() ? Kind.STORE_UNAVAILABLE : Kind.REFUSED;
     }
 
     /** A file that was deleted or changed is not in the next attempt's snapshot. A full disk stays full. */

@@ -1,32 +1,24 @@
 package io.schemafence.agent.restore;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.protobuf.ByteString;
 import io.schemafence.agent.restore.plan.PlannedTable;
 import io.schemafence.agent.restore.plan.SourceNodes;
 import io.schemafence.agent.restore.plan.TargetDisk;
-import io.schemafence.agent.restore.plan.TokenSets;
 import io.schemafence.protocol.agent.KeyspaceStagingPlan;
 import io.schemafence.protocol.agent.StagingPlan;
 import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.RestoreId;
-import io.schemafence.protocol.id.TableId;
-import io.schemafence.protocol.plugin.RestoreSpaceGuard;
 import io.schemafence.protocol.plugin.StagingTarget;
 import io.schemafence.protocol.plugin.StagingTargetRequest;
 import io.schemafence.repository.manifest.RootManifests;
 import io.schemafence.store.ObjectStore;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.FileStore;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -81,33 +73,6 @@ record NodePlan(SourceNodes sources, List<PlannedTable> tables, StagingTarget ta
     /** The path has the name of no restore, so {@link NodeStaging} deletes it if the agent stops meanwhile. */
     Path generateTemporaryPath() {
         return getDirectories().getDirectories(RestoreId.generate()).get(0);
-    }
-
-    /** Returns how many bytes fit before the first disk is full, given that each gets the rows of its own tokens. */
-    long computeFreeBytes() throws IOException {
-        List<Path> directories = getDirectories().dataDirectories();
-        double[] weights = new double[directories.size()];
-        Map<TableId, Long> savedBytes = sources.sumSavedBytes(tables);
-        for (PlannedTable table : tables) {
-            for (TargetDisk disk : table.disks()) {
-                weights[disk.directoryIndex()] +=
-                        savedBytes.getOrDefault(table.id(), 0L).doubleValue()
-                                * TokenSets.countTokens(disk.ranges())
-                                / TokenSets.countTokens(table.targetRanges());
-            }
-        }
-        Map<FileStore, Double> diskWeights = new HashMap<>();
-        for (int index = 0; index < weights.length; index++) {
-            diskWeights.merge(Files.getFileStore(directories.get(index)), 1 + weights[index], Double::sum);
-        }
-        double totalWeight =
-                diskWeights.values().stream().mapToDouble(Double::doubleValue).sum();
-        double freeBytes = Double.POSITIVE_INFINITY;
-        for (Path directory : directories) {
-            double share = requireNonNull(diskWeights.get(Files.getFileStore(directory))) / totalWeight;
-            freeBytes = Math.min(freeBytes, (double) RestoreSpaceGuard.getAvailableBytes(directory) / share);
-        }
-        return (long) freeBytes;
     }
 
     @Override

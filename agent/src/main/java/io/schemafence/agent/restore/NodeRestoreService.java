@@ -1,20 +1,27 @@
 package io.schemafence.agent.restore;
 
 import com.google.protobuf.Empty;
+import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.schemafence.agent.backup.CallErrors;
 import io.schemafence.protocol.agent.AwaitRestoreRequest;
+import io.schemafence.protocol.agent.DescribeSourceRequest;
 import io.schemafence.protocol.agent.EndRestoreRequest;
+import io.schemafence.protocol.agent.FreeSpace;
+import io.schemafence.protocol.agent.FreeSpaceRequest;
 import io.schemafence.protocol.agent.ImportTablesRequest;
 import io.schemafence.protocol.agent.NodeRestoreGrpc;
 import io.schemafence.protocol.agent.NodeRestoreProgress;
 import io.schemafence.protocol.agent.ReadSavedGrantsRequest;
-import io.schemafence.protocol.agent.RestoreEstimate;
+import io.schemafence.protocol.agent.SizeRatios;
+import io.schemafence.protocol.agent.SourceDescription;
 import io.schemafence.protocol.agent.StagingPlan;
 import io.schemafence.protocol.format.KeyStrings;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.schema.Grants;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
 
 /** Serves the data path of restores on this node. restore.proto states the contract of each call. */
 public final class NodeRestoreService extends NodeRestoreGrpc.NodeRestoreImplBase {
@@ -25,18 +32,28 @@ public final class NodeRestoreService extends NodeRestoreGrpc.NodeRestoreImplBas
     }
 
     @Override
-    public void estimateRestore(StagingPlan plan, StreamObserver<RestoreEstimate> observer) {
-        CallErrors.answerCall(observer, () -> staging.estimateRestore(plan));
+    public void describeSource(DescribeSourceRequest request, StreamObserver<SourceDescription> observer) {
+        answerUntilCancelled(observer, () -> staging.describeSource(request.getPlan()));
+    }
+
+    @Override
+    public void measureSizeRatios(StagingPlan plan, StreamObserver<SizeRatios> observer) {
+        answerUntilCancelled(observer, () -> staging.measureSizeRatios(plan));
+    }
+
+    @Override
+    public void measureFreeSpace(FreeSpaceRequest request, StreamObserver<FreeSpace> observer) {
+        answerUntilCancelled(observer, () -> staging.measureFreeSpace(request));
     }
 
     @Override
     public void readSavedGrants(ReadSavedGrantsRequest request, StreamObserver<Grants> observer) {
-        CallErrors.answerCall(observer, () -> staging.readSavedGrants(request));
+        answerUntilCancelled(observer, () -> staging.readSavedGrants(request));
     }
 
     @Override
     public void readKeyStrings(StagingPlan plan, StreamObserver<KeyStrings> observer) {
-        CallErrors.answerCall(observer, () -> staging.readKeyStrings(plan));
+        answerUntilCancelled(observer, () -> staging.readKeyStrings(plan));
     }
 
     @Override
@@ -66,6 +83,14 @@ public final class NodeRestoreService extends NodeRestoreGrpc.NodeRestoreImplBas
             staging.endRestore(new RestoreId(request.getRestoreId()));
             return Empty.getDefaultInstance();
         });
+    }
+
+    /** Interrupts {@code handler} once the manager cancels the call, or loses its connection. */
+    private static <T> void answerUntilCancelled(StreamObserver<T> observer, Callable<T> handler) {
+        FutureTask<T> task = new FutureTask<>(handler);
+        Context.current().addListener(context -> task.cancel(true), Runnable::run);
+        task.run();
+        CallErrors.answerCall(observer, task::get);
     }
 
     private RestoreJob getJob(String restoreId) {

@@ -3,18 +3,24 @@ package io.schemafence.agent.restore;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import io.schemafence.agent.rate.RateGovernor;
-import io.schemafence.agent.restore.estimate.PlannedSizes;
-import io.schemafence.agent.restore.estimate.RestoreEstimator;
+import io.schemafence.agent.restore.estimate.DiskCapacity;
+import io.schemafence.agent.restore.estimate.SourceDescriber;
+import io.schemafence.agent.restore.plan.SourceNodes;
 import io.schemafence.agent.restore.worker.SstableWorker;
 import io.schemafence.agent.restore.worker.WorkerCommand;
+import io.schemafence.protocol.agent.FreeSpace;
+import io.schemafence.protocol.agent.FreeSpaceRequest;
 import io.schemafence.protocol.agent.ReadSavedGrantsRequest;
-import io.schemafence.protocol.agent.RestoreEstimate;
+import io.schemafence.protocol.agent.SizeRatios;
+import io.schemafence.protocol.agent.SourceDescription;
 import io.schemafence.protocol.agent.StagingPlan;
 import io.schemafence.protocol.format.KeyStrings;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.plugin.PluginClient;
 import io.schemafence.protocol.plugin.PluginException;
+import io.schemafence.protocol.plugin.StagingTargetRequest;
 import io.schemafence.protocol.schema.Grants;
+import io.schemafence.repository.manifest.RootManifests;
 import io.schemafence.store.ObjectStore;
 import java.io.Closeable;
 import java.io.IOException;
@@ -84,30 +90,40 @@ public final class NodeStaging implements Closeable {
         resources = new StagingResources(store, worker, governor.getThrottle());
     }
 
-    RestoreEstimate estimateRestore(StagingPlan request) throws IOException, InterruptedException {
-        try (NodePlan plan = resolvePlan(request)) {
-            PlannedSizes sizes = new RestoreEstimator(
-                            plan.sources(), resources.getStore(), manifestReaders, resources.getWorker())
-                    .estimateRestore(plan.tables(), request.getTrialMerge(), Instant.now());
-            RestoreEstimate.Builder estimate = sizes.estimate().toBuilder().setFreeBytes(plan.computeFreeBytes());
-            TrialMerge trial =
-                    new TrialMerge(resources, plan, plan.getDirectories().createTemporaryPath());
-            if (request.getTrialMerge() || estimate.getRestoredBytes() > estimate.getFreeBytes() / 2) {
-                estimate.setRestoredBytes(Math.round((double) estimate.getRestoredBytes() * measureSizeRatio(trial)));
-            }
-            return estimate.setLogSortBytes(sizes.computeLogSortBytes(trial::getSizeRatio))
-                    .build();
+    SourceDescription describeSource(StagingPlan request) throws IOException {
+        ObjectStore store = resources.getStore();
+        Path temporaryDirectory = Path.of(plugin.describeNode().getDataDirectories(0));
+        try (SourceNodes sources = new SourceNodes(
+                store, RootManifests.read(store, request.getRootManifest()), manifestReaders, temporaryDirectory)) {
+            return new SourceDescriber(sources, store, manifestReaders, resources.getWorker())
+                    .describeSource(request, Instant.now());
         }
     }
 
-    /** Returns 1, which assumes that no row is overwritten, if the trial fails or takes too long. */
-    private static double measureSizeRatio(TrialMerge trial) throws InterruptedException {
+    FreeSpace measureFreeSpace(FreeSpaceRequest request) throws IOException {
+        if (request.hasRootManifest()) {
+            // The worker starts while the manager finishes its plan.
+            resources.getWorker().launchProcess();
+            var unused = RootManifests.read(resources.getStore(), request.getRootManifest());
+        }
+        StagingTargetRequest.Builder layouts = StagingTargetRequest.newBuilder();
+        request.getAssignedRangesList()
+                .forEach(ranges -> layouts.addAssignedRangesBuilder().addAllRanges(ranges.getRangesList()));
+        return FreeSpace.newBuilder()
+                .setFreeBytes(DiskCapacity.computeFreeBytes(request, plugin.getTarget(layouts.build())))
+                .build();
+    }
+
+    /** Returns a ratio of 1, which assumes that no row is overwritten, if the trial fails or takes too long. */
+    SizeRatios measureSizeRatios(StagingPlan request) throws IOException, InterruptedException {
         ExecutorService executor = StagingPipeline.createThreadPool("restore-trial", 1);
-        try {
-            return executor.submit(trial::measureSizeRatio).get(TRIAL_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+        try (NodePlan plan = resolvePlan(request)) {
+            TrialMerge trial =
+                    new TrialMerge(resources, plan, plan.getDirectories().createTemporaryPath());
+            return executor.submit(trial::measureSizeRatios).get(TRIAL_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
         } catch (ExecutionException | TimeoutException e) {
             LOG.warn("Estimating the restored size without a trial merge: {}", e.toString());
-            return 1;
+            return SizeRatios.newBuilder().setTotalRatio(1).build();
         } finally {
             executor.shutdownNow();
         }

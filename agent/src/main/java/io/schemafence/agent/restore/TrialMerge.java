@@ -2,7 +2,7 @@ package io.schemafence.agent.restore;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
-import io.schemafence.agent.restore.estimate.RestoreEstimator;
+import io.schemafence.agent.restore.estimate.SourceDescriber;
 import io.schemafence.agent.restore.plan.BuildTask;
 import io.schemafence.agent.restore.plan.PlannedTable;
 import io.schemafence.agent.restore.plan.ReplicaEntry;
@@ -10,6 +10,7 @@ import io.schemafence.agent.restore.plan.SourceNodes;
 import io.schemafence.agent.restore.plan.TableWork;
 import io.schemafence.agent.restore.plan.TokenSets;
 import io.schemafence.agent.restore.plan.UnreadableReplicaException;
+import io.schemafence.protocol.agent.SizeRatios;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.BuildResult;
 import io.schemafence.protocol.plugin.BuildSstableRequest;
@@ -44,10 +45,10 @@ final class TrialMerge implements SstableDestination {
         this.directory = directory;
     }
 
-    /** Returns the ratio of the restored bytes to those that the tasks expect. */
-    double measureSizeRatio() throws IOException, InterruptedException {
+    /** Returns the ratios of the restored bytes to those that the tasks expect. */
+    SizeRatios measureSizeRatios() throws IOException, InterruptedException {
         Map<TableId, Long> savedBytes = plan.sources().sumSavedBytes(plan.tables());
-        Map<TableId, Double> weights = RestoreEstimator.drawSample(savedBytes, TABLE_COUNT);
+        Map<TableId, Double> weights = SourceDescriber.drawSample(savedBytes, TABLE_COUNT);
         List<PlannedTable> slices = plan.tables().stream()
                 .filter(table -> weights.containsKey(table.id()))
                 .flatMap(table -> selectSlice(table).stream())
@@ -65,12 +66,15 @@ final class TrialMerge implements SstableDestination {
         }
         double totalBytes =
                 (double) savedBytes.values().stream().mapToLong(Long::longValue).sum();
-        return weights.entrySet().stream()
+        double totalRatio = weights.entrySet().stream()
                 .mapToDouble(table -> getSizeRatio(table.getKey())
                         * table.getValue()
                         * savedBytes.getOrDefault(table.getKey(), 0L).doubleValue()
                         / totalBytes)
                 .sum();
+        SizeRatios.Builder ratios = SizeRatios.newBuilder().setTotalRatio(weights.isEmpty() ? 1 : totalRatio);
+        weights.keySet().forEach(tableId -> ratios.putTableRatios(tableId.toString(), getSizeRatio(tableId)));
+        return ratios.build();
     }
 
     @Override
@@ -104,7 +108,7 @@ final class TrialMerge implements SstableDestination {
     public void completeTable(PlannedTable table, List<BuildResult> results) {}
 
     /** Returns the ratio for one table, or 1 if it has not been measured. */
-    double getSizeRatio(TableId tableId) {
+    private double getSizeRatio(TableId tableId) {
         double expected = expectedBytes.getOrDefault(tableId, 0.0);
         double written = writtenBytes.getOrDefault(tableId, 0.0);
         if (expected > 0 && written > expected) {
@@ -119,7 +123,7 @@ final class TrialMerge implements SstableDestination {
         SourceNodes.TableEntries part = plan.sources()
                 .readEntries(plan.sources().groupTables(List.of(table)).get(0))
                 .get(0);
-        Iterable<BuildTask> tasks = TableWork.planTable(part.table(), part.entries(), RestoreEstimator.COUNTER_SALT)
+        Iterable<BuildTask> tasks = TableWork.planTable(part.table(), part.entries(), SourceDescriber.COUNTER_SALT)
                 .tasks();
         if (Iterables.isEmpty(tasks) || Streams.stream(tasks).anyMatch(BuildTask::copy)) {
             return Optional.empty();

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.function.Predicate;
 
 /**
  * Calls whichever manager answers, and repeats a call on the next one when the connection fails. Repeating is safe
@@ -64,10 +65,20 @@ public final class ManagerClient {
 
     /** Like {@link #sendRequest(ApiCall)}, for a call that can take up to {@code expectedDuration} on a healthy manager. */
     public JsonNode sendRequest(ApiCall call, Duration expectedDuration) throws InterruptedException {
+        return repeatRequest(call, expectedDuration, response -> false);
+    }
+
+    /** Like {@link #sendRequest(ApiCall, Duration)}, but repeats the call while its response {@code isPending}. */
+    public JsonNode repeatRequest(ApiCall call, Duration expectedDuration, Predicate<JsonNode> isPending)
+            throws InterruptedException {
         awaitConnection();
         for (int attemptCount = 1; ; attemptCount++) {
             try {
-                return sendUntilAnswered(call, expectedDuration);
+                JsonNode response;
+                do {
+                    response = sendUntilAnswered(call, expectedDuration);
+                } while (isPending.test(response));
+                return response;
             } catch (ApiException e) {
                 if (!mayBeLocalFailure(e) || attemptCount == managers.size()) {
                     throw e;

@@ -8,8 +8,10 @@ import io.schemafence.cli.command.Confirmation;
 import io.schemafence.cli.command.ExitCode;
 import io.schemafence.cli.command.SelectionOptions;
 import io.schemafence.cli.command.Subcommand;
+import io.schemafence.cli.config.Quantities;
 import io.schemafence.cli.output.JsonTrees;
 import io.schemafence.cli.output.ProgressLine;
+import io.schemafence.manager.restore.PlanningView;
 import io.schemafence.manager.restore.RestoreView;
 import io.schemafence.manager.restore.plan.RestoreRequest;
 import io.schemafence.protocol.id.RestoreId;
@@ -33,8 +35,8 @@ import picocli.CommandLine.Parameters;
         description = "Restore a backup into the cluster, and wait until all rows are readable.",
         sortOptions = false)
 final class RestoreCommand extends Subcommand {
-    /** Planning reads the manifests of every source node. */
-    private static final Duration PLANNING_TIMEOUT = Duration.ofMinutes(2);
+    /** For one answer. The planning itself has no timeout. */
+    private static final Duration RESPONSE_TIMEOUT = Duration.ofMinutes(1);
 
     @Parameters(paramLabel = "ID", description = "The ID of a backup or a recovery point, 'latest' or 'latest-point'.")
     String backup = "";
@@ -67,6 +69,12 @@ final class RestoreCommand extends Subcommand {
     @Nullable
     String schemaFrom;
 
+    @Option(
+            names = "--rate-limit",
+            paramLabel = "RATE",
+            description = "Cap each node's download rate for this restore, such as 50MiB/s.")
+    String rateLimit = "unlimited";
+
     @Mixin
     RestoreFlags flags = new RestoreFlags();
 
@@ -86,7 +94,11 @@ final class RestoreCommand extends Subcommand {
         ObjectNode body = createRequestBody();
         ManagerClient client = getClient();
         if (dryRun || (flags.replace && confirmation.needsPrompt("restore --replace"))) {
-            JsonNode plan = sendRequest(client, body.deepCopy().put("dry_run", true));
+            JsonNode plan = sendRequest(
+                    client,
+                    body.deepCopy()
+                            .put("dry_run", true)
+                            .put("id", RestoreId.generate().value()));
             if (dryRun || !plan.path("problems").isEmpty()) {
                 getOutput()
                         .printResult(
@@ -114,8 +126,20 @@ final class RestoreCommand extends Subcommand {
                 : ExitCode.FAILURE;
     }
 
-    private static JsonNode sendRequest(ManagerClient client, JsonNode body) throws InterruptedException {
-        return client.sendRequest(ApiCall.of("POST", "restores").withBody(body), PLANNING_TIMEOUT);
+    /** Repeats the request for as long as the manager plans. It stops planning if this command ends. */
+    private JsonNode sendRequest(ManagerClient client, JsonNode body) throws InterruptedException {
+        try (ProgressLine progress = new ProgressLine(getOutput(), RestoreText::renderPlanning)) {
+            ApiCall call = ApiCall.of("POST", "restores")
+                    .withParameter("plan_wait_ms", progress.getInterval().toMillis())
+                    .withBody(body);
+            return client.repeatRequest(call, RESPONSE_TIMEOUT, response -> {
+                boolean isPlanning = response.path("status").asText().equals(PlanningView.STATUS);
+                if (isPlanning) {
+                    progress.showProgress(response);
+                }
+                return isPlanning;
+            });
+        }
     }
 
     /** Builds a {@link RestoreRequest} first, so that a wrong argument is reported without a manager. */
@@ -136,9 +160,13 @@ final class RestoreCommand extends Subcommand {
                 parsePairs("--datacenter", datacenters),
                 factors,
                 schemaFrom,
-                flags.toOptions());
+                flags.toOptions(),
+                Quantities.parseRate(rateLimit));
         ObjectNode body =
                 selection.createRequestBody().put("backup", request.backup()).put("schema_from", request.schemaFrom());
+        if (request.bytesPerSecond() > 0) {
+            body.put("bytes_per_second", request.bytesPerSecond());
+        }
         request.renames().forEach(body.putObject("renames")::put);
         request.datacenters().forEach(body.putObject("datacenters")::put);
         request.replication().forEach(body.putObject("replication")::put);

@@ -3,8 +3,12 @@ package io.schemafence.cli.restore;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.schemafence.cli.output.Formats;
 import io.schemafence.cli.output.TextTable;
+import java.time.Duration;
+import java.util.Optional;
 
 /** Renders restores and their plans, given in their JSON form, for a terminal. */
 public final class RestoreText {
@@ -21,8 +25,14 @@ public final class RestoreText {
                         .addRow("Started", restore.path("started_at"))
                         .addRow("Duration", Formats.formatElapsedTime(restore))
                         .addRow("Tables", restore.path("table_count"))
-                        .addRow("Downloaded", Formats.formatBytes(restore.path("downloaded_bytes")))
-                        .addRow("Imported", Formats.formatBytes(restore.path("restored_bytes")))
+                        .addRow("Downloaded", formatShare(restore, "downloaded_bytes", "total_download_bytes"))
+                        .addRow("Staged", formatShare(restore, "staged_bytes", "total_bytes"))
+                        .addRow("Imported", formatShare(restore, "restored_bytes", "total_bytes"))
+                        .addRowIfPresent(
+                                "Rate",
+                                formatRate(restore)
+                                        .<JsonNode>map(TextNode::valueOf)
+                                        .orElse(NullNode.getInstance()))
                         .addRowIfPresent("Safety backup", restore.path("safety_backup_id"))
                         .addRowIfPresent("Undo with", restore.path("undo_command"))
                 + restore.path("pending_nodes")
@@ -37,9 +47,42 @@ public final class RestoreText {
 
     static String renderProgress(JsonNode restore) {
         return Formats.formatElapsedTime(restore) + " " + restore.path("phase").asText() + ": "
-                + Formats.formatBytes(restore.path("downloaded_bytes")) + " downloaded, "
-                + Formats.formatBytes(restore.path("restored_bytes")) + " of about "
-                + Formats.formatBytes(restore.path("total_bytes")) + " imported";
+                + "downloaded " + formatShare(restore, "downloaded_bytes", "total_download_bytes")
+                + ", staged " + formatShare(restore, "staged_bytes", "total_bytes")
+                + ", imported " + Formats.formatBytes(restore.path("restored_bytes"))
+                + formatRate(restore).map(rate -> ", " + rate).orElse("")
+                + (Formats.isAbsent(restore.path("stall_reason"))
+                        ? ""
+                        : ". No progress: " + restore.path("stall_reason").asText());
+    }
+
+    static String renderPlanning(JsonNode planning) {
+        int savedNodeCount = planning.path("saved_node_count").asInt();
+        return Formats.formatElapsedTime(planning) + " planning: "
+                + planning.path("step").asText()
+                + (savedNodeCount == 0
+                        ? ""
+                        : ", " + planning.path("described_node_count").asInt() + " of " + savedNodeCount
+                                + " saved nodes described");
+    }
+
+    private static String formatShare(JsonNode restore, String field, String totalField) {
+        JsonNode total = restore.path(totalField);
+        return Formats.formatBytes(restore.path(field))
+                + (Formats.isAbsent(total) || total.equals(restore.path(field))
+                        ? ""
+                        : " of " + Formats.formatBytes(total));
+    }
+
+    private static Optional<String> formatRate(JsonNode restore) {
+        JsonNode remainingSeconds = restore.path("remaining_seconds");
+        return Optional.of(restore.path("bytes_per_second"))
+                .filter(rate -> !Formats.isAbsent(rate))
+                .map(rate -> Formats.formatBytes(rate) + "/s"
+                        + (Formats.isAbsent(remainingSeconds)
+                                ? ""
+                                : ", about " + Formats.formatDuration(Duration.ofSeconds(remainingSeconds.asLong()))
+                                        + " left"));
     }
 
     static String renderPlan(JsonNode plan, boolean withTokens) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.javalin.http.HandlerType;
 import io.javalin.http.HttpStatus;
 import io.schemafence.manager.Manager;
+import io.schemafence.manager.restore.PlanningOutcome;
 import io.schemafence.manager.restore.RestoreService;
 import io.schemafence.manager.restore.plan.RestoreOption;
 import io.schemafence.manager.restore.plan.RestoreRequest;
@@ -27,6 +28,8 @@ import org.slf4j.LoggerFactory;
 
 /** Plans, starts, shows and cancels restores. */
 final class RestoreRoutes {
+    private static final Duration UNLIMITED_TIMEOUT = Duration.ofDays(365);
+
     private final RestoreService restores;
     private final ProgressSource peers;
     private final Repository repository;
@@ -47,6 +50,7 @@ final class RestoreRoutes {
             @Nullable Map<String, Integer> replication,
             @Nullable String schemaFrom,
             @Nullable Set<RestoreOption> options,
+            @Nullable Long bytesPerSecond,
             boolean dryRun) {
         RestoreRequest toRequest() {
             if (backup == null) {
@@ -60,7 +64,8 @@ final class RestoreRoutes {
                     requireNonNullElse(datacenters, Map.of()),
                     requireNonNullElse(replication, Map.of()),
                     schemaFrom,
-                    requireNonNullElse(options, Set.of()));
+                    requireNonNullElse(options, Set.of()),
+                    requireNonNullElse(bytesPerSecond, 0L));
         }
     }
 
@@ -68,7 +73,7 @@ final class RestoreRoutes {
         return List.of(
                 Route.of(HandlerType.GET, "/restores", request -> restores.listRestores())
                         .requireMount(repository),
-                Route.of(HandlerType.POST, "/restores", this::startRestore, "wait_ms")
+                Route.of(HandlerType.POST, "/restores", this::startRestore, "wait_ms", "plan_wait_ms")
                         .requireMount(repository),
                 Route.of(HandlerType.GET, "/restores/{id}", this::showRestore, "wait_ms", "local")
                         .requireMountForRefusal(repository),
@@ -78,14 +83,24 @@ final class RestoreRoutes {
 
     private Object startRestore(ApiRequest request) throws IOException, InterruptedException {
         StartBody body = request.parseBody(StartBody.class);
-        if (body.dryRun()) {
-            return restores.planRestore(body.toRequest());
-        }
-        Duration waitTimeout = request.getWaitTimeout();
-        RestoreId id = body.id() == null ? RestoreId.generate() : RestoreId.parse(body.id());
-        String token = Authorizer.findToken(request.context()).orElseThrow();
         RestoreRequest start = body.toRequest();
-        restores.startRestore(id, start, request.actor(), () -> existsOnPeer(id, token));
+        Duration waitTimeout = request.getWaitTimeout();
+        Duration planTimeout = request.findParameter("plan_wait_ms").isPresent()
+                ? Duration.ofMillis(request.getNumber("plan_wait_ms", 0))
+                : UNLIMITED_TIMEOUT;
+        RestoreId chosenId = body.id() == null ? null : RestoreId.parse(body.id());
+        String token = Authorizer.findToken(request.context()).orElseThrow();
+        PlanningOutcome outcome = body.dryRun()
+                ? restores.planRestore(chosenId, start, planTimeout)
+                : restores.startRestore(chosenId, start, request.actor(), id -> existsOnPeer(id, token), planTimeout);
+        if (outcome instanceof PlanningOutcome.Planned planned) {
+            return planned.preview();
+        }
+        if (!(outcome instanceof PlanningOutcome.Started started)) {
+            request.context().status(HttpStatus.ACCEPTED);
+            return outcome;
+        }
+        RestoreId id = started.id();
         JsonNode restore = ApiJson.toTree(awaitOnAnyManager(id, waitTimeout, token));
         JsonNode recordedSha256 = restore.path("request_sha256");
         if (recordedSha256.isTextual() && !recordedSha256.asText().equals(start.computeSha256())) {

@@ -3,12 +3,18 @@ package io.schemafence.manager.cluster;
 import com.google.protobuf.Empty;
 import io.grpc.CallOptions;
 import io.schemafence.protocol.agent.AwaitRestoreRequest;
+import io.schemafence.protocol.agent.CheckPeersRequest;
+import io.schemafence.protocol.agent.CheckPeersResponse;
+import io.schemafence.protocol.agent.DescribeSourceRequest;
 import io.schemafence.protocol.agent.EndRestoreRequest;
+import io.schemafence.protocol.agent.FreeSpace;
+import io.schemafence.protocol.agent.FreeSpaceRequest;
 import io.schemafence.protocol.agent.ImportTablesRequest;
 import io.schemafence.protocol.agent.NodeRestoreGrpc;
 import io.schemafence.protocol.agent.NodeRestoreProgress;
 import io.schemafence.protocol.agent.ReadSavedGrantsRequest;
-import io.schemafence.protocol.agent.RestoreEstimate;
+import io.schemafence.protocol.agent.SizeRatios;
+import io.schemafence.protocol.agent.SourceDescription;
 import io.schemafence.protocol.agent.StagingPlan;
 import io.schemafence.protocol.fill.DescribeRingRequest;
 import io.schemafence.protocol.fill.DrainClientRequestsRequest;
@@ -54,12 +60,27 @@ public final class GrpcRestoreAgentClient implements RestoreAgentClient {
     }
 
     @Override
-    public CompletableFuture<RestoreEstimate> estimateRestore(String endpoint, StagingPlan request) {
+    public CompletableFuture<SourceDescription> describeSource(String endpoint, DescribeSourceRequest request) {
+        return agents.callAgent(endpoint, NodeRestoreGrpc.getDescribeSourceMethod(), request, LONG_CALL_TIMEOUT);
+    }
+
+    @Override
+    public CompletableFuture<SizeRatios> measureSizeRatios(String endpoint, StagingPlan request) {
         return agents.callAgent(
                 endpoint,
-                NodeRestoreGrpc.getEstimateRestoreMethod(),
+                NodeRestoreGrpc.getMeasureSizeRatiosMethod(),
                 request,
-                COMPRESSED.withDeadlineAfter(LONG_CALL_TIMEOUT));
+                COMPRESSED.withDeadlineAfter(CALL_TIMEOUT));
+    }
+
+    @Override
+    public CompletableFuture<FreeSpace> measureFreeSpace(String endpoint, FreeSpaceRequest request) {
+        return agents.callAgent(endpoint, NodeRestoreGrpc.getMeasureFreeSpaceMethod(), request, LONG_CALL_TIMEOUT);
+    }
+
+    @Override
+    public CompletableFuture<CheckPeersResponse> checkPeers(String endpoint, CheckPeersRequest request) {
+        return agents.callAgent(endpoint, NodeRestoreGrpc.getCheckPeersMethod(), request, CALL_TIMEOUT);
     }
 
     @Override

@@ -2,11 +2,17 @@ package io.schemafence.manager.cluster;
 
 import com.google.protobuf.Empty;
 import io.schemafence.protocol.agent.AwaitRestoreRequest;
+import io.schemafence.protocol.agent.CheckPeersRequest;
+import io.schemafence.protocol.agent.CheckPeersResponse;
+import io.schemafence.protocol.agent.DescribeSourceRequest;
 import io.schemafence.protocol.agent.EndRestoreRequest;
+import io.schemafence.protocol.agent.FreeSpace;
+import io.schemafence.protocol.agent.FreeSpaceRequest;
 import io.schemafence.protocol.agent.ImportTablesRequest;
 import io.schemafence.protocol.agent.NodeRestoreProgress;
 import io.schemafence.protocol.agent.ReadSavedGrantsRequest;
-import io.schemafence.protocol.agent.RestoreEstimate;
+import io.schemafence.protocol.agent.SizeRatios;
+import io.schemafence.protocol.agent.SourceDescription;
 import io.schemafence.protocol.agent.StagingPlan;
 import io.schemafence.protocol.fill.DescribeRingRequest;
 import io.schemafence.protocol.fill.DrainClientRequestsRequest;
@@ -38,7 +44,13 @@ import java.util.concurrent.CompletableFuture;
  * AgentClient}.
  */
 public interface RestoreAgentClient {
-    CompletableFuture<RestoreEstimate> estimateRestore(String endpoint, StagingPlan request);
+    CompletableFuture<SourceDescription> describeSource(String endpoint, DescribeSourceRequest request);
+
+    CompletableFuture<SizeRatios> measureSizeRatios(String endpoint, StagingPlan request);
+
+    CompletableFuture<FreeSpace> measureFreeSpace(String endpoint, FreeSpaceRequest request);
+
+    CompletableFuture<CheckPeersResponse> checkPeers(String endpoint, CheckPeersRequest request);
 
     CompletableFuture<Grants> readSavedGrants(String endpoint, ReadSavedGrantsRequest request);
 

@@ -22,7 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,6 +40,7 @@ final class ProgressTracker {
     private static final Duration BLOCKED_TIMEOUT = Duration.ofSeconds(20);
 
     private final Set<String> warnings = new LinkedHashSet<>();
+    private final TransferRates rates = new TransferRates();
     private final RestoreLog log;
     private final RestorePlan plan;
     private final TargetNodes nodes;
@@ -47,10 +48,11 @@ final class ProgressTracker {
     private final SchemaClient schema;
     private final DataLoader data;
     private final TruncationBaseline truncations;
-    private final Consumer<RestoreProgress> listener;
+    private final BiConsumer<RestoreProgress, TransferProgress> listener;
     private Duration lastRecordTime;
     private Duration lastChangeTime;
     private long lastChangeCount;
+    private long lastFirstReportCount;
     private boolean backingUp;
 
     /** Creates a tracker that passes each update to {@code listener}. */
@@ -61,7 +63,7 @@ final class ProgressTracker {
             SchemaClient schema,
             DataLoader data,
             TruncationBaseline truncations,
-            Consumer<RestoreProgress> listener) {
+            BiConsumer<RestoreProgress, TransferProgress> listener) {
         this.log = log;
         this.plan = plan;
         this.nodes = nodes;
@@ -133,7 +135,14 @@ final class ProgressTracker {
     @CanIgnoreReturnValue
     RestoreProgress publishProgress(RestorePhase phase) {
         RestoreProgress progress = describeProgress(phase, null);
-        listener.accept(progress);
+        if (data.getReport().getFirstReportCount() != lastFirstReportCount) {
+            lastFirstReportCount = data.getReport().getFirstReportCount();
+            rates.clearSamples();
+        }
+        listener.accept(
+                progress,
+                rates.addSample(
+                        loop.getTime(), data.readCounters(log.getEntry().scope().totalBytes())));
         return progress;
     }
 
@@ -190,14 +199,17 @@ final class ProgressTracker {
     }
 
     private Optional<String> findStallReason() {
+        // An attempt that fails at one object downloads others again, which is no progress.
+        Optional<String> blockage = data.findBlockage(BLOCKED_TIMEOUT);
         if (!loop.hasElapsed(BLOCKED_TIMEOUT, lastChangeTime)) {
-            return Optional.empty();
+            return blockage;
         }
         if (schema.isBlockedByRangeMovement()) {
             return Optional.of(
                     "Cassandra creates no keyspace with a new replication while a node is joining, leaving or moving");
         }
         return nodes.describeMissingQuorum()
+                .or(() -> blockage)
                 .or(() -> loop.hasElapsed(STALL_TIMEOUT, lastChangeTime)
                         ? Optional.of("Nothing has changed for " + STALL_TIMEOUT.toMinutes() + " minutes"
                                 + nodes.describeErrors() + data.describeFailures())

@@ -7,9 +7,10 @@ import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.manager.eventloop.TaskQueue;
 import io.schemafence.manager.restore.node.TargetNodes;
 import io.schemafence.repository.catalog.Catalog;
+import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.store.ObjectStore;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.function.Supplier;
 
 /** All I/O and time of restores. A simulation supplies its own. */
@@ -26,7 +27,10 @@ public record RestoreDependencies(
         return TargetNodes.discoverNodes(new EventLoop(taskQueues.get()), cluster, agents, retryTimeout);
     }
 
-    long getRateLimit() {
-        return Objects.requireNonNullElse(catalog.getCachedState().rateLimitBytesPerSecond(), 0L);
+    /** Returns the operator's cap, or 0. It is the owner's setting, which another {@code target} could not lift. */
+    long getRateLimit(ClusterIdentity target) {
+        CatalogState state = catalog.getCachedState();
+        Long limit = state.rateLimitBytesPerSecond();
+        return limit != null && state.acceptsCluster(target) ? limit : 0;
     }
 }

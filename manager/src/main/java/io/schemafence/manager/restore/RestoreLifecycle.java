@@ -50,6 +50,7 @@ public final class RestoreLifecycle implements PendingNodeFiller.Restores {
 
     private final Map<RestoreId, MemoryRestoreLog> readOnlyLogs = new ConcurrentHashMap<>();
     private final Map<RestoreId, RestoreProgress> localProgress = new ConcurrentHashMap<>();
+    private final Map<RestoreId, TransferProgress> transfers = new ConcurrentHashMap<>();
     private final RestoreDependencies dependencies;
     private final Catalog catalog;
     private final String managerId;
@@ -102,6 +103,7 @@ public final class RestoreLifecycle implements PendingNodeFiller.Restores {
             }
         } finally {
             localProgress.remove(id);
+            transfers.remove(id);
         }
     }
 
@@ -179,6 +181,10 @@ public final class RestoreLifecycle implements PendingNodeFiller.Restores {
         return new CatalogRefusalException(Refusal.NOT_FOUND, "Restore " + id + " does not exist");
     }
 
+    RestoreView describeRestore(RestoreEntry restore) {
+        return RestoreView.describeEntry(restore, restore.isRunning() ? transfers.get(restore.id()) : null);
+    }
+
     RestoreEntry addLocalProgress(RestoreEntry restore) {
         RestoreProgress progress = localProgress.get(restore.id());
         return progress == null || !restore.isRunning() || restore.progress().phase() != progress.phase()
@@ -190,8 +196,10 @@ public final class RestoreLifecycle implements PendingNodeFiller.Restores {
         RestoreId id = log.getEntry().id();
         LOGGER.info("Running {} from phase {}", id, log.getEntry().progress().phase());
         try {
-            RestoreProcedure procedure =
-                    new RestoreProcedure(dependencies, log, awaitNodes(), progress -> localProgress.put(id, progress));
+            RestoreProcedure procedure = new RestoreProcedure(dependencies, log, awaitNodes(), (progress, transfer) -> {
+                localProgress.put(id, progress);
+                transfers.put(id, transfer);
+            });
             RestoreProgress result;
             try {
                 result = procedure.runRemainingPhases();

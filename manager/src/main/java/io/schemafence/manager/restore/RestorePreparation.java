@@ -7,6 +7,7 @@ import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.schemafence.manager.cluster.ClusterView;
 import io.schemafence.manager.eventloop.LoopFutures;
+import io.schemafence.manager.restore.estimate.ReplicaChecks;
 import io.schemafence.manager.restore.node.TargetNodes;
 import io.schemafence.manager.restore.plan.Findings;
 import io.schemafence.manager.restore.plan.RestoreOption;
@@ -54,6 +55,7 @@ import io.schemafence.store.ObjectStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -67,6 +69,7 @@ final class RestorePreparation {
     record Result(PreparedRestore restore, RestorePreview preview) {}
 
     private final Findings findings = new Findings();
+    private final Planning planning;
     private final RestoreId id;
     private final RestoreRequest request;
     private final BackupReader reader;
@@ -78,13 +81,14 @@ final class RestorePreparation {
     private final SchemaClient schema;
 
     RestorePreparation(
-            RestoreId id,
+            Planning planning,
             RestoreRequest request,
             RestoreDependencies dependencies,
             CatalogState catalog,
             BackupReader reader)
             throws InterruptedException {
-        this.id = id;
+        this.planning = planning;
+        id = planning.getId();
         this.request = request;
         this.reader = reader;
         this.catalog = catalog;
@@ -101,6 +105,7 @@ final class RestorePreparation {
         ClusterView view = nodes.getView();
         RestoreSource source = new SavedViewFilters(nodes, schema, findings).resolveFilters(id, readSource(), request);
         SourceSelection selection = new SourceSelection(source, request, findings);
+        planning.enterStep(PlanningView.Step.CHECKING_SCHEMA);
         SchemaDescription description = schema.describeSchema(selection.getTargetKeyspaceNames());
         RestoreTarget target = new RestoreTarget(
                 description.getSchema(),
@@ -108,7 +113,8 @@ final class RestorePreparation {
                 view.getStates().stream().map(NodeState::getCassandraVersion).collect(toSet()),
                 selectIds(otherRestores, RestoreEntry::isRunning),
                 selectIds(otherRestores, restore -> !restore.isRunning()));
-        RestorePlan plan = new RestorePlanner(id, request, target, findings).planRestore(source, selection);
+        RestorePlan plan = StagingOptions.addOptions(
+                new RestorePlanner(id, request, target, findings).planRestore(source, selection), request);
         Epoch epoch = new Epoch(plan.getEpoch());
         offerCompleteRoles();
         CompletableFuture<Grants> savedGrants = new SavedGrants(nodes, schema, findings)
@@ -120,6 +126,10 @@ final class RestorePreparation {
                                 request.renames(),
                                 new SchemaIndex(target.schema()),
                                 table -> wasReplacedBefore(table, otherRestores)));
+        Optional<ReplicaChecks> replicaChecks = findings.getProblems().isEmpty()
+                ? Optional.of(
+                        new ReplicaChecks(nodes, findings, id, plan, root, selection, dryRun, planning::setNodeCounts))
+                : Optional.empty();
         if (findings.getProblems().isEmpty()) {
             StatementValidation.findRejections(
                             nodes.getLoop(), schema, plan, new SchemaSteps(id, epoch, new SchemaIndex(target.schema())))
@@ -129,9 +139,11 @@ final class RestorePreparation {
         if (request.schemaFrom() != null && !plan.getSchemaOnly()) {
             reader.checkHeaders(root, selection.getSourceTables(), findings);
         }
-        List<RestorePreview.Node> replicas = findings.getProblems().isEmpty()
-                ? new ReplicaChecks(nodes, findings).checkReplicas(id, plan, selection, dryRun)
-                : List.of();
+        planning.enterStep(PlanningView.Step.CHECKING_NODES);
+        ReplicaChecks.Result replicas = findings.getProblems().isEmpty()
+                ? replicaChecks.orElseThrow().finishChecks()
+                : ReplicaChecks.Result.EMPTY;
+        plan = addDataPath(plan, replicas);
         checkTablesAreEmpty(filterByAction(plan, Action.FILL), epoch, dryRun);
         checkReplacementIsRecorded(plan, view.getIdentity());
         checkSafetyBackupIsPossible(plan, view.getIdentity());
@@ -139,20 +151,7 @@ final class RestorePreparation {
         Grants keptGrants = findings.getProblems().isEmpty()
                 ? new GrantClient(nodes, schema).readGrants(filterByAction(plan, Action.REPLACE))
                 : Grants.getDefaultInstance();
-        plan = plan.toBuilder()
-                .setSavedGrants(LoopFutures.awaitResult(nodes.getLoop(), savedGrants).toBuilder()
-                        .addAllRoles(
-                                request.hasOption(RestoreOption.ROLES) && !plan.getSchemaOnly() && !dryRun
-                                        ? new SavedGrants(nodes, schema, findings).readRoleNames(id, source)
-                                        : List.of())
-                        .putAllDatacenterRenames(
-                                request.hasOption(RestoreOption.ROLES) ? request.datacenters() : Map.of()))
-                .build();
-        if (plan.getSavedGrants().getRolesCount() > 0 && findings.getProblems().isEmpty()) {
-            plan = plan.toBuilder()
-                    .setOtherGuards(readOtherGuards(otherRestores))
-                    .build();
-        }
+        plan = addGrants(plan, LoopFutures.awaitResult(nodes.getLoop(), savedGrants), source, otherRestores, dryRun);
         return new Result(
                 new PreparedRestore(
                         id,
@@ -165,12 +164,42 @@ final class RestorePreparation {
                                 && request.renames().isEmpty()
                                 // Another cluster's restore of a safety backup is no undo.
                                 && (!backup.isSafetyBackup() || catalog.acceptsCluster(view.getIdentity())),
-                        replicas.stream()
-                                .mapToLong(RestorePreview.Node::restoredBytes)
+                        replicas.nodes().stream()
+                                .mapToLong(ReplicaChecks.Node::restoredBytes)
                                 .sum(),
                         view.getStates(),
                         findings.getWarnings()),
-                RestorePreview.describePlan(root, plan, replicas, keptGrants, findings));
+                RestorePreview.describePlan(root, plan, replicas.nodes(), keptGrants, findings));
+    }
+
+    private RestorePlan addGrants(
+            RestorePlan plan,
+            Grants savedGrants,
+            RestoreSource source,
+            List<RestoreEntry> otherRestores,
+            boolean dryRun)
+            throws InterruptedException {
+        Grants.Builder grants = savedGrants.toBuilder();
+        if (request.hasOption(RestoreOption.ROLES)) {
+            grants.putAllDatacenterRenames(request.datacenters());
+            if (!plan.getSchemaOnly() && !dryRun) {
+                grants.addAllRoles(new SavedGrants(nodes, schema, findings).readRoleNames(id, source));
+            }
+        }
+        RestorePlan.Builder builder = plan.toBuilder().setSavedGrants(grants);
+        if (grants.getRolesCount() > 0 && findings.getProblems().isEmpty()) {
+            builder.setOtherGuards(readOtherGuards(otherRestores));
+        }
+        return builder.build();
+    }
+
+    private static RestorePlan addDataPath(RestorePlan plan, ReplicaChecks.Result replicas) {
+        RestorePlan.Builder builder = plan.toBuilder()
+                .setDownloadBytes(replicas.nodes().stream()
+                        .mapToLong(ReplicaChecks.Node::downloadBytes)
+                        .sum());
+        replicas.shuffle().ifPresent(builder::setShuffle);
+        return builder.build();
     }
 
     private static Set<String> selectIds(List<RestoreEntry> restores, Predicate<RestoreEntry> filter) {

@@ -1,5 +1,6 @@
 package io.schemafence.manager.restore;
 
+import io.schemafence.manager.restore.estimate.ReplicaChecks;
 import io.schemafence.manager.restore.plan.Findings;
 import io.schemafence.manager.restore.plan.TableName;
 import io.schemafence.protocol.format.RestorePlan;
@@ -25,7 +26,7 @@ import java.util.stream.Stream;
 public record RestorePreview(
         BackupId backupId,
         List<Table> tables,
-        List<Node> nodes,
+        List<ReplicaChecks.Node> nodes,
         List<Grant> grants,
         List<String> problems,
         List<String> warnings,
@@ -34,14 +35,11 @@ public record RestorePreview(
     /** A table or view. Its action is {@code create}, {@code fill}, {@code replace}, {@code merge} or {@code build}. */
     public record Table(String source, String target, String action) {}
 
-    /** A target node, with the estimated bytes that it reads from the repository, and that it then holds. */
-    public record Node(HostId hostId, String address, long downloadBytes, long restoredBytes, long freeBytes) {}
-
     /** The permissions of a role on a resource, such as {@code data/keyspace/table}. */
     public record Grant(String role, String resource, List<String> permissions) {}
 
     static RestorePreview describePlan(
-            RootManifest root, RestorePlan plan, List<Node> nodes, Grants keptGrants, Findings findings) {
+            RootManifest root, RestorePlan plan, List<ReplicaChecks.Node> nodes, Grants keptGrants, Findings findings) {
         List<Table> tables = new ArrayList<>();
         for (TablePlan table : plan.getTablesList()) {
             tables.add(new Table(

@@ -31,8 +31,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 
 /** Carries out a restore plan, from the phase that its log records. Every step can be repeated. It uses only its caller's thread. */
 final class RestoreProcedure {
@@ -54,7 +54,10 @@ final class RestoreProcedure {
 
     /** Reads the target's ring. {@code listener} gets the progress several times a second. */
     RestoreProcedure(
-            RestoreDependencies dependencies, RestoreLog log, TargetNodes nodes, Consumer<RestoreProgress> listener)
+            RestoreDependencies dependencies,
+            RestoreLog log,
+            TargetNodes nodes,
+            BiConsumer<RestoreProgress, TransferProgress> listener)
             throws InterruptedException {
 
         this.log = log;
@@ -68,7 +71,8 @@ final class RestoreProcedure {
         grants = new RestoreGrants(plan, nodes, schemaClient);
         LoadRequests requests = new LoadRequests(id, plan);
         nodes.watchKeyspaces(requests.listKeyspaces(), new Epoch(plan.getEpoch()));
-        data = new DataLoader(nodes, requests, dependencies::getRateLimit);
+        data = new DataLoader(
+                nodes, requests, () -> dependencies.getRateLimit(log.getEntry().cluster()));
         views = new ViewLoader(nodes, data, id);
         truncations = new TruncationBaseline(plan, log.getEntry().progress().nodes());
         progress = new ProgressTracker(log, plan, nodes, schemaClient, data, truncations, listener);

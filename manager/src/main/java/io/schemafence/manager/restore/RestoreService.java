@@ -34,9 +34,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +53,10 @@ public final class RestoreService {
     private final RestoreLifecycle lifecycle;
     private final PendingNodeFiller filler;
     private final WriteBlockWatchdog watchdog;
+    private final PlanningThreads plannings;
+
+    /** Held from the checks of a restore until its start, so that two restores do not take one table. */
+    private final Lock startLock = new ReentrantLock(true);
 
     public RestoreService(RestoreDependencies dependencies, OperationRunner runner, Clock clock) {
         this.dependencies = dependencies;
@@ -61,50 +67,57 @@ public final class RestoreService {
         filler = new PendingNodeFiller(
                 dependencies.cluster(), dependencies.agents(), dependencies.taskQueues(), lifecycle);
         watchdog = new WriteBlockWatchdog(dependencies, runner);
+        plannings = new PlanningThreads(clock);
         runner.addResumer(this::prepareTakeover);
     }
 
-    /** Runs every check of {@link #startRestore}, and changes nothing. */
-    public RestorePreview planRestore(RestoreRequest request) throws InterruptedException {
-        return prepareRestore(RestoreId.generate(), request, true).preview();
+    /** Like {@link #startRestore}, but only runs the checks, and changes nothing. */
+    public PlanningOutcome planRestore(@Nullable RestoreId id, RestoreRequest request, Duration timeout)
+            throws InterruptedException {
+        return plannings.followPlanning(
+                id,
+                request.computeSha256(),
+                true,
+                timeout,
+                planning -> Optional.of(prepareRestore(planning, request, true).preview()));
     }
 
     /**
-     * Starts a restore in the background, unless one with {@code id} exists, so a client can repeat its request.
+     * Checks a restore and starts it in the background, unless one with {@code id} exists. After {@code timeout} this returns the
+     * progress of the checks, which end unless the caller repeats its request within {@link PlanningThreads#ABANDONMENT_TIMEOUT}.
      *
-     * @param existsOnPeer tells whether another manager has a read-only restore with {@code id}
+     * @param id null for a new one, unless an equal request is being checked
+     * @param existsOnPeer tells whether another manager has a read-only restore with an ID
      * @throws RestoreRefusedException if a check fails
      */
-    public synchronized void startRestore(
-            RestoreId id, RestoreRequest request, String actor, BooleanSupplier existsOnPeer)
+    public PlanningOutcome startRestore(
+            @Nullable RestoreId id,
+            RestoreRequest request,
+            String actor,
+            Predicate<RestoreId> existsOnPeer,
+            Duration timeout)
             throws InterruptedException {
-        if (findRestore(id).isPresent()) {
-            return;
-        }
-        try {
-            RestorePreparation.Result result = prepareAndRecordDamage(id, request, actor);
-            if (!result.preview().problems().isEmpty()) {
-                throw new RestoreRefusedException(result.preview().problems());
+        return plannings.followPlanning(id, request.computeSha256(), false, timeout, planning -> {
+            if (findRestore(planning.getId()).isEmpty()) {
+                startLock.lockInterruptibly();
+                try {
+                    checkAndStart(planning, request, actor, existsOnPeer);
+                } finally {
+                    startLock.unlock();
+                }
             }
-            if (!result.restore().readOnly() || !existsOnPeer.getAsBoolean()) {
-                startPrepared(result.restore(), request, actor);
-            }
-        } catch (RestoreRefusedException | CatalogRefusalException e) {
-            // The checks also fail on the tables of this same restore, if another manager has started it.
-            if (findRestore(id).isEmpty() && !existsOnPeer.getAsBoolean()) {
-                throw e;
-            }
-        }
+            return Optional.empty();
+        });
     }
 
     public Optional<RestoreView> findRestore(RestoreId id) {
-        return lifecycle.findRestore(id).map(RestoreView::describeEntry);
+        return lifecycle.findRestore(id).map(lifecycle::describeRestore);
     }
 
     /** Returns the recent restores, oldest first. */
     public List<RestoreView> listRestores() {
         return lifecycle.listRestores(catalog.read()).stream()
-                .map(RestoreView::describeEntry)
+                .map(lifecycle::describeRestore)
                 .toList();
     }
 
@@ -114,7 +127,7 @@ public final class RestoreService {
         // The restore may saturate the store, so a poll of its own manager sends no request to it.
         return state.findRestore(id)
                 .filter(restore -> !timeout.isZero() && runner.runsOperation(id))
-                .map(restore -> RestoreView.describeEntry(lifecycle.addLocalProgress(restore)))
+                .map(restore -> lifecycle.describeRestore(lifecycle.addLocalProgress(restore)))
                 .orElseGet(() -> getExisting(id));
     }
 
@@ -195,6 +208,27 @@ public final class RestoreService {
                 filler.describeErrors());
     }
 
+    private void checkAndStart(
+            Planning planning, RestoreRequest request, String actor, Predicate<RestoreId> existsOnPeer)
+            throws InterruptedException {
+        RestoreId id = planning.getId();
+        try {
+            RestorePreparation.Result result = prepareAndRecordDamage(planning, request, actor);
+            if (!result.preview().problems().isEmpty()) {
+                throw new RestoreRefusedException(result.preview().problems());
+            }
+            planning.awaitFollower();
+            if (!result.restore().readOnly() || !existsOnPeer.test(id)) {
+                startPrepared(result.restore(), request, actor);
+            }
+        } catch (RestoreRefusedException | CatalogRefusalException e) {
+            // The checks also fail on the tables of this same restore, if another manager has started it.
+            if (findRestore(id).isEmpty() && !existsOnPeer.test(id)) {
+                throw e;
+            }
+        }
+    }
+
     private void startPrepared(PreparedRestore restore, RestoreRequest request, String actor) {
         RestoreLog log;
         try {
@@ -222,10 +256,10 @@ public final class RestoreService {
                 .build();
     }
 
-    private RestorePreparation.Result prepareAndRecordDamage(RestoreId id, RestoreRequest request, String actor)
+    private RestorePreparation.Result prepareAndRecordDamage(Planning planning, RestoreRequest request, String actor)
             throws InterruptedException {
         try {
-            return prepareRestore(id, request, false);
+            return prepareRestore(planning, request, false);
         } catch (RuntimeException e) {
             if (!request.hasOption(RestoreOption.READ_ONLY) && catalog.isOriginal(catalog.getCachedState())) {
                 new DamageRecorder(dependencies.store(), catalog).recordCause(actor, e);
@@ -234,12 +268,14 @@ public final class RestoreService {
         }
     }
 
-    private RestorePreparation.Result prepareRestore(RestoreId id, RestoreRequest request, boolean dryRun)
+    private RestorePreparation.Result prepareRestore(Planning planning, RestoreRequest request, boolean dryRun)
             throws InterruptedException {
+        RestoreId id = planning.getId();
+        planning.enterStep(PlanningView.Step.READING_BACKUP);
         LOGGER.info("Planning {} of backup {}", id, request.backup());
         CatalogState state = catalog.read();
         try {
-            return new RestorePreparation(id, request, dependencies, state, reader)
+            return new RestorePreparation(planning, request, dependencies, state, reader)
                     .prepareRestore(lifecycle.listRestores(state), dryRun);
         } catch (AgentException e) {
             LOGGER.warn("The checks of {} failed", id, e);

@@ -22,7 +22,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param requestSha256 identifies the request that started it; null if an earlier version did
  * @param phase the step that is running, or in which the restore ended
- * @param totalBytes the estimated size of the restored data, summed over the target nodes
+ * @param totalBytes the size of the restored data, summed over the target nodes. It is an estimate until they have staged it
+ * @param totalDownloadBytes the bytes that they read from the repository, likewise; null if another manager runs the restore
+ * @param stagedBytes the size of the data that is ready for the import, or imported; null if another manager runs the restore
+ * @param bytesPerSecond the recent download rate of all nodes together; null unless this manager runs the restore
+ * @param remainingSeconds until the rows are imported, at the recent rates; null if that is unknown
  * @param restoredBytes the size of the data that the nodes have imported
  * @param nodes every replica, while the restore runs
  * @param pendingNodes the replicas that are unreachable and lack rows; managers fill them when they return
@@ -41,8 +45,12 @@ public record RestoreView(
         @Nullable Instant finishedAt,
         int tableCount,
         long totalBytes,
+        @Nullable Long totalDownloadBytes,
         long downloadedBytes,
+        @Nullable Long stagedBytes,
         long restoredBytes,
+        @Nullable Long bytesPerSecond,
+        @Nullable Long remainingSeconds,
         List<Node> nodes,
         List<Node> pendingNodes,
         List<String> datacentersWithoutLocalQuorum,
@@ -70,9 +78,17 @@ public record RestoreView(
     public record Node(HostId hostId, String address, RestoreNode.State state) {}
 
     public static RestoreView describeEntry(RestoreEntry entry) {
+        return describeEntry(entry, null);
+    }
+
+    static RestoreView describeEntry(RestoreEntry entry, @Nullable TransferProgress localTransfer) {
         Optional<Reason> failure = Optional.ofNullable(entry.failure());
         RestoreProgress progress = entry.progress();
         Status endStatus = failure.isPresent() ? Status.FAILED : Status.COMPLETED;
+        Optional<TransferProgress> transfer = entry.isCompleted()
+                ? Optional.of(new TransferProgress(
+                        progress.downloadedBytes(), progress.restoredBytes(), progress.restoredBytes(), 0, null))
+                : Optional.ofNullable(localTransfer);
         return new RestoreView(
                 entry.id(),
                 entry.backupId(),
@@ -82,9 +98,18 @@ public record RestoreView(
                 entry.start().time(),
                 Optional.ofNullable(entry.end()).map(RecordHeader::time).orElse(null),
                 entry.scope().tableCount(),
-                entry.scope().totalBytes(),
+                Math.max(
+                        progress.restoredBytes(),
+                        transfer.map(TransferProgress::totalBytes)
+                                .orElse(entry.scope().totalBytes())),
+                transfer.map(known -> Math.max(known.totalDownloadBytes(), progress.downloadedBytes()))
+                        .orElse(null),
                 progress.downloadedBytes(),
+                transfer.map(known -> Math.max(known.stagedBytes(), progress.restoredBytes()))
+                        .orElse(null),
                 progress.restoredBytes(),
+                localTransfer == null ? null : localTransfer.bytesPerSecond(),
+                localTransfer == null ? null : localTransfer.remainingSeconds(),
                 describeNodes(entry.isRunning() ? progress.nodes() : List.of()),
                 describeNodes(progress.getPendingNodes()),
                 progress.datacentersWithoutQuorum(),

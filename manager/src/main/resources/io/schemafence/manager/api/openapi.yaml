@@ -116,7 +116,14 @@ paths:
     post:
       operationId: startRestore
       summary: Check and start a restore into the manager's cluster
-      parameters: [{$ref: "#/components/parameters/Wait"}]
+      parameters:
+        - {$ref: "#/components/parameters/Wait"}
+        - name: plan_wait_ms
+          in: query
+          description: >-
+            If the checks take longer, the answer is their progress. Repeat the request, with the answer's id, within 15 s, or
+            they end and nothing starts. By default the answer follows the checks
+          schema: {type: integer, format: int64, minimum: 0}
       requestBody:
         required: true
         content:
@@ -142,12 +149,17 @@ paths:
                   items:
                     type: string
                     enum: [replace, skip_safety_backup, read_only, schema_only, dropped, roles, allow_incomplete, own_files, no_bulk_schema]
+                bytes_per_second: {type: [integer, "null"], format: int64, minimum: 0, description: A cap on each node's download rate}
                 dry_run: {type: boolean}
       responses:
         "200":
           description: The plan of a dry run
           content: {application/json: {schema: {$ref: "#/components/schemas/RestorePlan"}}}
-        "202": {$ref: "#/components/responses/Restore"}
+        "202":
+          description: The restore, or with plan_wait_ms the progress of its checks
+          content:
+            application/json:
+              schema: {oneOf: [{$ref: "#/components/schemas/Restore"}, {$ref: "#/components/schemas/RestorePlanning"}]}
         default: {$ref: "#/components/responses/Failure"}
   /api/v1/restores/{id}:
     parameters: [{$ref: "#/components/parameters/Id"}]
@@ -503,8 +515,12 @@ components:
         finished_at: {type: [string, "null"], format: date-time}
         table_count: {type: integer, format: int64}
         total_bytes: {type: integer, format: int64}
+        total_download_bytes: {type: [integer, "null"], format: int64}
         downloaded_bytes: {type: integer, format: int64}
+        staged_bytes: {type: [integer, "null"], format: int64}
         restored_bytes: {type: integer, format: int64}
+        bytes_per_second: {type: [integer, "null"], format: int64}
+        remaining_seconds: {type: [integer, "null"], format: int64}
         nodes: {type: array, items: {$ref: "#/components/schemas/RestoreReplica"}}
         pending_nodes: {type: array, items: {$ref: "#/components/schemas/RestoreReplica"}}
         datacenters_without_local_quorum: {$ref: "#/components/schemas/Strings"}
@@ -514,6 +530,15 @@ components:
         reason: {type: [string, "null"]}
         reason_code: {type: [string, "null"]}
         warnings: {$ref: "#/components/schemas/Strings"}
+    RestorePlanning:
+      type: object
+      properties:
+        id: {type: string}
+        status: {const: planning}
+        step: {type: string, enum: [waiting, reading_backup, checking_schema, checking_nodes, starting]}
+        started_at: {type: string, format: date-time}
+        saved_node_count: {type: integer}
+        described_node_count: {type: integer}
     RestoreReplica:
       type: object
       properties:

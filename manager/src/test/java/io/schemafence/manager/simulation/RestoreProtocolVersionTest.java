@@ -30,7 +30,7 @@ class RestoreProtocolVersionTest {
         }
     }
 
-    private static TargetNodes discoverNodes(SimulatedTarget target) throws InterruptedException {
+    static TargetNodes discoverNodes(SimulatedTarget target) throws InterruptedException {
         SimulatedProcess process = new SimulatedProcess(target.environment.scheduler);
         TargetNetwork network = new TargetNetwork(target, process);
         Cluster cluster = new Cluster(

@@ -34,12 +34,14 @@ final class RestoreScenario {
     private final SplittableRandom random;
     private final TablePlan.Action action;
     private final boolean readOnly;
+    private final boolean shuffled;
     private final SimulatedTarget target;
     private final SimulatedManager sourceManager;
     private final RestoreId id;
 
-    private RestoreScenario(Environment environment, PlantedRestoreBug bug) {
+    private RestoreScenario(Environment environment, PlantedRestoreBug bug, boolean shuffled) {
         this.environment = environment;
+        this.shuffled = shuffled;
         scheduler = environment.scheduler;
         random = environment.random;
         action = environment
@@ -59,7 +61,7 @@ final class RestoreScenario {
 
     static Map<String, Long> runSeed(long seed, PlantedRestoreBug bug, Consumer<SimulatedTarget> setup) {
         try (Environment environment = new Environment(seed, PlantedBug.NONE)) {
-            RestoreScenario scenario = new RestoreScenario(environment, bug);
+            RestoreScenario scenario = new RestoreScenario(environment, bug, seed % 2 == 0);
             setup.accept(scenario.target);
             scenario.runScenario();
             return environment.getCounts();
@@ -131,6 +133,11 @@ final class RestoreScenario {
             case 10, 11 -> managers.get(managerIndex).takeOverRestore(id);
             case 12 -> injectConflict(managers.get(managerIndex));
             case 13, 14 -> target.deleteRow();
+            case 15 -> {
+                // One closed port lasts, so the restore ends only if the node's sources get other readers.
+                node.peerPortClosed |= target.allNodes.stream().noneMatch(other -> other.peerPortClosed);
+                target.writeRow();
+            }
             default -> target.writeRow();
         }
     }
@@ -166,7 +173,7 @@ final class RestoreScenario {
         }
         environment.incrementCount("completed " + (readOnly ? "read-only" : action));
         assertThat(target.table.isMarked()).as("the table is marked").isFalse();
-        for (int key : SimulatedTarget.KEYS) {
+        for (int key : target.keys) {
             boolean isExpected = target.expectedKeys.contains(key);
             target.getReplicas(key)
                     .forEach(node -> assertThat(node.keys.contains(key))
@@ -226,7 +233,7 @@ final class RestoreScenario {
     }
 
     private PreparedRestore prepareRestore(BackupId backupId) {
-        RestorePlan plan = RestorePlan.newBuilder()
+        RestorePlan.Builder plan = RestorePlan.newBuilder()
                 .setEpoch(target.table.epoch)
                 .setSafetyBackup(true)
                 .addKeyspaces(TargetTable.KEYSPACE)
@@ -236,12 +243,14 @@ final class RestoreScenario {
                         .setSourceKeyspace("shop")
                         .setTarget(action == TablePlan.Action.FILL ? TargetTable.ORIGINAL : TargetTable.RESTORED)
                         .setReplacedId(
-                                action == TablePlan.Action.REPLACE ? TargetTable.ORIGINAL.getId() : ByteString.EMPTY))
-                .build();
+                                action == TablePlan.Action.REPLACE ? TargetTable.ORIGINAL.getId() : ByteString.EMPTY));
+        if (shuffled) {
+            plan.setShuffle(TargetShuffle.createPlan(4, 7, 3));
+        }
         return new PreparedRestore(
                 id,
                 backupId,
-                plan,
+                plan.build(),
                 new ClusterIdentity("target", List.of()),
                 readOnly,
                 true,

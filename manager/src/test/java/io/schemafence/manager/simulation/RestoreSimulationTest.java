@@ -34,6 +34,7 @@ class RestoreSimulationTest {
                         "completed read-only",
                         "failed restore",
                         "streamed fill",
+                        "built batch",
                         "resumed restore",
                         "resumed release",
                         "lost agent message",

@@ -21,16 +21,17 @@ import java.util.stream.Stream;
  * token range {@code (k, k + 1]}. A range movement streams at its start, and takes effect at its end.
  */
 final class SimulatedTarget {
-    static final List<Integer> KEYS = IntStream.range(0, 12).boxed().toList();
+    final List<Integer> keys;
 
     final Environment environment;
     final PlantedRestoreBug bug;
     final TargetTable table;
     final List<TargetNode> allNodes = new ArrayList<>();
     /** The restored keys that no client has deleted. */
-    final Set<Integer> expectedKeys = new TreeSet<>(KEYS);
+    final Set<Integer> expectedKeys = new TreeSet<>();
 
     boolean delaysNextDrop;
+    int maxHeldBatchCount;
 
     private List<TargetNode> ring;
     private List<TargetNode> futureRing;
@@ -41,12 +42,16 @@ final class SimulatedTarget {
     private boolean filledByOtherRestore;
 
     SimulatedTarget(Environment environment, PlantedRestoreBug bug, boolean tableExists) {
+        this(environment, bug, tableExists, 3 + environment.random.nextInt(3), 12);
+    }
+
+    SimulatedTarget(Environment environment, PlantedRestoreBug bug, boolean tableExists, int nodeCount, int keyCount) {
+        keys = IntStream.range(0, keyCount).boxed().toList();
+        expectedKeys.addAll(keys);
         this.environment = environment;
         this.bug = bug;
         table = new TargetTable(tableExists, bug, this::handleDrop);
-        ring = Stream.generate(this::createNode)
-                .limit(3 + environment.random.nextInt(3))
-                .toList();
+        ring = Stream.generate(this::createNode).limit(nodeCount).toList();
         futureRing = ring;
     }
 
@@ -69,12 +74,15 @@ final class SimulatedTarget {
                 .setPlacementVersion(List.of(ring, futureRing, replicationFactor, request.getKeyspacesCount())
                         .toString());
         members.forEach(node -> description.addMembers(node.describeMember()));
+        if (request.getKnownPlacementVersion().equals(description.getPlacementVersion())) {
+            return description.build();
+        }
         for (DescribeRingRequest.Keyspace keyspace : request.getKeyspacesList()) {
             KeyspacePlacement.Builder placement =
                     description.addPlacementsBuilder().addKeyspaces(keyspace.getName());
             for (List<TargetNode> nodes :
                     bug == PlantedRestoreBug.RING_OMITS_FUTURE_REPLICAS ? List.of(ring) : List.of(ring, futureRing)) {
-                KEYS.forEach(key -> placement
+                keys.forEach(key -> placement
                         .addRangesBuilder()
                         .setRange(TokenRange.newBuilder().setStart(key).setEnd(key + 1L))
                         .addAllNodeIndexes(computeReplicas(nodes, key).stream()
@@ -102,7 +110,7 @@ final class SimulatedTarget {
         if (!isMoving() && !diskLost) {
             diskLost = true;
             node.eraseDisk();
-            KEYS.stream()
+            keys.stream()
                     .filter(key -> getReplicas(key).contains(node))
                     .forEach(key -> node.copyRow(
                             key,
@@ -117,7 +125,7 @@ final class SimulatedTarget {
     /** Raises the replication factor. Each new replica is rebuilt from any old one. */
     void raiseReplication() {
         if (!isMoving() && replicationFactor == 3) {
-            Map<Integer, List<TargetNode>> oldReplicas = Maps.toMap(KEYS, this::getReplicas);
+            Map<Integer, List<TargetNode>> oldReplicas = Maps.toMap(keys, this::getReplicas);
             replicationFactor++;
             table.epoch++;
             oldReplicas.forEach((key, sources) -> getReplicas(key).stream()
@@ -204,7 +212,7 @@ final class SimulatedTarget {
     private void moveRanges(List<TargetNode> newRing) {
         futureRing = newRing;
         table.epoch++;
-        for (int key : KEYS) {
+        for (int key : keys) {
             List<TargetNode> newReplicas = computeReplicas(newRing, key);
             TargetNode source = getReplicas(key).stream()
                     .filter(node -> !newReplicas.contains(node))

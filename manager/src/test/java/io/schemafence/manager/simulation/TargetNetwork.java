@@ -54,14 +54,18 @@ final class TargetNetwork {
         CompletableFuture<Object> call = new CompletableFuture<>();
         if (caller.isAlive()) {
             long delayMillis = isDrop(request) ? target.injectDropDelay() : 0;
-            sendMessage(node, call, method.equals("awaitRestore") ? 500 : delayMillis, () -> {
-                try {
-                    Object reply = answerCall(node, method, request);
-                    sendMessage(node, call, 0, () -> call.complete(reply));
-                } catch (AgentException e) {
-                    sendMessage(node, call, 0, () -> call.completeExceptionally(e));
-                }
-            });
+            sendMessage(
+                    node,
+                    call,
+                    request instanceof AwaitRestoreRequest poll ? Math.min(500, poll.getTimeoutMillis()) : delayMillis,
+                    () -> {
+                        try {
+                            Object reply = answerCall(node, method, request);
+                            sendMessage(node, call, 0, () -> call.complete(reply));
+                        } catch (AgentException e) {
+                            sendMessage(node, call, 0, () -> call.completeExceptionally(e));
+                        }
+                    });
         }
         return call;
     }
@@ -185,7 +189,7 @@ final class TargetNetwork {
             if (!source.running) {
                 throw new AgentException(AgentException.Kind.NODE_UNAVAILABLE, "The source is down");
             }
-            TargetNode.selectKeys(stream.getRangesList()).forEach(key -> node.copyRow(key, source));
+            node.selectKeys(stream.getRangesList()).forEach(key -> node.copyRow(key, source));
         }
         environment.incrementCount("streamed fill");
         return StreamRangesResponse.newBuilder().setFinished(true).build();

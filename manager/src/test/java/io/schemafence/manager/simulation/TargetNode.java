@@ -1,5 +1,6 @@
 package io.schemafence.manager.simulation;
 
+import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.RangeSet;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
@@ -36,12 +37,16 @@ final class TargetNode {
     private final Environment environment;
     boolean running = true;
     boolean agentPaused;
+    boolean peerPortClosed;
+    boolean storeDenied;
     boolean missedDrop;
     int startCount;
     int agentProtocolVersion = RestoreProtocol.VERSION;
     int pluginProtocolVersion = RestoreProtocol.VERSION;
     /** Null if the node has none. */
     FillRecord fillRecord;
+
+    TargetShuffle shuffle;
 
     private long dropLeaseEndMillis = -1;
     private int diskNumber;
@@ -51,6 +56,7 @@ final class TargetNode {
     /** What the agent keeps in memory. */
     private static final class Job {
         StagingPlan plan;
+        ImmutableRangeSet<Long> ranges;
         long stagedTimeMillis;
         TableMapping permittedImport;
         boolean imported;
@@ -62,6 +68,7 @@ final class TargetNode {
         this.number = number;
         environment = target.environment;
         hostId = new HostId(new UUID(7, number));
+        shuffle = new TargetShuffle(target, this);
     }
 
     /** Returns the node's address. */
@@ -88,6 +95,7 @@ final class TargetNode {
                 .setClusterName("target")
                 .setAgentProtocolVersion(agentProtocolVersion)
                 .setPluginProtocolVersion(pluginProtocolVersion)
+                .setPeerPort(8482)
                 .setEpoch(target.table.epoch)
                 .setReady(target.hasJoined(this))
                 .setNodeFingerprint(ByteString.copyFromUtf8(this + "/" + diskNumber))
@@ -148,17 +156,19 @@ final class TargetNode {
         }
     }
 
-    static List<Integer> selectKeys(List<TokenRange> ranges) {
+    List<Integer> selectKeys(List<TokenRange> ranges) {
         RangeSet<Long> tokens = TokenRanges.toRangeSet(ranges);
-        return SimulatedTarget.KEYS.stream()
-                .filter(key -> tokens.contains(key + 1L))
-                .toList();
+        return target.keys.stream().filter(key -> tokens.contains(key + 1L)).toList();
     }
 
     void stageTables(StagingPlan plan) {
         if (job == null || !job.plan.getAssignmentId().equals(plan.getAssignmentId())) {
             job = new Job();
             job.plan = plan;
+            job.ranges = TokenRanges.toRangeSet(
+                    plan.getAssignedRanges(plan.getKeyspaces(0).getAssignedRangesIndex())
+                            .getRangesList());
+            shuffle.stagedBatches.clear();
             job.stagedTimeMillis = environment.scheduler.getTimeMillis() + environment.random.nextInt(8_000);
             advanceJob(job);
         }
@@ -172,8 +182,17 @@ final class TargetNode {
         requireJob(job != null
                 && job.plan.getAssignmentId().equals(request.getAssignmentId())
                 && (job.permittedImport != null || request.getReleasedTableCount() == 0));
+        if (request.hasSchedule()) {
+            shuffle.schedule = request.getSchedule();
+        }
         return NodeRestoreProgress.newBuilder()
-                .setFailure(job.failure)
+                .setScheduleVersion(shuffle.schedule.getVersion())
+                .setStagedBatches(ByteString.copyFrom(shuffle.stagedBatches.toByteArray()))
+                .setStagedBytes(shuffle.stagedBatches.cardinality())
+                .setStagedTableCount(isStaged() ? 1 : 0)
+                .addAllFailedReaders(shuffle.listFailedReaders())
+                .setStoreDenied(storeDenied)
+                .setFailure(storeDenied ? "Access Denied" : job.failure)
                 .setMilestoneReached(
                         request.getMilestone() == AwaitRestoreRequest.Milestone.IMPORTED ? job.imported : isStaged())
                 .build();
@@ -181,6 +200,7 @@ final class TargetNode {
 
     void endJob() {
         job = null;
+        shuffle = new TargetShuffle(target, this);
     }
 
     @CanIgnoreReturnValue
@@ -192,24 +212,30 @@ final class TargetNode {
     }
 
     private boolean isStaged() {
-        return environment.scheduler.getTimeMillis() >= job.stagedTimeMillis;
+        return job.plan.getBatchesCount() == 0
+                ? environment.scheduler.getTimeMillis() >= job.stagedTimeMillis
+                : job.ranges.isEmpty() || shuffle.stagedBatches.cardinality() == job.plan.getBatchesCount();
     }
 
     private void advanceJob(Job startedJob) {
         if (!startedJob.equals(job)) {
             return;
         }
-        if (!running || agentPaused || !isStaged() || job.permittedImport == null) {
-            environment.scheduler.schedule(500, () -> advanceJob(startedJob));
-        } else if (job.permittedImport.getRequiresFillMark()
+        environment.scheduler.schedule(TargetShuffle.STEP_MILLIS, () -> advanceJob(startedJob));
+        if (!running || agentPaused || storeDenied || !job.failure.isEmpty()) {
+            return;
+        }
+        shuffle.advanceStep(job.ranges);
+        if (!isStaged() || job.permittedImport == null || job.imported) {
+            return;
+        }
+        if (job.permittedImport.getRequiresFillMark()
                 && !target.table.isMarked()
                 && target.bug != PlantedRestoreBug.IMPORT_IGNORES_MARK) {
             job.failure = "The table is not marked";
         } else {
             target.checkImport();
-            keys.addAll(selectKeys(job.plan
-                    .getAssignedRanges(job.plan.getKeyspaces(0).getAssignedRangesIndex())
-                    .getRangesList()));
+            keys.addAll(selectKeys(TokenRanges.toRanges(job.ranges)));
             job.imported = true;
         }
     }

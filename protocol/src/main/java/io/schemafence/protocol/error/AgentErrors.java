@@ -69,7 +69,7 @@ public final class AgentErrors {
             case UNKNOWN_OPERATION -> Status.NOT_FOUND;
             case FAILED -> Status.ABORTED;
             case INTERNAL -> Status.INTERNAL;
-            case REFUSED -> Status.FAILED_PRECONDITION;
+            case REFUSED, STORE_DENIED -> Status.FAILED_PRECONDITION;
         };
     }
 }

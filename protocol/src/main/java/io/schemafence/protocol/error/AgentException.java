@@ -19,11 +19,13 @@ public final class AgentException extends RuntimeException {
         /** An unexpected exception, whose stack trace is in the agent's or the node's log. Treat it as {@link #FAILED}. */
         INTERNAL,
         /** A new attempt would fail for the same reason, which the message names. */
-        REFUSED;
+        REFUSED,
+        /** The store denied a request of the agent. Treat it as {@link #REFUSED}, unless waiting for an operator costs less. */
+        STORE_DENIED;
 
         /** Returns whether the call must not be repeated. */
         public boolean isPermanent() {
-            return this == REFUSED;
+            return this == REFUSED || this == STORE_DENIED;
         }
 
         /** Returns whether a process or the store is or was down, so that the caller may repeat the call until it is back. */

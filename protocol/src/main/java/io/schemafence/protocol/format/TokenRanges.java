@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import com.google.common.primitives.UnsignedLong;
 import java.util.List;
 
 /** Converts between stored token ranges and sets of tokens. Every range excludes its start and includes its end. */
@@ -33,6 +34,16 @@ public final class TokenRanges {
         return tokens.asRanges().stream()
                 .map(range -> createRange(range.lowerEndpoint(), range.upperEndpoint()))
                 .toList();
+    }
+
+    /** Returns the approximate number of {@code tokens}. */
+    public static double countTokens(RangeSet<Long> tokens) {
+        return tokens.asRanges().stream().mapToDouble(TokenRanges::countTokens).sum();
+    }
+
+    public static double countTokens(Range<Long> range) {
+        return UnsignedLong.fromLongBits(range.upperEndpoint() - range.lowerEndpoint())
+                .doubleValue();
     }
 
     public static TokenRange createRange(long start, long end) {

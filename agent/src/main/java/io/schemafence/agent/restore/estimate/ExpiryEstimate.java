@@ -3,7 +3,6 @@ package io.schemafence.agent.restore.estimate;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
-import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.schemafence.agent.restore.plan.PlannedTable;
 import io.schemafence.agent.restore.plan.ReplicaEntry;
@@ -22,6 +21,7 @@ import io.schemafence.protocol.plugin.SstableComponents;
 import io.schemafence.repository.pack.Extents;
 import io.schemafence.repository.pack.PackReader;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -35,8 +35,6 @@ import java.util.stream.Collectors;
 
 /** Finds the tables whose saved cells have expired since the backup, from the statistics of one replica's files. */
 final class ExpiryEstimate {
-    /** Up to this many tables, every node examines all of them. */
-    private static final int MAX_UNDIVIDED_TABLE_COUNT = 64;
 
     private static final int MAX_ENTRY_COUNT = 16;
     private static final int DATA_PREFIX_BYTES = 256 << 10;
@@ -65,14 +63,15 @@ final class ExpiryEstimate {
         this.worker = worker;
     }
 
-    /** Returns this node's share of the tables with expired cells. Together, the target's nodes examine every table. */
+    /** Returns those of {@code tables} that have expired cells. */
     List<ExpiredRows> findExpiredRows(List<PlannedTable> tables, Instant now) throws IOException {
         List<ExpiredRows> expired = new ArrayList<>();
         List<TableProbes> batch = new ArrayList<>();
         long batchBytes = 0;
-        for (List<PlannedTable> group : sources.groupTables(tables.stream()
-                .filter(table -> tables.size() <= MAX_UNDIVIDED_TABLE_COUNT || isAssigned(table))
-                .toList())) {
+        for (List<PlannedTable> group : sources.groupTables(tables)) {
+            if (Thread.currentThread().isInterrupted()) {
+                throw new InterruptedIOException("The search for expired rows was cancelled");
+            }
             for (SourceNodes.TableEntries table : sources.readEntries(group)) {
                 List<Probe> probes = selectProbes(table.entries());
                 batch.add(new TableProbes(table.table(), probes));
@@ -86,14 +85,6 @@ final class ExpiryEstimate {
         }
         examineBatch(batch, now, expired);
         return expired;
-    }
-
-    /** A table is examined by the replicas of one token, which is derived from its ID, and not by every node. */
-    private static boolean isAssigned(PlannedTable table) {
-        long token = Hashing.farmHashFingerprint64()
-                .hashUnencodedChars(table.id().toString())
-                .asLong();
-        return table.targetRanges().contains(token);
     }
 
     /** Takes evenly spaced entries of the node that has the most bytes. */

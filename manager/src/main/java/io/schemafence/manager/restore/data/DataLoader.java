@@ -2,22 +2,25 @@ package io.schemafence.manager.restore.data;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.schemafence.manager.restore.node.TargetNodes;
 import io.schemafence.manager.restore.ring.FilledRanges;
 import io.schemafence.manager.restore.ring.RangeAssignment;
 import io.schemafence.manager.restore.ring.Ring;
-import io.schemafence.protocol.agent.RestoreEstimate;
 import io.schemafence.protocol.format.TablePlan;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
@@ -50,23 +53,8 @@ public final class DataLoader {
                 new ArrayList<>(),
                 new RequestBudget(nodes.getLoop()),
                 new LoadReport(),
+                new ShuffleCoordinator(nodes, requests.getPlan()),
                 rateLimit);
-    }
-
-    /** Returns the expected bytes and the free space of each reachable replica, and changes nothing. restore.proto explains {@code trialMerge}. */
-    public CompletableFuture<Map<HostId, RestoreEstimate>> estimateSizes(boolean trialMerge) {
-        return nodes.callEachAwaitedNode(hostId ->
-                filled.getMissingRanges(hostId).isEmpty()
-                        ? CompletableFuture.completedFuture(RestoreEstimate.getDefaultInstance())
-                        : context.sendPlan(
-                                hostId,
-                                filled.getMissingRanges(hostId),
-                                (endpoint, plan) -> nodes.getAgents()
-                                        .estimateRestore(
-                                                endpoint,
-                                                plan.toBuilder()
-                                                        .setTrialMerge(trialMerge)
-                                                        .build())));
     }
 
     /** Starts the download. The target keyspaces and tables need not exist. */
@@ -93,6 +81,45 @@ public final class DataLoader {
                 .map(failure -> "; " + failure)
                 .findFirst()
                 .orElse("");
+    }
+
+    /** Returns why an awaited node has been unable to go on for {@code duration}. */
+    public Optional<String> findBlockage(Duration duration) {
+        return getAwaitedLoaders().values().stream()
+                .flatMap(loader -> loader.findBlockage(duration).stream())
+                .findFirst();
+    }
+
+    /**
+     * Returns the nodes' counters, with totals that start at the plan's estimates and end at the counters.
+     *
+     * @param plannedBytes the estimated size of the restored data, summed over the nodes
+     */
+    public LoadCounters readCounters(long plannedBytes) {
+        LoadReport report = context.report();
+        Collection<NodeLoader> loading = Maps.filterValues(
+                        getAwaitedLoaders(), loader -> !stopped && !loader.isOnlyReader())
+                .values();
+        long nodeBytes =
+                plannedBytes / Math.max(1, filled.getRing().getReplicas().size());
+        long stagedBytes = report.getImportedBytes()
+                + loading.stream().mapToLong(NodeLoader::getUnimportedBytes).sum();
+        long unstagedBytes = loading.stream()
+                .mapToLong(loader -> loader.estimateUnstagedBytes(nodeBytes))
+                .sum();
+        long plannedDownloadBytes = context.requests().getPlan().getDownloadBytes();
+        double unstagedFraction = (double) unstagedBytes / (double) Math.max(1, stagedBytes + unstagedBytes);
+        long unreadBytes = Math.min(
+                Math.max(0, plannedDownloadBytes - report.getDownloadedBytes()),
+                Math.round(unstagedFraction * (double) plannedDownloadBytes));
+        return new LoadCounters(
+                new LoadCounters.Counter(report.getDownloadedBytes(), unreadBytes),
+                new LoadCounters.Counter(stagedBytes, unstagedBytes),
+                new LoadCounters.Counter(
+                        report.getImportedTableCount(),
+                        loading.stream()
+                                .mapToLong(NodeLoader::countUnimportedTables)
+                                .sum()));
     }
 
     /** Lets the nodes import {@code tables}, which exist at {@code epoch}. Each table must be passed once. */
@@ -146,10 +173,18 @@ public final class DataLoader {
                 requireNonNull(loaders.remove(hostId)).stopLoading();
                 context.report().resetNode(hostId);
             }
-            if (!missing.isEmpty()) {
-                loaders.computeIfAbsent(hostId, key -> new NodeLoader(context, hostId, missing))
-                        .sendDueCalls();
+            if (!missing.isEmpty() || context.requests().getPlan().hasShuffle()) {
+                loaders.computeIfAbsent(hostId, key -> new NodeLoader(context, hostId, missing));
             }
         }
+        context.shuffle().updateSchedules(getAwaitedLoaders());
+        nodes.getAvailableNodes().stream()
+                .map(loaders::get)
+                .filter(Objects::nonNull)
+                .forEach(NodeLoader::sendDueCalls);
+    }
+
+    private Map<HostId, NodeLoader> getAwaitedLoaders() {
+        return new TreeMap<>(Maps.filterKeys(loaders, nodes.getAwaitedNodes()::contains));
     }
 }

@@ -1,5 +1,6 @@
 package io.schemafence.manager.restore.data;
 
+import com.google.protobuf.Empty;
 import io.schemafence.manager.restore.node.TargetNodes;
 import io.schemafence.manager.restore.ring.FilledRanges;
 import io.schemafence.manager.restore.ring.RangeAssignment;
@@ -9,7 +10,6 @@ import io.schemafence.protocol.format.TablePlan;
 import io.schemafence.protocol.id.HostId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 
 /**
@@ -27,20 +27,26 @@ record LoadContext(
         List<TablePlan> skippedTables,
         RequestBudget budget,
         LoadReport report,
+        ShuffleCoordinator shuffle,
         LongSupplier rateLimit) {
     boolean isEveryImportPermitted() {
         return countPermittedTables() + skippedTables.size() == requests.getTableCount();
+    }
+
+    /** Returns whether the agents have read the backup. Planning does so, and no plan of 0.3.0 records that. */
+    boolean hasReadStore() {
+        return requests.getPlan().getDownloadBytes() > 0 || report.getDownloadedBytes() > 0;
     }
 
     int countPermittedTables() {
         return imports.stream().mapToInt(ImportTablesRequest::getTablesCount).sum();
     }
 
-    /** Passes the node's plan for {@code assignment} to {@code call}, within the budget. */
-    <T> CompletableFuture<T> sendPlan(
-            HostId hostId, RangeAssignment assignment, BiFunction<String, StagingPlan, CompletableFuture<T>> call) {
+    /** Starts the node's job for {@code assignment}, within the budget. */
+    CompletableFuture<Empty> sendPlan(HostId hostId, RangeAssignment assignment) {
         StagingPlan plan = requests.createStagingPlan(hostId, assignment, rateLimit.getAsLong());
         return budget.sendRequest(
-                plan.getSerializedSize(), () -> nodes.callNode(hostId, endpoint -> call.apply(endpoint, plan)));
+                plan.getSerializedSize(),
+                () -> nodes.callNode(hostId, endpoint -> nodes.getAgents().stageTables(endpoint, plan)));
     }
 }

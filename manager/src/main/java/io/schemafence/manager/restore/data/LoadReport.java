@@ -22,6 +22,8 @@ public final class LoadReport {
     private final Map<String, String> importRejections = new HashMap<>();
     private long downloadedBytes;
     private long importedBytes;
+    private long importedTableCount;
+    private long firstReportCount;
     private long changeCount;
     private long importCount;
 
@@ -31,6 +33,15 @@ public final class LoadReport {
 
     public long getImportedBytes() {
         return importedBytes;
+    }
+
+    long getImportedTableCount() {
+        return importedTableCount;
+    }
+
+    /** Returns how many nodes have answered with work that they had done before this manager asked. */
+    public long getFirstReportCount() {
+        return firstReportCount;
     }
 
     /** Returns a number that grows while any node makes progress. */
@@ -58,11 +69,15 @@ public final class LoadReport {
 
     void addReport(HostId hostId, NodeRestoreProgress report) {
         NodeRestoreProgress last = lastReports.getOrDefault(hostId, NodeRestoreProgress.getDefaultInstance());
-        lastReports.put(hostId, report);
+        if (lastReports.put(hostId, report) == null && report.getDownloadedBytes() + report.getStagedBytes() > 0) {
+            firstReportCount++;
+        }
         downloadedBytes += computeIncrease(last.getDownloadedBytes(), report.getDownloadedBytes());
         importedBytes += computeIncrease(last.getImportedBytes(), report.getImportedBytes());
+        importedTableCount += computeIncrease(last.getImportedTableCount(), report.getImportedTableCount());
         if (report.getFailure().isEmpty()
-                && (report.getDownloadedBytes() > last.getDownloadedBytes()
+                && (report.getPeerBytes() > last.getPeerBytes()
+                        || report.getDownloadedBytes() > last.getDownloadedBytes()
                         || report.getStagedTableCount() > last.getStagedTableCount()
                         || report.getImportedTableCount() > last.getImportedTableCount())) {
             changeCount++;

@@ -31,11 +31,17 @@ public final class LoadRequests {
     private final Map<KeyspacePair, KeyspaceStagingPlan> keyspacePlans = new LinkedHashMap<>();
     private final RestoreId id;
     private final RestorePlan plan;
+    private final List<Long> cutTokens;
     private final Map<String, KeyspaceDefinition> keyspaces;
 
     public LoadRequests(RestoreId id, RestorePlan plan) {
         this.id = id;
         this.plan = plan;
+        cutTokens = plan.getNodesList().stream()
+                .filter(node -> plan.hasShuffle())
+                .flatMap(node -> node.getTokensList().stream())
+                .sorted()
+                .toList();
         keyspaces = Maps.uniqueIndex(plan.getKeyspacesList(), KeyspaceDefinition::getName);
         Map<KeyspacePair, KeyspaceStagingPlan.Builder> builders = new LinkedHashMap<>();
         for (TablePlan table : plan.getSchemaOnly() ? List.<TablePlan>of() : plan.getTablesList()) {
@@ -72,6 +78,13 @@ public final class LoadRequests {
                 .setRootManifest(plan.getRootManifest())
                 .setAssignmentId(assignment.computeId())
                 .setMaxBytesPerSecond(maxBytesPerSecond)
+                .addAllBatches(plan.getShuffle().getBatchesList())
+                .addAllSliceTokens(plan.getShuffle().getSliceTokensList())
+                .addAllCutTokens(cutTokens)
+                .setRestoreBytesPerSecond(plan.getMaxBytesPerSecond())
+                .setAllowIncomplete(plan.getAllowIncomplete())
+                .setCounterSalt(plan.getCounterSalt())
+                .setStagingKey(plan.getStagingKey())
                 .setIsolateTableFailures(TablePlans.filterByAction(plan, TablePlan.Action.REPLACE)
                         .isEmpty())
                 .addAssignedRanges(AssignedRanges.getDefaultInstance());
@@ -101,6 +114,10 @@ public final class LoadRequests {
 
     private Map<String, String> getReplication(String keyspace) {
         return requireNonNull(keyspaces.get(keyspace)).getReplicationMap();
+    }
+
+    RestorePlan getPlan() {
+        return plan;
     }
 
     RestoreId getRestoreId() {

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.common.net.HostAndPort;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.manager.cluster.Cluster;
 import io.schemafence.manager.cluster.ClusterUnavailableException;
@@ -182,6 +183,18 @@ public final class TargetNodes {
     public Set<HostId> getAvailableCmsMembers() {
         return selectNodes(
                 monitor -> monitor.isAvailable() && monitor.getMember().getCmsMember());
+    }
+
+    public Optional<ClusterMember> findMember(HostId hostId) {
+        return Optional.ofNullable(monitors.get(hostId)).map(NodeMonitor::getMember);
+    }
+
+    /** Returns where other agents reach the agent of an awaited node. */
+    public String getPeerEndpoint(HostId hostId) {
+        String host = HostAndPort.fromString(
+                        cluster.getEndpoint(getMonitor(hostId).getMember()))
+                .getHost();
+        return HostAndPort.fromParts(host, getState(hostId).getPeerPort()).toString();
     }
 
     /** Returns the last state of an awaited node. */

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param datacenters from the source's datacenter names to the target's, for the keyspaces that are created
  * @param replication if not empty, the replication factor per target datacenter of every keyspace that is created
  * @param schemaFrom for a data-only backup: {@code newest}, {@code target} or a host ID
+ * @param bytesPerSecond a cap on each node's download rate; 0 for none
  */
 public record RestoreRequest(
         String backup,
@@ -32,7 +33,8 @@ public record RestoreRequest(
         Map<String, String> datacenters,
         Map<String, Integer> replication,
         @Nullable String schemaFrom,
-        Set<RestoreOption> options) {
+        Set<RestoreOption> options,
+        long bytesPerSecond) {
 
     public static final String NEWEST_SCHEMA = "newest";
     public static final String TARGET_SCHEMA = "target";
@@ -52,6 +54,7 @@ public record RestoreRequest(
         datacenters = Map.copyOf(datacenters);
         replication = Map.copyOf(replication);
         options = Set.copyOf(options);
+        requireArgument(bytesPerSecond >= 0, "bytes_per_second must not be negative, but is " + bytesPerSecond);
         renames.forEach(
                 (from, to) -> requireArgument(
                         RENAME.matcher(from + "=" + to).matches(),
@@ -93,7 +96,7 @@ public record RestoreRequest(
                 schemaFrom,
                 options.stream().map(RestoreOption::toString).sorted().toList());
         return Hashing.sha256()
-                .hashString(fields.toString(), StandardCharsets.UTF_8)
+                .hashString(fields + (bytesPerSecond == 0 ? "" : "@" + bytesPerSecond), StandardCharsets.UTF_8)
                 .toString();
     }
 

@@ -3,6 +3,9 @@ package io.schemafence.manager.restore.ring;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import io.schemafence.protocol.format.TokenRanges;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -25,6 +28,21 @@ public record RangeAssignment(List<Part> parts) {
     /** Returns whether each part of {@code other} lies within one of these parts. */
     public boolean encloses(RangeAssignment other) {
         return other.parts.stream().allMatch(part -> getRanges(part.keyspaces()).enclosesAll(part.ranges()));
+    }
+
+    /** Returns the widest range of each part. */
+    public RangeAssignment selectWidestRanges() {
+        return new RangeAssignment(parts.stream()
+                .map(part -> new Part(
+                        part.keyspaces(),
+                        ImmutableRangeSet.of(Collections.max(
+                                part.ranges().asRanges(), Comparator.comparingDouble(TokenRanges::countTokens)))))
+                .toList());
+    }
+
+    /** Returns the tokens of all parts. */
+    public ImmutableRangeSet<Long> uniteRanges() {
+        return parts.stream().map(Part::ranges).reduce(ImmutableRangeSet.of(), ImmutableRangeSet::union);
     }
 
     /** Returns a hash that is the same on every manager. */

@@ -84,6 +84,15 @@ public final class Ring {
         return replicas;
     }
 
+    /** Returns the ranges of each replica of {@code keyspace}. Keyspaces that share their replicas get the same instance. */
+    public Map<HostId, ImmutableRangeSet<Long>> getRangesByNode(String keyspace) {
+        return placements.stream()
+                .filter(placement -> placement.keyspaces().contains(keyspace))
+                .findFirst()
+                .map(Placement::rangesByNode)
+                .orElse(Map.of());
+    }
+
     /** Returns the ranges of {@code keyspace} that both {@code first} and {@code second} replicate. */
     public ImmutableRangeSet<Long> getSharedRanges(String keyspace, HostId first, HostId second) {
         return placements.stream()

@@ -36,7 +36,8 @@ class ReplicationMappingTest {
         Findings findings = new Findings();
         ReplicationMapping.checkRenamesAreDistinct(
                 KEYSPACE,
-                new RestoreRequest("latest", List.of(), List.of(), Map.of(), datacenters, replication, null, Set.of()),
+                new RestoreRequest(
+                        "latest", List.of(), List.of(), Map.of(), datacenters, replication, null, Set.of(), 0),
                 findings);
         return findings.getProblems();
     }

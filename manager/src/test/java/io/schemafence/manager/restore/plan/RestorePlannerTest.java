@@ -271,7 +271,7 @@ class RestorePlannerTest {
 
     private static RestoreRequest createRequest(
             List<String> includes, Map<String, String> renames, RestoreOption... options) {
-        return new RestoreRequest("latest", includes, List.of(), renames, Map.of(), Map.of(), null, Set.of(options));
+        return new RestoreRequest("latest", includes, List.of(), renames, Map.of(), Map.of(), null, Set.of(options), 0);
     }
 
     private static ClusterSchema createSchema(TableDefinition... tables) {

@@ -28,7 +28,7 @@ class UserTypeFieldsTest {
     private static final ClusterSchema SAVED = createSchema("address", "city", "street");
     private static final ClusterSchema REORDERED = createSchema("address", "street", "city");
     private static final RestoreRequest REQUEST = new RestoreRequest(
-            "latest", List.of(), List.of(), Map.of(), Map.of(), Map.of(), null, Set.of(RestoreOption.SCHEMA_ONLY));
+            "latest", List.of(), List.of(), Map.of(), Map.of(), Map.of(), null, Set.of(RestoreOption.SCHEMA_ONLY), 0);
 
     @Test
     void existingTypeMayOnlyHaveAdditionalFieldsAtItsEnd() {
