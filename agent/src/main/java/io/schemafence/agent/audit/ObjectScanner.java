@@ -1,5 +1,6 @@
 package io.schemafence.agent.audit;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import io.schemafence.repository.manifest.ObjectListing;
 import io.schemafence.repository.manifest.ReferencedObjects;
@@ -8,6 +9,7 @@ import io.schemafence.store.ObjectKeys;
 import io.schemafence.store.ObjectStore;
 import io.schemafence.store.StoreTasks;
 import io.schemafence.store.StoredObject;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +19,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Observes objects with listings or {@code HEAD} requests, and records the results in an inventory. Thread-safe. */
@@ -26,6 +29,11 @@ final class ObjectScanner {
 
     private static final int KEYS_PER_PAGE = 1000;
 
+    /** S3 moves an object to an archive tier no sooner than 90 days after its last read. */
+    private static final Duration READ_VALIDITY = Duration.ofDays(60);
+
+    private final Supplier<ReferencedObjects> recentlyReadKeys =
+            Suppliers.memoizeWithExpiration(ReferencedObjects::new, READ_VALIDITY);
     private final ObjectStore store;
     private final ObjectInventory inventory;
     private final Executor executor;
@@ -133,7 +141,27 @@ final class ObjectScanner {
                 keys,
                 ObjectListing.collectObjects(objects.filter(object -> !object.archived()
                         && keys.contains(MetadataCopies.getOriginalKey(object.key()))
-                        && object.isAvailableIn(store))));
+                        && isReadable(object))));
+    }
+
+    /** The store remembers too few reads for a large node, and each pass would repeat them. */
+    private boolean isReadable(StoredObject object) {
+        if (!object.mayBeArchived()) {
+            return true;
+        }
+        ReferencedObjects keys = recentlyReadKeys.get();
+        synchronized (keys) {
+            if (keys.contains(object.key())) {
+                return true;
+            }
+        }
+        boolean isReadable = object.isAvailableIn(store);
+        if (isReadable) {
+            synchronized (keys) {
+                keys.add(object.key());
+            }
+        }
+        return isReadable;
     }
 
     /** The time of the write is not known. */

@@ -3,22 +3,29 @@ package io.schemafence.agent.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import io.schemafence.repository.encryption.EncryptingObjectStore;
 import io.schemafence.repository.encryption.Keysets;
 import io.schemafence.repository.manifest.NumberedKey;
 import io.schemafence.repository.manifest.ReferencedObjects;
+import io.schemafence.store.ForwardingObjectStore;
 import io.schemafence.store.MetadataCopies;
 import io.schemafence.store.ObjectKeys;
+import io.schemafence.store.ObjectNotFoundException;
 import io.schemafence.store.ObjectStore;
 import io.schemafence.store.StoreException;
 import io.schemafence.store.StoredObject;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -224,6 +231,34 @@ class ObjectAuditTest {
         store.delete(List.of(MetadataCopies.getCopyKey(key)));
         fixture.runPasses(MAX_DETECTION_TIME);
         assertThat(fixture.takePoint(List.of(key))).containsExactly(key);
+    }
+
+    @Test
+    void objectThatMayBeInAnArchiveTierIsReadByOnePassOnly() {
+        Multiset<String> readKeys = ConcurrentHashMultiset.create();
+        fixture.restartAgent(new ForwardingObjectStore(store) {
+            @Override
+            public Stream<StoredObject> list(String prefix) {
+                return super.list(prefix)
+                        .map(object -> new StoredObject(object.key(), object.size(), Instant.EPOCH, false, true));
+            }
+
+            @Override
+            public InputStream openRange(String key, long offset, long length) {
+                readKeys.add(key);
+                if (key.equals(keys.get(0))) {
+                    throw ObjectNotFoundException.forArchivedObject(key);
+                }
+                return super.openRange(key, offset, length);
+            }
+        });
+
+        fixture.prepareAttempt(keys.subList(0, 2));
+        fixture.runPasses(MAX_DETECTION_TIME);
+
+        assertThat(fixture.listFindings()).containsExactly(keys.get(0));
+        assertThat(readKeys.count(keys.get(1))).isOne();
+        assertThat(readKeys).doesNotContain(keys.get(2));
     }
 
     @Test

@@ -43,6 +43,7 @@ import io.schemafence.testkit.s3.S3Server;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -127,6 +128,20 @@ public final class ContinuousBackups {
         cluster.runJson("schedule", "pause");
         cluster.getManager(1).stop();
         cluster.getManager(1).start();
+    }
+
+    /** Returns the ID of a recovery point that began after this call, and that omits no table. */
+    public static String awaitNewPoint(TestCluster cluster) {
+        Instant start = Instant.now();
+        return await("a new recovery point")
+                .atMost(BASE_TIMEOUT)
+                .until(
+                        () -> cluster.runJson("list", "--recovery-window").path("recovery_window"),
+                        window -> window.isObject()
+                                && Instant.parse(window.path("latest").asText()).isAfter(start)
+                                && window.path("omitted_tables").isEmpty())
+                .path("latest_id")
+                .asText();
     }
 
     /** Waits until each running node with a running agent has a valid base of every eligible table. */

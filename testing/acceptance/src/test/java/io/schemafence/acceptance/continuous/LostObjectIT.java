@@ -20,7 +20,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -179,16 +178,7 @@ class LostObjectIT {
     @CanIgnoreReturnValue
     private static String writeRowAndAwaitPoint(int key) {
         cluster.executeCql("INSERT INTO shop.orders (k, v) VALUES (?, ?)", key, -key);
-        Instant start = Instant.now();
-        return await("a new recovery point")
-                .atMost(TIMEOUT)
-                .until(
-                        () -> cluster.runJson("list", "--recovery-window").path("recovery_window"),
-                        window -> window.isObject()
-                                && Instant.parse(window.path("latest").asText()).isAfter(start)
-                                && window.path("omitted_tables").isEmpty())
-                .path("latest_id")
-                .asText();
+        return ContinuousBackups.awaitNewPoint(cluster);
     }
 
     private static String readStatus(String id) {
